@@ -1,0 +1,1 @@
+"""Split learning with private heads and one shared, replicated tail."""

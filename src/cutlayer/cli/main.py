@@ -1,0 +1,42 @@
+"""The `cutlayer` command. Each subcommand's module is imported only when it is used."""
+
+import importlib
+
+import click
+
+from cutlayer.protocol.errors import CutlayerError
+
+_COMMANDS_BY_MODULE = {
+    "cluster": ("init", "server", "up"),
+    "admin": ("invite", "status", "export"),
+    "join": ("join",),
+    "demo": ("demo",),
+    "bench": ("bench",),
+}
+_MODULE_BY_COMMAND = {
+    command: module for module, commands in _COMMANDS_BY_MODULE.items() for command in commands
+}
+
+
+class _LazyGroup(click.Group):
+    def list_commands(self, ctx: click.Context) -> list[str]:
+        return list(_MODULE_BY_COMMAND)
+
+    def get_command(self, ctx: click.Context, cmd_name: str) -> click.Command | None:
+        if cmd_name not in _MODULE_BY_COMMAND:
+            return None
+        module = importlib.import_module(f"cutlayer.cli.{_MODULE_BY_COMMAND[cmd_name]}")
+        command: click.Command = getattr(module, f"{cmd_name.replace('-', '_')}_command")
+        return command
+
+    def invoke(self, ctx: click.Context) -> object:
+        try:
+            return super().invoke(ctx)
+        except (CutlayerError, OSError) as error:
+            raise click.ClickException(str(error)) from error
+
+
+@click.group(cls=_LazyGroup)
+@click.version_option(package_name="cutlayer")
+def main() -> None:
+    """Split learning with private heads and one shared, replicated tail."""

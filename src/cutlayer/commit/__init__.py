@@ -1,0 +1,1 @@
+"""Ledger and commit state machines, the version store and the commit logs."""

@@ -1,0 +1,1 @@
+"""Messages, tensor codecs, certificates, the task file and errors."""

@@ -1,0 +1,142 @@
+"""Paths, headers and JSON messages of the HTTP protocol. See docs/protocol.md."""
+
+import enum
+import struct
+
+import msgspec
+
+from cutlayer.protocol.records import ClientName, ClientState, ServerAddress
+from cutlayer.protocol.task import ClinicSettings, TaskSettings
+
+API_PREFIX = "/v1"
+RECEIPT_HEADER = "Cutlayer-Receipt"
+RESULT_HEADER = "Cutlayer-Result"
+STREAM_CONTENT_TYPE = "application/vnd.cutlayer.stream"
+PROGRESS_INTERVAL_SECONDS = 0.2
+
+FRAME_HEADER = struct.Struct(">BI")
+"""Kind and payload length of a frame of a streamed reply."""
+
+
+class FrameKind(enum.IntEnum):
+    """A streamed reply is any PROGRESS frames, at most one TENSORS, then RESULT or ERROR."""
+
+    PROGRESS = ord("P")
+    TENSORS = ord("T")
+    RESULT = ord("R")
+    ERROR = ord("E")
+
+
+class BatchResult(msgspec.Struct, frozen=True):
+    """The acknowledgement of a step, or the end of a prediction (`step_id` 0).
+
+    `move_to` is the index of the server to which the client should open its next connection; it
+    may be the current one. `servers_revision` changes when a server's address does.
+    """
+
+    step_id: int
+    version: int
+    receipt: str
+    loss: float = 0.0
+    duplicate: bool = False
+    last_step_id: int = 0
+    move_to: int | None = None
+    servers_revision: int = 0
+
+
+class Route(msgspec.Struct, frozen=True):
+    """A server, and the share of the clients that it asks for. Weight 0 means unhealthy."""
+
+    address: ServerAddress
+    weight: float
+
+
+class JoinRequest(msgspec.Struct, frozen=True):
+    """Body of POST /v1/join, which needs no certificate."""
+
+    secret: str
+    certificate_request: str
+
+
+class CertificateReply(msgspec.Struct, frozen=True):
+    """A client's name and its certificate in PEM."""
+
+    name: str
+    certificate: str
+
+
+class SessionReply(msgspec.Struct, frozen=True):
+    """Reply to GET /v1/session. It reflects every commit made before the request."""
+
+    name: str
+    state: ClientState
+    last_step_id: int
+    label_counts: tuple[int, ...]
+    sample_count: int
+    version: int
+    receipt: str
+    routes: tuple[Route, ...]
+    servers_revision: int
+    task: TaskSettings
+    clinic: ClinicSettings
+
+
+class HealthReply(msgspec.Struct, frozen=True):
+    """Reply to GET /v1/health, which needs no certificate and no majority."""
+
+    available: bool
+    time: float
+
+
+class InviteRequest(msgspec.Struct, frozen=True):
+    """Body of POST /v1/admin/invite. `secret_digests` maps names to digests of secrets."""
+
+    secret_digests: dict[ClientName, str]
+    lifetime_seconds: float
+    replaces_key: bool = False
+
+
+class InviteReply(msgspec.Struct, frozen=True):
+    """The current addresses, which go into the invitations."""
+
+    servers: tuple[ServerAddress, ...]
+
+
+class ServerStatus(msgspec.Struct, frozen=True):
+    """One server, as the answering server last heard of it."""
+
+    address: str
+    healthy: bool
+    coordinator: bool
+    version: int
+    digest: str
+    cache_bytes: int
+    gauges: dict[str, float]
+
+
+class ClientStatus(msgspec.Struct, frozen=True):
+    """One client's registry, ledger and cache entries."""
+
+    name: str
+    state: ClientState
+    last_step_id: int
+    cached_samples: int
+    cache_share: float
+    sample_count: int
+    clipped_count: int
+    loss: float
+    seen_at: float
+    certificate_expires_at: float
+
+
+class StatusReply(msgspec.Struct, frozen=True):
+    """Reply to GET /v1/admin/status. `problem` says why `can_commit` is false."""
+
+    can_commit: bool
+    problem: str
+    version: int
+    batch_count: int
+    sample_count: int
+    servers: tuple[ServerStatus, ...]
+    clients: tuple[ClientStatus, ...]
+    warnings: tuple[str, ...] = ()

@@ -1,0 +1,72 @@
+"""The records that a version holds about clients and servers. Times are Unix seconds."""
+
+from typing import Annotated, Literal
+
+import msgspec
+
+ClientName = Annotated[str, msgspec.Meta(min_length=1, max_length=64)]
+ClientState = Literal["active", "suspended", "left"]
+Role = Literal["anonymous", "client", "admin"]
+
+
+class Identity(msgspec.Struct, frozen=True):
+    """Who sent a request, as its TLS certificate proves."""
+
+    role: Role
+    name: str = ""
+    key_fingerprint: str = ""
+
+
+class ClientRecord(msgspec.Struct, frozen=True):
+    """A registry entry. The state "left" is the tombstone, and is final."""
+
+    state: ClientState
+    key_fingerprint: str
+    changed_at: float
+    certificate_expires_at: float = 0.0
+
+
+class InvitationRecord(msgspec.Struct, frozen=True):
+    """An unredeemed invitation, stored under the digest of its secret."""
+
+    name: str
+    expires_at: float
+    replaces_key: bool = False
+
+
+class LedgerEntry(msgspec.Struct, frozen=True):
+    """A client's last merged step, and totals over all its steps.
+
+    `batch_index` is the number of batches of all clients merged up to that step.
+    """
+
+    step_id: int = 0
+    digest: bytes = b""
+    label_counts: tuple[int, ...] = ()
+    batch_index: int = 0
+    sample_count: int = 0
+    clipped_count: int = 0
+    loss: float = 0.0
+    seen_at: float = 0.0
+
+
+class ServerAddress(msgspec.Struct, frozen=True):
+    """The advertised address of a server. It uses `port` to `port + 3`."""
+
+    host: str
+    port: int
+
+    def __str__(self) -> str:
+        return f"[{self.host}]:{self.port}" if ":" in self.host else f"{self.host}:{self.port}"
+
+    @property
+    def peer_port(self) -> int:
+        return self.port + 1
+
+    @property
+    def etcd_client_port(self) -> int:
+        return self.port + 2
+
+    @property
+    def etcd_peer_port(self) -> int:
+        return self.port + 3

@@ -1,0 +1,22 @@
+"""Process-wide tuning for programs that move batches."""
+
+import ctypes
+import platform
+
+import torch
+
+_M_TRIM_THRESHOLD = -1
+_M_MMAP_THRESHOLD = -3
+
+
+def tune_process() -> None:
+    """Use one torch thread, and keep freed batch-sized buffers in glibc's heap.
+
+    With the default thresholds every batch is mapped, faulted in and unmapped again, which costs
+    a third of a core's throughput (journal/transport.md).
+    """
+    torch.set_num_threads(1)
+    if platform.libc_ver()[0] == "glibc":
+        libc = ctypes.CDLL(None)
+        libc.mallopt(_M_MMAP_THRESHOLD, 1 << 30)
+        libc.mallopt(_M_TRIM_THRESHOLD, 1 << 28)

@@ -1,0 +1,82 @@
+"""The task file: what is trained, and the settings of merging and replay."""
+
+from pathlib import Path
+from typing import Annotated, Literal
+
+import msgspec
+from msgspec import Meta
+
+from cutlayer.protocol.errors import ConfigurationError
+
+PositiveInt = Annotated[int, Meta(gt=0)]
+PositiveFloat = Annotated[float, Meta(gt=0)]
+NonNegativeFloat = Annotated[float, Meta(ge=0)]
+
+
+class Settings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """Base class of the tables of a task file."""
+
+
+class TaskSettings(Settings, frozen=True):
+    """The `[task]` table."""
+
+    tail: str
+    activation_shape: Annotated[tuple[PositiveInt, ...], Meta(min_length=1)]
+    class_count: PositiveInt
+    loss: str = "cross_entropy"
+    initial_weights: str | None = None
+    max_batch_size: PositiveInt = 512
+    max_activation: PositiveFloat = 1e6
+    class_names: tuple[str, ...] = ()
+
+    def __post_init__(self) -> None:
+        if self.class_names and len(self.class_names) != self.class_count:
+            raise ValueError(
+                f"class_names has {len(self.class_names)} names; class_count is {self.class_count}"
+            )
+
+
+class ClinicSettings(Settings, frozen=True):
+    """The `[clinic]` table: how a clinic turns its images into activations."""
+
+    head: str = "reference"
+    image_size: PositiveInt = 64
+
+
+class MergeSettings(Settings, frozen=True):
+    """The `[merge]` table."""
+
+    rule: Literal["muon", "mean", "sum"] = "muon"
+    learning_rate: PositiveFloat = 1e-3
+    local_learning_rate: NonNegativeFloat = 0.1
+    max_gradient_norm: PositiveFloat = 2.0
+    weight_decay: NonNegativeFloat = 0.01
+    max_write_mib_per_second: PositiveFloat = 32.0
+
+
+class ReplaySettings(Settings, frozen=True):
+    """The `[replay]` table."""
+
+    ratio: Annotated[float, Meta(ge=0, le=4)] = 0.25
+    budget_mib: PositiveFloat = 4096.0
+    max_samples_per_client: PositiveInt = 128
+
+
+class Task(Settings, frozen=True):
+    """A whole task file."""
+
+    task: TaskSettings
+    clinic: ClinicSettings = ClinicSettings()
+    merge: MergeSettings = MergeSettings()
+    replay: ReplaySettings = ReplaySettings()
+
+
+REFERENCE_TASK_FILE = Path(__file__).parents[1] / "reference" / "task.toml"
+
+
+def load_task(path: Path = REFERENCE_TASK_FILE) -> Task:
+    """Read and validate a task file. Raises ConfigurationError."""
+    try:
+        return msgspec.toml.decode(path.read_text(encoding="utf-8-sig"), type=Task)
+    except (OSError, UnicodeError, msgspec.DecodeError) as error:
+        raise ConfigurationError(f"task file {path}: {error}") from error

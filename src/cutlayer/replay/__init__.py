@@ -1,0 +1,1 @@
+"""Cache quotas, sampling, block store and key shares."""

@@ -1,0 +1,1 @@
+"""Processes and sockets: node, workers and the HTTP API."""

@@ -1,0 +1,1 @@
+"""Replica steps, merge rules and losses. No I/O."""
