@@ -1,0 +1,65 @@
+"""Clusters shared by all tests of one pytest process.
+
+A test must leave a shared cluster running and healthy, and must not assume that it has no other
+clients. A test that injects faults or needs another task starts its own `LocalCluster`.
+"""
+
+import itertools
+
+import pytest
+import torch
+
+_client_numbers = itertools.count()
+
+
+def _run_cluster(tmp_path_factory, server_count):
+    from cutlayer.bench.cluster import LocalCluster
+
+    with LocalCluster(tmp_path_factory.mktemp("cluster"), server_count) as local_cluster:
+        yield local_cluster
+
+
+@pytest.fixture(scope="session")
+def cluster(tmp_path_factory):
+    """One server with one worker and the reference task."""
+    yield from _run_cluster(tmp_path_factory, 1)
+
+
+@pytest.fixture(scope="session")
+def replicated_cluster(tmp_path_factory):
+    """Three servers with one worker each and the reference task."""
+    yield from _run_cluster(tmp_path_factory, 3)
+
+
+@pytest.fixture
+def client_name():
+    """A name that no other test uses."""
+    return f"test-client-{next(_client_numbers)}"
+
+
+@pytest.fixture
+def state_directory(cluster, client_name):
+    """The state directory of a new client of `cluster`."""
+    return cluster.join_clients([client_name])[0]
+
+
+@pytest.fixture
+def client(state_directory):
+    """A new blocking client of `cluster`."""
+    from cutlayer import Client
+
+    new_client = Client(state_directory)
+    yield new_client
+    new_client.close()
+
+
+@pytest.fixture
+def make_batch():
+    """A function that returns new seeded (activations, labels) for the reference task."""
+    generator = torch.Generator().manual_seed(0)
+
+    def make_reference_batch(row_count=4):
+        activations = torch.rand(row_count, 64, 16, 16, generator=generator)
+        return activations, torch.randint(10, (row_count,), generator=generator)
+
+    return make_reference_batch
