@@ -1,24 +1,65 @@
-"""What a version holds about the replay cache."""
+"""What a version holds about the replay cache, and the command that changes it."""
 
 import msgspec
 
 
-class BlockRef(msgspec.Struct, frozen=True):
-    """A block that a majority of the servers has fsynced."""
+class BlockRef(msgspec.Struct, frozen=True, array_like=True):
+    """The first `row_count` rows of a block that a majority of the servers has fsynced.
+
+    `step_id` is the owner's step that supplied the newest row. It orders the owner's blocks.
+    """
 
     block_id: str
+    key_id: str
+    step_id: int
     row_count: int
     byte_count: int
 
+    @property
+    def row_size(self) -> int:
+        return self.byte_count // self.row_count
 
-class CacheEntry(msgspec.Struct, frozen=True):
-    """One client's listed blocks, oldest first."""
+
+class Erasure(msgspec.Struct, frozen=True):
+    """A server's statement that it has destroyed a client's key shares and blocks."""
+
+    server_index: int
+    erased_at: float
+
+
+class CacheEntry(msgspec.Struct, frozen=True, omit_defaults=True):
+    """One client's listed blocks, oldest first, with their totals.
+
+    No block up to `evicted_step_id` is listed again. After a leave only `erasures` remains.
+    """
 
     blocks: tuple[BlockRef, ...] = ()
+    row_count: int = 0
+    byte_count: int = 0
+    evicted_step_id: int = 0
+    erasures: tuple[Erasure, ...] = ()
 
 
 class CacheCommand(msgspec.Struct, frozen=True, tag=True):
-    """A request to list a block."""
+    """A request to list a block, to unlist blocks that no server has, or to record an erasure."""
 
     client: str
-    block: BlockRef
+    block: BlockRef | None = None
+    lost_block_ids: tuple[str, ...] = ()
+    erasure: Erasure | None = None
+
+
+class ErasureReport(msgspec.Struct, frozen=True):
+    """The receipt of a leave, and the result of an audit. Times are Unix seconds.
+
+    `left_at` is None for a client that has not left. `unrecoverable_at` is None while the servers
+    in `pending_servers` could still rebuild a key.
+    """
+
+    name: str
+    version: int
+    cached_samples: int
+    left_at: float | None
+    unrecoverable_at: float | None
+    erased_servers: dict[str, float]
+    pending_servers: tuple[str, ...]
