@@ -1,7 +1,11 @@
 """The task file: what is trained, and the settings of merging and replay."""
 
+import importlib
+import operator
+import sys
+from collections.abc import Callable
 from pathlib import Path
-from typing import Annotated, Literal
+from typing import Annotated, Any, Literal, cast
 
 import msgspec
 from msgspec import Meta
@@ -9,8 +13,9 @@ from msgspec import Meta
 from cutlayer.protocol.errors import ConfigurationError
 
 PositiveInt = Annotated[int, Meta(gt=0)]
-PositiveFloat = Annotated[float, Meta(gt=0)]
-NonNegativeFloat = Annotated[float, Meta(ge=0)]
+PositiveFloat = Annotated[float, Meta(gt=0, le=1e38)]
+NonNegativeFloat = Annotated[float, Meta(ge=0, le=1e38)]
+Limit = Annotated[float, Meta(gt=0)]  # `inf` turns the limit off.
 
 
 class Settings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -26,10 +31,16 @@ class TaskSettings(Settings, frozen=True):
     loss: str = "cross_entropy"
     initial_weights: str | None = None
     max_batch_size: PositiveInt = 512
-    max_activation: PositiveFloat = 1e6
+    max_activation: Limit = 1e6
+    max_label_values: PositiveInt = 4096
+    balance_labels: bool = True
     class_names: tuple[str, ...] = ()
 
     def __post_init__(self) -> None:
+        if self.loss not in ("cross_entropy", "multilabel") and ":" not in self.loss:
+            raise ValueError(
+                f'loss is {self.loss!r}; use "cross_entropy", "multilabel" or "module:function"'
+            )
         if self.class_names and len(self.class_names) != self.class_count:
             raise ValueError(
                 f"class_names has {len(self.class_names)} names; class_count is {self.class_count}"
@@ -49,9 +60,9 @@ class MergeSettings(Settings, frozen=True):
     rule: Literal["muon", "mean", "sum"] = "muon"
     learning_rate: PositiveFloat = 1e-3
     local_learning_rate: NonNegativeFloat = 0.1
-    max_gradient_norm: PositiveFloat = 2.0
+    max_gradient_norm: Limit = 2.0
     weight_decay: NonNegativeFloat = 0.01
-    max_write_mib_per_second: PositiveFloat = 32.0
+    max_write_mib_per_second: Limit = 32.0
 
 
 class ReplaySettings(Settings, frozen=True):
@@ -60,6 +71,7 @@ class ReplaySettings(Settings, frozen=True):
     ratio: Annotated[float, Meta(ge=0, le=4)] = 0.25
     budget_mib: PositiveFloat = 4096.0
     max_samples_per_client: PositiveInt = 128
+    max_replication_mib_per_second: PositiveFloat = 10.0
 
 
 class Task(Settings, frozen=True):
@@ -80,3 +92,31 @@ def load_task(path: Path = REFERENCE_TASK_FILE) -> Task:
         return msgspec.toml.decode(path.read_text(encoding="utf-8-sig"), type=Task)
     except (OSError, UnicodeError, msgspec.DecodeError) as error:
         raise ConfigurationError(f"task file {path}: {error}") from error
+
+
+def import_function(key: str, reference: str, task_directory: Path) -> Callable[..., Any]:
+    """Import the "module:function" that the setting `key` names. Raises ConfigurationError.
+
+    The module is searched for in `task_directory`, then on the Python path.
+    """
+    module_name, _, function_name = reference.partition(":")
+    directory = str(task_directory.resolve())
+    if directory in sys.path:
+        sys.path.remove(directory)
+    sys.path.insert(0, directory)
+    importlib.invalidate_caches()
+    # A process that handles several tasks may have imported this name from another directory.
+    source_file = Path(directory, f"{module_name}.py")
+    imported_file = getattr(sys.modules.get(module_name), "__file__", None)
+    if imported_file and source_file.is_file() and imported_file != str(source_file):
+        del sys.modules[module_name]
+    try:
+        function = operator.attrgetter(function_name)(importlib.import_module(module_name))
+    except Exception as error:
+        raise ConfigurationError(
+            f'{key} is {reference!r}, which failed to import: {error!r}; name a "module:function" '
+            f"in {directory} or on the Python path"
+        ) from error
+    if not callable(function):
+        raise ConfigurationError(f"{key} is {reference!r}, which is not callable; name a function")
+    return cast(Callable[..., Any], function)

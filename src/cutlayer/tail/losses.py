@@ -1,0 +1,146 @@
+"""The losses of a task: on live batches, and per row on replayed ones."""
+
+from abc import ABC, abstractmethod
+from collections.abc import Callable
+from pathlib import Path
+
+import torch
+from torch import Tensor
+from torch.nn import functional
+
+from cutlayer.protocol.task import Task, import_function
+
+LabelCounts = tuple[int, ...]
+
+TEMPERATURE = 2.0
+MAX_POSITIVE_WEIGHT = 20.0
+
+
+class Loss(ABC):
+    """A task's loss. Label counts are one client's totals, with the current batch included."""
+
+    def add_label_counts(self, label_counts: LabelCounts, labels: Tensor) -> LabelCounts:
+        """Return `label_counts`, which is empty for a new client, plus those of `labels`."""
+        batch_counts = self.count_labels(labels)
+        previous_counts = label_counts or (0,) * len(batch_counts)
+        return tuple(map(sum, zip(previous_counts, batch_counts, strict=True)))
+
+    @abstractmethod
+    def count_labels(self, labels: Tensor) -> list[int]: ...
+
+    @abstractmethod
+    def compute(self, outputs: Tensor, labels: Tensor, label_counts: Tensor) -> Tensor:
+        """Return the scalar loss of a live batch."""
+
+    @abstractmethod
+    def compute_distillation(self, outputs: Tensor, teacher_outputs: Tensor) -> Tensor:
+        """Return each row's distance from the teacher."""
+
+    @abstractmethod
+    def compute_soft_label_loss(
+        self, outputs: Tensor, targets: Tensor, label_counts: Tensor
+    ) -> Tensor:
+        """Return each row's loss on mixed labels. `label_counts` has one row per output row."""
+
+
+class CrossEntropyLoss(Loss):
+    """Cross-entropy on logits offset by the client's log label frequencies.
+
+    The offset explains each client's label mix, so the shared tail need not learn any.
+    Label counts hold one count per class.
+    """
+
+    def __init__(self, class_count: int, balance_labels: bool) -> None:
+        self._class_count = class_count
+        self._balance_labels = balance_labels
+
+    def count_labels(self, labels: Tensor) -> list[int]:
+        return torch.bincount(labels, minlength=self._class_count).tolist()
+
+    def compute(self, outputs: Tensor, labels: Tensor, label_counts: Tensor) -> Tensor:
+        return functional.cross_entropy(self._add_offset(outputs, label_counts), labels)
+
+    def compute_distillation(self, outputs: Tensor, teacher_outputs: Tensor) -> Tensor:
+        student = functional.log_softmax(outputs / TEMPERATURE, dim=1)
+        teacher = functional.log_softmax(teacher_outputs / TEMPERATURE, dim=1)
+        return TEMPERATURE**2 * (teacher.exp() * (teacher - student)).sum(dim=1)
+
+    def compute_soft_label_loss(
+        self, outputs: Tensor, targets: Tensor, label_counts: Tensor
+    ) -> Tensor:
+        logits = self._add_offset(outputs, label_counts)
+        return functional.cross_entropy(logits, targets, reduction="none")
+
+    def _add_offset(self, outputs: Tensor, label_counts: Tensor) -> Tensor:
+        if not self._balance_labels:
+            return outputs
+        return outputs + label_counts.log1p().log_softmax(dim=-1)
+
+
+class MultilabelLoss(Loss):
+    """Binary cross-entropy, averaged over known labels, with rare positives weighted up.
+
+    Label counts hold the positives of each finding, followed by the negatives of each.
+    """
+
+    def __init__(self, balance_labels: bool) -> None:
+        self._max_positive_weight = MAX_POSITIVE_WEIGHT if balance_labels else 1.0
+
+    def count_labels(self, labels: Tensor) -> list[int]:
+        return torch.cat([labels == 1, labels == 0], dim=1).sum(dim=0).tolist()
+
+    def compute(self, outputs: Tensor, labels: Tensor, label_counts: Tensor) -> Tensor:
+        known_count = (labels >= 0).sum().clamp(min=1)
+        return self._compute_terms(outputs, labels, label_counts).sum() / known_count
+
+    def compute_distillation(self, outputs: Tensor, teacher_outputs: Tensor) -> Tensor:
+        cross_entropy = functional.binary_cross_entropy_with_logits(
+            outputs / TEMPERATURE, (teacher_outputs / TEMPERATURE).sigmoid(), reduction="none"
+        )
+        return TEMPERATURE**2 * cross_entropy.mean(dim=1)
+
+    def compute_soft_label_loss(
+        self, outputs: Tensor, targets: Tensor, label_counts: Tensor
+    ) -> Tensor:
+        return self._compute_terms(outputs, targets, label_counts).mean(dim=1)
+
+    def _compute_terms(self, outputs: Tensor, targets: Tensor, label_counts: Tensor) -> Tensor:
+        positives, negatives = (label_counts + 1).chunk(2, dim=-1)
+        return functional.binary_cross_entropy_with_logits(
+            outputs,
+            targets.clamp(min=0),
+            weight=(targets >= 0).float(),
+            pos_weight=(negatives / positives).clamp(1.0, self._max_positive_weight),
+            reduction="none",
+        )
+
+
+class CustomLoss(Loss):
+    """The user's function, as it is. Replay matches the teacher's outputs by squared error."""
+
+    def __init__(self, function: Callable[[Tensor, Tensor], Tensor]) -> None:
+        self._function = function
+
+    def count_labels(self, labels: Tensor) -> list[int]:
+        return []
+
+    def compute(self, outputs: Tensor, labels: Tensor, label_counts: Tensor) -> Tensor:
+        return self._function(outputs, labels.clone())
+
+    def compute_distillation(self, outputs: Tensor, teacher_outputs: Tensor) -> Tensor:
+        return (outputs - teacher_outputs).square().reshape(len(outputs), -1).mean(dim=1)
+
+    def compute_soft_label_loss(
+        self, outputs: Tensor, targets: Tensor, label_counts: Tensor
+    ) -> Tensor:
+        return outputs.new_zeros(len(outputs))
+
+
+def create_loss(task: Task, task_directory: Path) -> Loss:
+    """Return the loss that the task names. Raises ConfigurationError."""
+    settings = task.task
+    if settings.loss == "cross_entropy":
+        return CrossEntropyLoss(settings.class_count, settings.balance_labels)
+    if settings.loss == "multilabel":
+        return MultilabelLoss(settings.balance_labels)
+    return CustomLoss(import_function("loss", settings.loss, task_directory))

@@ -1,0 +1,42 @@
+"""Replayed rows, and the distillation loss on them."""
+
+from dataclasses import dataclass
+
+import torch
+from torch import Tensor
+
+from cutlayer.tail.losses import Loss
+
+LABEL_WEIGHT = 0.25
+
+
+@dataclass(frozen=True)
+class ReplayBatch:
+    """R cached rows. All tensors are float32.
+
+    Attributes:
+        activations: (R, *activation_shape).
+        teacher_outputs: the committed tail's outputs when each row was admitted.
+        targets: (R, class_count) soft labels; negative where a multilabel finding is unknown.
+            A custom loss ignores them.
+        owner_label_counts: (R, K), the label counts of each row's client, as the ledger holds
+            them. A custom loss ignores them.
+        weights: (R,), the final multiplier of each row's loss. They are on the scale of a live
+            batch of `REFERENCE_BATCH_SIZE` rows, whose weights sum to 1.
+    """
+
+    activations: Tensor
+    teacher_outputs: Tensor
+    targets: Tensor
+    owner_label_counts: Tensor
+    weights: Tensor
+
+
+def compute_replay_loss(loss: Loss, outputs: Tensor, replay: ReplayBatch) -> Tensor:
+    """Return the weighted sum over rows of the distillation term and the label term."""
+    device = outputs.device
+    distillation = loss.compute_distillation(outputs, replay.teacher_outputs.to(device))
+    label_loss = loss.compute_soft_label_loss(
+        outputs, replay.targets.to(device), replay.owner_label_counts.to(device)
+    )
+    return torch.dot(replay.weights.to(device), distillation + LABEL_WEIGHT * label_loss)
