@@ -24,6 +24,7 @@ class ClientRecord(msgspec.Struct, frozen=True):
     key_fingerprint: str
     changed_at: float
     certificate_expires_at: float = 0.0
+    invitation_digest: str = ""
 
 
 class InvitationRecord(msgspec.Struct, frozen=True):

@@ -1,0 +1,232 @@
+"""A node's copy of the versions: it fsyncs candidates, applies commits and catches up."""
+
+from collections import deque
+from collections.abc import Callable, Iterable, Mapping
+
+from cutlayer.commit.actions import Context, Swap, Write, WriteDelta, WriteSnapshot
+from cutlayer.commit.log import CommitRecord
+from cutlayer.commit.messages import Fetch, Synced, Transfer
+from cutlayer.commit.version import Candidate, Version, apply_delta
+
+MAX_PENDING_WRITES = 8
+MAX_CANDIDATES = 32
+MAX_HISTORY_BYTES = 16 << 20
+MAX_HISTORY_LENGTH = 64
+DELTAS_PER_SNAPSHOT = 100
+FETCH_DELAY_SECONDS = 0.25
+FETCH_RETRY_SECONDS = 0.5
+
+
+class Chain:
+    """The latest committed version that this node has, and the candidates that may follow it.
+
+    Invariants:
+    - Only a commit record, or a delta that names it as its parent, proves a version committed.
+    - A candidate is acknowledged only after it and all its ancestors are fsynced.
+    - A written candidate is deleted only after a commit record has ruled it out.
+    """
+
+    def __init__(self, context: Context, version: Version, stored: Iterable[Candidate]) -> None:
+        self.version = version
+        self.record = CommitRecord(0, 0, b"", -1)
+        self.alarm = ""
+        self._context = context
+        self._candidates: dict[bytes, Candidate] = {}
+        self._results: dict[bytes, Version] = {}
+        self._committed_digests: dict[int, bytes] = {}
+        self._history: deque[Candidate] = deque(maxlen=MAX_HISTORY_LENGTH)
+        self._written: set[bytes] = set()
+        self._synced: set[bytes] = set()
+        self._proposal: tuple[int, bytes] | None = None
+        self._pending_write_count = 0
+        # Files found at start-up may never have been fsynced, so they prove nothing.
+        self._has_gap_on_disk = True
+        self._deltas_until_snapshot = DELTAS_PER_SNAPSHOT
+        self._fetch_at: float | None = None
+        self._fetch_count = 0
+        self._lag_target = (0, 0.0)
+        for candidate in stored:
+            self._add_candidate(candidate)
+        self._advance()
+
+    @property
+    def is_current(self) -> bool:
+        return self.version.digest == self.record.digest
+
+    @property
+    def lag_seconds(self) -> float:
+        """How long this node has known of a committed version that it still lacks."""
+        number, time = self._lag_target
+        return self._context.now - time if self.version.number < number else 0.0
+
+    def swap(self, new: CommitRecord, on_result: Callable[[CommitRecord | None], None]) -> None:
+        """Replace the known record with `new`. Passing the known record reads the register."""
+        self._context.actions.append(Swap(self.record, new, self.version.number, on_result))
+
+    def learn_record(self, record: CommitRecord) -> None:
+        if (record.epoch, record.number) <= (self.record.epoch, self.record.number):
+            return
+        self.record = record
+        self._learn_commit(record.number, record.digest)
+        self._advance()
+
+    def accept_proposal(
+        self, sender: int, candidate: Candidate, result: Version | None = None
+    ) -> None:
+        """Fsync and acknowledge `candidate`. The coordinator passes the `result` that it has."""
+        if self._is_ruled_out(candidate):
+            return
+        self._add_candidate(candidate)
+        if result is not None:
+            self._results[candidate.digest] = result
+        self._proposal = (sender, candidate.digest)
+        self._advance()
+
+    def finish_write(self, write: Write) -> None:
+        self._pending_write_count -= 1
+        if isinstance(write, WriteDelta) and write.candidate.digest in self._candidates:
+            self._synced.add(write.candidate.digest)
+        self._advance()
+
+    def answer_fetch(self, sender: int, fetch: Fetch) -> None:
+        deltas = [candidate for candidate in self._history if candidate.delta.number > fetch.number]
+        snapshot = None
+        if len(deltas) < self.version.number - fetch.number or (
+            sum(len(candidate.encoded) for candidate in deltas)
+            > sum(map(len, self.version.tensors.values()))
+        ):
+            snapshot, deltas = self.version, []
+        if fetch.target in self._candidates:
+            deltas.append(self._candidates[fetch.target])
+        if snapshot or deltas:
+            encoded_deltas = tuple(candidate.encoded for candidate in deltas)
+            self._context.send(Transfer(snapshot, encoded_deltas), sender)
+
+    def accept_transfer(self, transfer: Transfer) -> None:
+        if transfer.snapshot and transfer.snapshot.number > self.version.number:
+            self._set_version(transfer.snapshot)
+            self._history.clear()
+            self._has_gap_on_disk = True
+        for encoded in transfer.encoded_deltas:
+            self._add_candidate(Candidate.decode(encoded))
+        self._advance()
+
+    def fetch_missing(self, peer_numbers: Mapping[int, int]) -> None:
+        """Ask a peer for the committed versions that are overdue, given the peers' versions."""
+        now = self._context.now
+        if not self._committed_digests or not peer_numbers:
+            self._fetch_at = None
+        elif self._fetch_at is None:
+            self._fetch_at = now + FETCH_DELAY_SECONDS
+        elif now >= self._fetch_at:
+            # The coordinator's link is the busiest, so it is asked last. After a restart of the
+            # whole cluster no peer is ahead, and the version is a candidate on some of them.
+            ahead = [peer for peer, number in peer_numbers.items() if number > self.version.number]
+            sources = sorted(
+                ahead or peer_numbers, key=lambda peer: peer == self.record.coordinator
+            )
+            fetch = Fetch(
+                self.version.number, self._committed_digests[max(self._committed_digests)]
+            )
+            self._context.send(fetch, sources[self._fetch_count % len(sources)])
+            self._fetch_count += 1
+            self._fetch_at = now + FETCH_RETRY_SECONDS
+
+    def _learn_commit(self, number: int, digest: bytes) -> None:
+        if number > self.version.number:
+            self._committed_digests[number] = digest
+            if len(self._committed_digests) > 2 * MAX_HISTORY_LENGTH + DELTAS_PER_SNAPSHOT:
+                del self._committed_digests[sorted(self._committed_digests)[-2]]
+        elif number == self.version.number and digest != self.version.digest:
+            self.alarm = f"two different versions are numbered {number}"
+
+    def _add_candidate(self, candidate: Candidate) -> None:
+        self._learn_commit(candidate.delta.number - 1, candidate.delta.parent)
+        self._candidates.setdefault(candidate.digest, candidate)
+
+    def _is_ruled_out(self, candidate: Candidate) -> bool:
+        number = candidate.delta.number
+        if number <= self.version.number:
+            return True
+        if number in self._committed_digests:
+            return self._committed_digests[number] != candidate.digest
+        return candidate.delta.epoch < self.record.epoch and number > self.record.number
+
+    def _advance(self) -> None:
+        while candidate := self._candidates.get(
+            self._committed_digests.get(self.version.number + 1, b"")
+        ):
+            self._write(candidate)
+            self._has_gap_on_disk |= candidate.digest not in self._written
+            self._set_version(self._compute_result(candidate))
+            self._history.append(candidate)
+        while sum(len(candidate.encoded) for candidate in self._history) > MAX_HISTORY_BYTES:
+            self._history.popleft()
+        self._discard_candidates()
+        if self.version.number >= self._lag_target[0]:
+            self._lag_target = (self.record.number, self._context.now)
+        self._write_snapshot_if_due()
+        self._acknowledge_proposal()
+
+    def _compute_result(self, candidate: Candidate) -> Version:
+        if candidate.digest not in self._results:
+            rule = self._context.merge_rule
+            self._results[candidate.digest] = apply_delta(self.version, candidate, rule)
+        return self._results[candidate.digest]
+
+    def _set_version(self, version: Version) -> None:
+        self.version = version
+        self._committed_digests = {
+            number: digest
+            for number, digest in self._committed_digests.items()
+            if number > version.number
+        }
+        self._fetch_at = None
+        self._fetch_count = 0
+
+    def _discard_candidates(self) -> None:
+        for digest, candidate in list(self._candidates.items()):
+            is_surplus = (
+                len(self._candidates) > MAX_CANDIDATES
+                and candidate.delta.number > self.version.number + 1
+                and candidate.delta.number < self.record.number
+            )
+            if is_surplus or self._is_ruled_out(candidate):
+                del self._candidates[digest]
+                self._results.pop(digest, None)
+                self._written.discard(digest)
+                self._synced.discard(digest)
+
+    def _write(self, candidate: Candidate) -> None:
+        """Queue a write. A disk that has fallen behind skips deltas and gets a snapshot later."""
+        if (
+            candidate.digest not in self._written
+            and not self._has_gap_on_disk
+            and self._pending_write_count < MAX_PENDING_WRITES
+        ):
+            self._written.add(candidate.digest)
+            self._pending_write_count += 1
+            self._deltas_until_snapshot -= 1
+            self._context.actions.append(WriteDelta(candidate))
+
+    def _write_snapshot_if_due(self) -> None:
+        is_due = self._has_gap_on_disk or self._deltas_until_snapshot <= 0
+        if is_due and not self._pending_write_count and self.record.epoch and self.is_current:
+            self._context.actions.append(WriteSnapshot(self.version, frozenset(self._candidates)))
+            self._pending_write_count += 1
+            self._has_gap_on_disk = False
+            # Nodes use different periods, so that a majority rarely writes snapshots at once.
+            self._deltas_until_snapshot = DELTAS_PER_SNAPSHOT + self._context.index
+
+    def _acknowledge_proposal(self) -> None:
+        if self._proposal is None:
+            return
+        sender, digest = self._proposal
+        candidate = self._candidates.get(digest)
+        if candidate is None or candidate.delta.parent != self.version.digest:
+            return
+        self._write(candidate)
+        self._compute_result(candidate)
+        if digest in self._synced:
+            self._proposal = None
+            self._context.send(Synced(digest), sender)

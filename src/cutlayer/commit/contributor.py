@@ -1,0 +1,127 @@
+"""A node's contributions: it sums trained steps, submits them in order and learns their fate."""
+
+from collections import deque
+from dataclasses import dataclass, field
+
+import numpy as np
+from numpy.typing import NDArray
+
+from cutlayer.commit.actions import Context, Refuse, ResetReplicas
+from cutlayer.commit.ledger import Step
+from cutlayer.commit.messages import Command, Contribution
+from cutlayer.commit.version import Cursor, Delta, Version
+from cutlayer.protocol.errors import OutcomeUnknownError, UnavailableError
+
+RESEND_SECONDS = 1.0
+NONCE_BITS = 24
+
+
+@dataclass
+class _Open:
+    request_ids: list[int] = field(default_factory=list)
+    steps: list[Step] = field(default_factory=list)
+    commands: list[Command] = field(default_factory=list)
+    replicas: set[int] = field(default_factory=set)
+    gradient_sum: NDArray[np.float32] | None = None
+
+
+class Contributor:
+    """`nonce` is random for each process, so that a restarted node never reuses an incarnation."""
+
+    def __init__(self, context: Context, nonce: int) -> None:
+        self._context = context
+        self._nonce = nonce % (1 << NONCE_BITS)
+        self.incarnation = (1 << NONCE_BITS) | self._nonce
+        self._sequence = 0
+        self._proposed_sequence = 0
+        self._open = _Open()
+        self._submitted: deque[tuple[Contribution, list[int]]] = deque()
+        self._sent_epoch = 0
+        self._resend_at = 0.0
+        self._cut_at = 0.0
+
+    @property
+    def has_work(self) -> bool:
+        return bool(self._submitted or self._open.request_ids)
+
+    def add_step(
+        self, request_id: int, step: Step, slot: NDArray[np.float32], replica: int
+    ) -> None:
+        if self._open.gradient_sum is None:
+            self._open.gradient_sum = slot.copy()
+        else:
+            self._open.gradient_sum += slot
+        self._open.request_ids.append(request_id)
+        self._open.steps.append(step)
+        self._open.replicas.add(replica)
+
+    def add_command(self, request_id: int, command: Command) -> None:
+        self._open.request_ids.append(request_id)
+        self._open.commands.append(command)
+
+    def observe_proposal(self, delta: Delta, cut_delay: float) -> None:
+        self._cut_at = self._context.now + cut_delay
+        cursor = delta.cursors.get(self._context.index)
+        if cursor and cursor.incarnation == self.incarnation:
+            self._proposed_sequence = max(self._proposed_sequence, cursor.sequence)
+
+    def take_merged(self, version: Version) -> list[int]:
+        """Return the requests that `version` includes and that were not returned before."""
+        cursor = version.cursors.get(self._context.index, Cursor())
+        request_ids: list[int] = []
+        while (
+            self._submitted
+            and cursor.incarnation == self.incarnation
+            and self._submitted[0][0].sequence <= cursor.sequence
+        ):
+            request_ids += self._submitted.popleft()[1]
+            self._proposed_sequence = max(self._proposed_sequence, cursor.sequence)
+            self._resend_at = self._context.now + RESEND_SECONDS
+        return request_ids
+
+    def is_superseded(self, version: Version) -> bool:
+        return version.cursors.get(self._context.index, Cursor()).incarnation > self.incarnation
+
+    def reset(self, version: Version, reason: str) -> None:
+        """Start a new incarnation. What was submitted may still be merged; the rest is not."""
+        actions = self._context.actions
+        for _, request_ids in self._submitted:
+            error = OutcomeUnknownError(f"the outcome is unknown: {reason}; send the same again")
+            actions.extend(Refuse(request_id, error) for request_id in request_ids)
+        for request_id in self._open.request_ids:
+            actions.append(Refuse(request_id, UnavailableError(f"not applied: {reason}")))
+        actions.append(ResetReplicas(reason))
+        cursor = version.cursors.get(self._context.index, Cursor())
+        counter = max(self.incarnation, cursor.incarnation) >> NONCE_BITS
+        self.incarnation = ((counter + 1) << NONCE_BITS) | self._nonce
+        self._sequence = self._proposed_sequence = 0
+        self._open = _Open()
+        self._submitted.clear()
+
+    def submit(self, coordinator: int, epoch: int) -> None:
+        """Resend what may be lost, and cut a contribution once the previous one is proposed."""
+        now = self._context.now
+        if epoch != self._sent_epoch or now >= self._resend_at:
+            for contribution, _ in self._submitted:
+                self._context.send(contribution, coordinator)
+            self._sent_epoch = epoch
+            self._resend_at = now + RESEND_SECONDS
+        is_due = self._proposed_sequence == self._sequence and now >= self._cut_at
+        if is_due and self._open.request_ids:
+            self._context.send(self._cut(), coordinator)
+            self._resend_at = now + RESEND_SECONDS
+
+    def _cut(self) -> Contribution:
+        cut, self._open = self._open, _Open()
+        self._sequence += 1
+        rule = self._context.merge_rule
+        contribution = Contribution(
+            incarnation=self.incarnation,
+            sequence=self._sequence,
+            steps=tuple(cut.steps),
+            commands=tuple(cut.commands),
+            gradient_sum=b"" if cut.gradient_sum is None else rule.encode_sum(cut.gradient_sum),
+            replica_count=len(cut.replicas),
+        )
+        self._submitted.append((contribution, cut.request_ids))
+        return contribution

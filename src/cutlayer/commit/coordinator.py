@@ -1,0 +1,204 @@
+"""The coordinator of one epoch: it checks contributions, and commits one version at a time."""
+
+from collections import defaultdict
+from collections.abc import Container
+from dataclasses import dataclass, field
+from functools import partial
+
+from msgspec.structs import replace
+
+from cutlayer.commit.actions import Context, MergeResult, RunMerge
+from cutlayer.commit.chain import Chain
+from cutlayer.commit.claims import ClaimTable, Holder
+from cutlayer.commit.ledger import EMPTY_ENTRY
+from cutlayer.commit.log import CommitRecord
+from cutlayer.commit.messages import (
+    ClaimRelease,
+    ClaimRequest,
+    Committed,
+    Contribution,
+    Proposal,
+    Rejection,
+)
+from cutlayer.commit.round import merge_round
+from cutlayer.commit.version import Candidate, Cursor
+
+PROPOSAL_RETRY_SECONDS = 1.0
+SWAP_RETRY_SECONDS = 0.02
+MAX_SWAP_SECONDS = 1.5
+WRITE_BURST_SECONDS = 1.0
+
+
+@dataclass
+class _Round:
+    contributions: list[tuple[int, Contribution]]
+    clients: set[str]
+    candidate: Candidate | None = None
+    proposed_at: float = 0.0
+    synced_nodes: set[int] = field(default_factory=set)
+    first_swap_at: float | None = None
+    next_swap_at: float | None = 0.0
+
+
+class Coordinator:
+    """Lives as long as this node leads `epoch`."""
+
+    def __init__(self, context: Context, chain: Chain, epoch: int) -> None:
+        self.epoch = epoch
+        self._context = context
+        self._chain = chain
+        self._claims = ClaimTable(context, epoch, self._get_claim_number)
+        self._incarnations: dict[int, int] = defaultdict(int)
+        self._queues: dict[int, dict[int, Contribution]] = defaultdict(dict)
+        self._round: _Round | None = None
+        self._next_merge_at = 0.0
+
+    @property
+    def is_stalled(self) -> bool:
+        """Whether the commit log has not answered for so long that another node should try."""
+        started_at = self._round.first_swap_at if self._round else None
+        return started_at is not None and self._context.now - started_at > MAX_SWAP_SECONDS
+
+    def accept_contribution(self, node: int, contribution: Contribution) -> None:
+        if self._observe_incarnation(node, contribution.incarnation):
+            self._queues[node][contribution.sequence] = contribution
+
+    def accept_claim_message(
+        self, node: int, message: ClaimRequest | ClaimRelease, live_nodes: Container[int]
+    ) -> None:
+        if message.epoch == self.epoch and self._observe_incarnation(node, message.incarnation):
+            holder = Holder(node, message.incarnation)
+            if isinstance(message, ClaimRequest):
+                self._claims.request(message.client, holder, live_nodes)
+            else:
+                self._claims.release(message.client, holder)
+
+    def accept_synced(self, node: int, digest: bytes) -> None:
+        if self._round and self._round.candidate and self._round.candidate.digest == digest:
+            self._round.synced_nodes.add(node)
+
+    def advance(self) -> None:
+        """Take the next step of the current round, or start one."""
+        now, current = self._context.now, self._round
+        if current and current.candidate and self._chain.version.digest == current.candidate.digest:
+            self._context.send(Committed(self._chain.record), *self._context.peers)
+            current = self._round = None
+        if current is None:
+            if self._chain.is_current and now >= self._next_merge_at:
+                self._start_round()
+        elif current.candidate is None:
+            return
+        elif len(current.synced_nodes) >= self._context.majority:
+            if current.next_swap_at is not None and now >= current.next_swap_at:
+                self._commit(current, current.candidate)
+        elif now - current.proposed_at > PROPOSAL_RETRY_SECONDS:
+            self._propose(current, current.candidate)
+
+    def _get_claim_number(self, client: str) -> int:
+        return self._chain.record.number + bool(self._round and client in self._round.clients)
+
+    def _observe_incarnation(self, node: int, incarnation: int) -> bool:
+        """Void the node's older incarnations. Return False if `incarnation` is one of them."""
+        if incarnation < self._incarnations[node]:
+            self._context.send(Rejection(incarnation, "its incarnation is void"), node)
+            return False
+        if incarnation > self._incarnations[node]:
+            self._set_incarnation(node, incarnation)
+        return True
+
+    def _set_incarnation(self, node: int, incarnation: int) -> None:
+        self._incarnations[node] = incarnation
+        self._queues[node].clear()
+        self._claims.release_node(node)
+
+    def _reject(self, node: int, incarnation: int, reason: str) -> None:
+        self._context.send(Rejection(incarnation, reason), node)
+        if incarnation == self._incarnations[node]:
+            self._set_incarnation(node, incarnation + 1)
+
+    def _start_round(self) -> None:
+        new_round = _Round([], set())
+        for node, queue in self._queues.items():
+            if queue:
+                self._take_contributions(node, queue, new_round)
+        if new_round.contributions:
+            self._round = new_round
+            compute = partial(
+                merge_round,
+                self._chain.version,
+                self.epoch,
+                new_round.contributions,
+                self._context.merge_rule,
+                self._context.update_cache,
+            )
+            self._context.actions.append(RunMerge(compute, partial(self._finish_merge, new_round)))
+
+    def _take_contributions(
+        self, node: int, queue: dict[int, Contribution], new_round: _Round
+    ) -> None:
+        holder = Holder(node, self._incarnations[node])
+        cursor = self._chain.version.cursors.get(node, Cursor())
+        if holder.incarnation < cursor.incarnation:
+            self._reject(node, holder.incarnation, "a later incarnation was merged")
+            return
+        sequence = cursor.sequence if holder.incarnation == cursor.incarnation else 0
+        for merged_sequence in [queued for queued in queue if queued <= sequence]:
+            del queue[merged_sequence]
+        while contribution := queue.pop(sequence := sequence + 1, None):
+            if problem := self._find_problem(contribution, holder, new_round.clients):
+                self._reject(node, holder.incarnation, problem)
+                return
+            new_round.contributions.append((node, contribution))
+            new_round.clients.update(step.client for step in contribution.steps)
+
+    def _find_problem(self, contribution: Contribution, holder: Holder, taken: set[str]) -> str:
+        """Check the steps against the ledger. A node has one step per client in flight."""
+        version = self._chain.version
+        for step in contribution.steps:
+            last_step_id = version.ledger.get(step.client, EMPTY_ENTRY).step_id
+            record = version.clients.get(step.client)
+            if step.step_id != last_step_id + 1 or step.client in taken:
+                return f"step {step.step_id} of client {step.client!r} is a duplicate"
+            if record is None or record.state != "active":
+                return f"client {step.client!r} is not active"
+            if not self._claims.is_allowed(step.client, holder):
+                return f"another node holds the claim for client {step.client!r}"
+        return ""
+
+    def _finish_merge(self, current: _Round, result: MergeResult) -> None:
+        if self._chain.record.epoch != self.epoch:
+            return
+        if result is None:
+            for node, contribution in current.contributions:
+                self._reject(node, contribution.incarnation, "the merged weights are not finite")
+            self._round = None
+            return
+        candidate, version = result
+        current.candidate = candidate
+        # A token bucket bounds the bytes written to each disk, whatever the tail's size.
+        self._next_merge_at = (
+            max(self._next_merge_at, self._context.now - WRITE_BURST_SECONDS)
+            + len(candidate.encoded) / self._context.max_write_bytes_per_second
+        )
+        self._propose(current, candidate)
+        self._chain.accept_proposal(self._context.index, candidate, version)
+
+    def _propose(self, current: _Round, candidate: Candidate) -> None:
+        current.proposed_at = self._context.now
+        cut_delay = max(0.0, self._next_merge_at - self._context.now) / 2
+        recipients = [peer for peer in self._context.peers if peer not in current.synced_nodes]
+        self._context.send(Proposal(candidate.encoded, cut_delay), *recipients)
+
+    def _commit(self, current: _Round, candidate: Candidate) -> None:
+        def finish(result: CommitRecord | None) -> None:
+            # The chain has learned any result. An unknown outcome is resolved by swapping again.
+            current.next_swap_at = self._context.now + SWAP_RETRY_SECONDS
+
+        if current.first_swap_at is None:
+            current.first_swap_at = self._context.now
+        current.next_swap_at = None
+        record = self._chain.record
+        assert record.epoch == self.epoch and record.digest == candidate.delta.parent
+        self._chain.swap(
+            replace(record, number=candidate.delta.number, digest=candidate.digest), finish
+        )

@@ -1,0 +1,128 @@
+"""Failure detection, and the choice of when to raise the epoch. Safety depends on neither."""
+
+from msgspec.structs import replace
+
+from cutlayer.commit.actions import Context
+from cutlayer.commit.chain import Chain
+from cutlayer.commit.log import CommitRecord
+from cutlayer.commit.messages import Heartbeat
+
+HEARTBEAT_SECONDS = 0.1
+FAILURE_TIMEOUT_SECONDS = 0.6
+CAMPAIGN_STAGGER_SECONDS = 0.15
+SWAP_RETRY_SECONDS = 0.02
+
+
+class Election:
+    """Tracks the peers, and raises the epoch at start-up and when no coordinator is alive.
+
+    A starting node may have lost its disk, and with it candidates that it acknowledged. It votes
+    only after the epoch has risen, which voids those acknowledgements, and after it has the
+    version that the record then names.
+    """
+
+    def __init__(self, context: Context, chain: Chain) -> None:
+        self.heartbeats: dict[int, Heartbeat] = {}
+        self.leading_epoch: int | None = None
+        self.is_voting = False
+        self._context = context
+        self._chain = chain
+        self._heard_at: dict[int, float] = {}
+        self._start_epoch: int | None = None
+        self._start_number: int | None = None
+        self._next_swap_at: float | None = 0.0
+        self._vacancy: tuple[int, float] | None = None
+        self._connected: dict[int, Heartbeat] = {}
+
+    @property
+    def connected(self) -> dict[int, Heartbeat]:
+        """The latest heartbeats of the peers that this node hears, and that hear this node."""
+        return self._connected
+
+    @property
+    def has_majority(self) -> bool:
+        voter_count = sum(heartbeat.voting for heartbeat in self._connected.values())
+        return self.is_voting and voter_count + 1 >= self._context.majority
+
+    @property
+    def coordinator(self) -> int | None:
+        """The coordinator of the latest known epoch, if it is alive and connected."""
+        record = self._chain.record
+        if self.leading_epoch == record.epoch:
+            return self._context.index
+        heartbeat = self._connected.get(record.coordinator)
+        return record.coordinator if heartbeat and heartbeat.leading_epoch == record.epoch else None
+
+    def list_heard(self) -> tuple[int, ...]:
+        threshold = self._context.now - FAILURE_TIMEOUT_SECONDS
+        return tuple(peer for peer, time in self._heard_at.items() if time > threshold)
+
+    def accept_heartbeat(self, sender: int, heartbeat: Heartbeat) -> None:
+        self.heartbeats[sender] = heartbeat
+        self._heard_at[sender] = self._context.now
+        self._chain.learn_record(heartbeat.record)
+        self._update_connected()
+
+    def discount_stall(self, seconds: float) -> None:
+        """Do not hold against the peers a time in which this process did not run."""
+        for peer in self._heard_at:
+            self._heard_at[peer] += seconds
+
+    def tick(self, is_log_ready: bool) -> None:
+        self._update_connected()
+        record = self._chain.record
+        if self.leading_epoch != record.epoch or not self.has_majority or self._chain.alarm:
+            self.leading_epoch = None
+        may_swap = self._next_swap_at is not None and self._context.now >= self._next_swap_at
+        if not self.is_voting:
+            self._start_voting(may_swap and is_log_ready)
+        elif self._should_campaign() and may_swap:
+            self._swap(replace(record, epoch=record.epoch + 1, coordinator=self._context.index))
+
+    def _update_connected(self) -> None:
+        self._connected = {
+            peer: self.heartbeats[peer]
+            for peer in self.list_heard()
+            if self._context.index in self.heartbeats[peer].heard
+        }
+
+    def _start_voting(self, may_swap: bool) -> None:
+        record = self._chain.record
+        if self._start_epoch is not None and record.epoch > self._start_epoch:
+            if self._start_number is None:
+                self._start_number = record.number
+            self.is_voting = self._chain.version.number >= self._start_number
+        elif may_swap:
+            is_read = self._start_epoch is None
+            self._swap(record if is_read else replace(record, epoch=record.epoch + 1))
+
+    def _should_campaign(self) -> bool:
+        """Campaign only when a majority lacks a coordinator, so one bad link deposes nobody."""
+        context, record = self._context, self._chain.record
+        voters = [peer for peer, heartbeat in self._connected.items() if heartbeat.voting]
+        is_incumbent = record.coordinator == context.index
+        supporter_count = 1 + sum(
+            is_incumbent or not self._connected[peer].has_coordinator for peer in voters
+        )
+        if self.coordinator is not None or supporter_count < context.majority or self._chain.alarm:
+            self._vacancy = None
+            return False
+        if self._vacancy is None or self._vacancy[0] != record.epoch:
+            self._vacancy = (record.epoch, context.now)
+        if is_incumbent:
+            return True
+        rank = sum(peer < context.index for peer in voters) + 2 * (record.coordinator in voters)
+        return context.now >= self._vacancy[1] + rank * CAMPAIGN_STAGGER_SECONDS
+
+    def _swap(self, new: CommitRecord) -> None:
+        is_campaign = self.is_voting
+
+        def finish(result: CommitRecord | None) -> None:
+            self._next_swap_at = self._context.now + SWAP_RETRY_SECONDS * (result is None)
+            if result is not None and self._start_epoch is None:
+                self._start_epoch = result.epoch
+            if is_campaign and result == new == self._chain.record:
+                self.leading_epoch = new.epoch
+
+        self._next_swap_at = None
+        self._chain.swap(new, finish)

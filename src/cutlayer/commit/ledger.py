@@ -1,0 +1,66 @@
+"""The step ledger: one entry per client decides whether a step is new."""
+
+import msgspec
+
+from cutlayer.commit.version import Version
+from cutlayer.protocol.errors import AuthenticationError, StepConflictError, StepGapError
+from cutlayer.protocol.records import ClientRecord, Identity, LedgerEntry
+
+EMPTY_ENTRY = LedgerEntry()
+
+
+class Step(msgspec.Struct, frozen=True):
+    """A trained batch, as a contribution lists it."""
+
+    client: str
+    step_id: int
+    digest: bytes
+    row_count: int
+    label_counts: tuple[int, ...]
+    loss: float
+    clipped: bool
+    time: float
+
+
+def authenticate_client(version: Version, identity: Identity) -> ClientRecord:
+    """Return the registry entry of `identity`, in any state. Raises AuthenticationError."""
+    record = version.clients.get(identity.name)
+    if record is None or record.key_fingerprint != identity.key_fingerprint:
+        raise AuthenticationError(
+            f"the certificate of client {identity.name!r} is not in the registry; "
+            "ask the operator for a new invitation"
+        )
+    return record
+
+
+def require_active_client(version: Version, identity: Identity) -> None:
+    """Raise AuthenticationError unless `identity` is a client that may send batches."""
+    state = authenticate_client(version, identity).state
+    if state != "active":
+        problem = "has left the network" if state == "left" else "is suspended by the operator"
+        raise AuthenticationError(f"client {identity.name!r} {problem}")
+
+
+def is_new_step(entry: LedgerEntry, step_id: int, digest: bytes) -> bool:
+    """Return True for the next step and False for a resent one. Raises on a conflict or a gap."""
+    if step_id > entry.step_id + 1:
+        raise StepGapError(f"step_id is {step_id}; the next step_id is {entry.step_id + 1}")
+    if step_id == entry.step_id and digest != entry.digest:
+        raise StepConflictError(
+            f"step_id {step_id} was applied with another payload; "
+            f"the next step_id is {entry.step_id + 1}"
+        )
+    return step_id == entry.step_id + 1
+
+
+def record_step(entry: LedgerEntry, step: Step, batch_index: int) -> LedgerEntry:
+    return LedgerEntry(
+        step_id=step.step_id,
+        digest=step.digest,
+        label_counts=step.label_counts,
+        batch_index=batch_index,
+        sample_count=entry.sample_count + step.row_count,
+        clipped_count=entry.clipped_count + step.clipped,
+        loss=step.loss,
+        seen_at=step.time,
+    )

@@ -1,0 +1,240 @@
+"""One node's commit protocol, without sockets, disks or clocks.
+
+The driver passes each event to a method, and then carries out what `take_actions` returns, in
+order. It calls `tick` every few milliseconds. Production and the simulation use the same code.
+"""
+
+from collections.abc import Iterable
+
+import numpy as np
+from numpy.typing import NDArray
+
+from cutlayer.commit import messages
+from cutlayer.commit.actions import (
+    Action,
+    Context,
+    MergeResult,
+    Publish,
+    Refuse,
+    RunMerge,
+    Swap,
+    Write,
+)
+from cutlayer.commit.admission import Admission, Request
+from cutlayer.commit.chain import Chain
+from cutlayer.commit.contributor import Contributor
+from cutlayer.commit.coordinator import Coordinator
+from cutlayer.commit.election import HEARTBEAT_SECONDS, Election
+from cutlayer.commit.ledger import Step
+from cutlayer.commit.log import CommitRecord
+from cutlayer.commit.version import Candidate, Version
+from cutlayer.protocol.errors import UnavailableError
+
+FAILOVER_GRACE_SECONDS = 1.5
+MAX_LAG_SECONDS = 3.0
+MAX_TICK_GAP_SECONDS = 0.2
+
+
+class CommitMachine:
+    """`version` and `stored` come from the disk. `initial` is the commit log's first record.
+
+    `problem` is empty while the node takes requests, and otherwise says why it refuses them.
+    """
+
+    def __init__(
+        self,
+        context: Context,
+        initial: CommitRecord,
+        version: Version,
+        stored: Iterable[Candidate],
+        nonce: int,
+    ) -> None:
+        self.context = context
+        self.chain = Chain(context, version, stored)
+        self.chain.record = initial
+        self.election = Election(context, self.chain)
+        self.gauges: dict[str, float] = {}
+        self.problem = "this server is starting"
+        self._contributor = Contributor(context, nonce)
+        self._admission = Admission(context, self.chain)
+        self._coordinator: Coordinator | None = None
+        self._published: Version | None = None
+        self._coordinator_seen_at: float | None = None
+        self._ticked_at = context.now
+        self._heartbeat_at = context.now
+        self._announced: object = None
+        self._is_admission_stale = False
+
+    def tick(self, is_log_ready: bool = True) -> None:
+        """`is_log_ready` is False while this machine's etcd member may not vote."""
+        gap, self._ticked_at = self.context.now - self._ticked_at, self.context.now
+        if gap > MAX_TICK_GAP_SECONDS:
+            self.election.discount_stall(gap - MAX_TICK_GAP_SECONDS)
+        if self._coordinator and self._coordinator.is_stalled:
+            self.election.leading_epoch = None
+        self.election.tick(is_log_ready)
+        self.chain.fetch_missing(
+            {peer: heartbeat.number for peer, heartbeat in self.election.connected.items()}
+        )
+        self._is_admission_stale = True
+
+    def receive(self, sender: int, message: messages.Message) -> None:
+        match message:
+            case messages.Heartbeat():
+                self.election.accept_heartbeat(sender, message)
+            case messages.Proposal():
+                candidate = Candidate.decode(message.encoded_delta)
+                self._contributor.observe_proposal(candidate.delta, message.cut_delay)
+                self.chain.accept_proposal(sender, candidate)
+            case messages.Committed():
+                self.chain.learn_record(message.record)
+            case messages.Fetch():
+                self.chain.answer_fetch(sender, message)
+            case messages.Transfer():
+                self.chain.accept_transfer(message)
+            case messages.Rejection():
+                if message.incarnation == self._contributor.incarnation:
+                    self._reset(f"the coordinator rejected a contribution: {message.reason}")
+            case messages.ClaimGrant() | messages.ClaimRecall():
+                self._admission.accept_claim_message(message)
+                self._is_admission_stale = True
+            case messages.Contribution() if self._coordinator:
+                self._coordinator.accept_contribution(sender, message)
+            case messages.Synced() if self._coordinator:
+                self._coordinator.accept_synced(sender, message.digest)
+            case messages.ClaimRequest() | messages.ClaimRelease() if self._coordinator:
+                live_nodes = {self.context.index, *self.election.connected}
+                self._coordinator.accept_claim_message(sender, message, live_nodes)
+
+    def finish_write(self, write: Write) -> None:
+        self.chain.finish_write(write)
+
+    def finish_swap(self, swap: Swap, result: CommitRecord | None) -> None:
+        if result is not None:
+            if result.number < swap.known_number:
+                self.chain.alarm = (
+                    f"the commit log names version {result.number}, "
+                    f"but version {swap.known_number} was committed"
+                )
+            self.chain.learn_record(result)
+        swap.on_result(result)
+        self._is_admission_stale = True
+
+    def finish_merge(self, merge: RunMerge, result: MergeResult) -> None:
+        merge.on_result(result)
+        if result is not None:
+            self._contributor.observe_proposal(result[0].delta, 0.0)
+
+    def add_request(self, request: Request) -> None:
+        """Ask for admission. The answer is AllowTraining, AllowRead or Refuse."""
+        if not self._refuse_if_unavailable(request.request_id):
+            self._admission.add_request(request)
+
+    def add_step(
+        self, request_id: int, step: Step, slot: NDArray[np.float32], replica: int
+    ) -> None:
+        """Contribute an admitted step, whose gradient is in `slot`. Publish or Refuse follows."""
+        if self._admission.mark_computed(request_id):
+            self._contributor.add_step(request_id, step, slot, replica)
+
+    def abandon_step(self, request_id: int) -> None:
+        """Withdraw an admitted step that has not entered a contribution."""
+        if self._admission.mark_computed(request_id):
+            self._admission.finish_step(request_id)
+
+    def add_command(self, request_id: int, command: messages.Command) -> None:
+        """Contribute a command. Publish or Refuse follows."""
+        if not self._refuse_if_unavailable(request_id):
+            self._contributor.add_command(request_id, command)
+
+    def take_actions(self) -> list[Action]:
+        context = self.context
+        self._advance()
+        while context.own_messages:
+            self.receive(context.index, context.own_messages.pop(0))
+            self._advance()
+        actions, context.actions = context.actions, []
+        return actions
+
+    def create_heartbeat(self) -> messages.Heartbeat:
+        return messages.Heartbeat(
+            record=self.chain.record,
+            number=self.chain.version.number,
+            digest=self.chain.version.digest,
+            heard=self.election.list_heard(),
+            voting=self.election.is_voting and not self.chain.alarm,
+            leading_epoch=self.election.leading_epoch,
+            has_coordinator=self.election.coordinator is not None,
+            available=not self.problem,
+            gauges=self.gauges,
+        )
+
+    def _refuse_if_unavailable(self, request_id: int) -> bool:
+        if self.problem:
+            error = UnavailableError(f"not applied: {self.problem}")
+            self.context.actions.append(Refuse(request_id, error))
+        return bool(self.problem)
+
+    def _advance(self) -> None:
+        epoch, coordinator = self.chain.record.epoch, self.election.coordinator
+        if coordinator != self.context.index:
+            self._coordinator = None
+        elif self._coordinator is None or self._coordinator.epoch != epoch:
+            self._coordinator = Coordinator(self.context, self.chain, epoch)
+        if self._coordinator:
+            self._coordinator.advance()
+        if self._published is not self.chain.version:
+            self._publish()
+        self.problem = self._find_problem(coordinator)
+        if self.problem:
+            self._admission.refuse_waiting(self.problem)
+            if self._contributor.has_work or self._admission.has_work:
+                self._reset(self.problem)
+        self._send_heartbeat_if_due(coordinator)
+        if coordinator is not None and not self.problem:
+            self._admission.set_session(coordinator, epoch, self._contributor.incarnation)
+            self._contributor.submit(coordinator, epoch)
+        if self._is_admission_stale:
+            self._is_admission_stale = False
+            self._admission.advance()
+
+    def _publish(self) -> None:
+        version = self._published = self.chain.version
+        request_ids = self._contributor.take_merged(version)
+        self.context.actions.append(Publish(version, tuple(request_ids)))
+        for request_id in request_ids:
+            self._admission.finish_step(request_id)
+        if self._contributor.is_superseded(version):
+            self._reset("this server restarted")
+        self._is_admission_stale = True
+
+    def _reset(self, reason: str) -> None:
+        self._admission.reset(reason)
+        self._contributor.reset(self.chain.version, reason)
+
+    def _find_problem(self, coordinator: int | None) -> str:
+        if self.chain.alarm:
+            return f"ALARM: committed state is missing: {self.chain.alarm}"
+        if not self.election.is_voting:
+            return "this server is starting: it needs a majority and the latest version"
+        if not self.election.has_majority:
+            return (
+                f"this server reaches fewer than the majority of {self.context.majority} "
+                f"of {self.context.server_count} servers"
+            )
+        if self.chain.lag_seconds > MAX_LAG_SECONDS:
+            return "this server is catching up"
+        if coordinator is not None:
+            self._coordinator_seen_at = self.context.now
+        # Requests wait out a failover instead of being refused.
+        seen_at = self._coordinator_seen_at
+        if seen_at is None or self.context.now - seen_at > FAILOVER_GRACE_SECONDS:
+            return "this server reaches no coordinator"
+        return ""
+
+    def _send_heartbeat_if_due(self, coordinator: int | None) -> None:
+        state = (coordinator, self.election.is_voting, self.problem)
+        if self.context.now >= self._heartbeat_at or state != self._announced:
+            self._announced = state
+            self._heartbeat_at = self.context.now + HEARTBEAT_SECONDS
+            self.context.send(self.create_heartbeat(), *self.context.peers)

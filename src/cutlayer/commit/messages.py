@@ -1,0 +1,117 @@
+"""Messages between nodes. Any of them may be lost, delayed, duplicated or reordered."""
+
+import msgspec
+
+from cutlayer.commit.ledger import Step
+from cutlayer.commit.log import CommitRecord
+from cutlayer.commit.registry import RegistryCommand
+from cutlayer.commit.version import Version
+from cutlayer.protocol.cache_records import CacheCommand
+
+Command = RegistryCommand | CacheCommand
+
+
+class _Message(msgspec.Struct, frozen=True, tag=True):
+    pass
+
+
+class Heartbeat(_Message, frozen=True):
+    """Sent by every node to every other. `heard` lists the nodes whose heartbeats arrive."""
+
+    record: CommitRecord
+    number: int
+    digest: bytes
+    heard: tuple[int, ...]
+    voting: bool
+    leading_epoch: int | None
+    has_coordinator: bool
+    available: bool
+    gauges: dict[str, float]
+
+
+class Contribution(_Message, frozen=True):
+    """A node's summed gradients with the steps in the sum, and its commands."""
+
+    incarnation: int
+    sequence: int
+    steps: tuple[Step, ...]
+    commands: tuple[Command, ...]
+    gradient_sum: bytes
+    replica_count: int
+
+
+class Rejection(_Message, frozen=True):
+    """The coordinator merges no more contributions of `incarnation`."""
+
+    incarnation: int
+    reason: str
+
+
+class Proposal(_Message, frozen=True):
+    """A candidate to fsync. The next contribution is due in `cut_delay` seconds."""
+
+    encoded_delta: bytes
+    cut_delay: float
+
+
+class Synced(_Message, frozen=True):
+    """The sender has fsynced a candidate and its ancestors. The digest covers the epoch."""
+
+    digest: bytes
+
+
+class Committed(_Message, frozen=True):
+    record: CommitRecord
+
+
+class Fetch(_Message, frozen=True):
+    """A request for what follows version `number`, up to the digest `target` at least."""
+
+    number: int
+    target: bytes
+
+
+class Transfer(_Message, frozen=True):
+    """The answer to a Fetch. `snapshot` is a committed version."""
+
+    snapshot: Version | None
+    encoded_deltas: tuple[bytes, ...]
+
+
+class _ClaimMessage(_Message, frozen=True):
+    epoch: int
+    incarnation: int
+    client: str
+
+
+class ClaimRequest(_ClaimMessage, frozen=True):
+    pass
+
+
+class ClaimGrant(_ClaimMessage, frozen=True):
+    """The claim may be used once the node has version `number`."""
+
+    number: int
+
+
+class ClaimRecall(_ClaimMessage, frozen=True):
+    pass
+
+
+class ClaimRelease(_ClaimMessage, frozen=True):
+    pass
+
+
+BulkMessage = Contribution | Proposal | Transfer
+Message = (
+    BulkMessage
+    | Heartbeat
+    | Rejection
+    | Synced
+    | Committed
+    | Fetch
+    | ClaimRequest
+    | ClaimGrant
+    | ClaimRecall
+    | ClaimRelease
+)

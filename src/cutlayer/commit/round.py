@@ -1,0 +1,88 @@
+"""One round as a pure function: a version and checked contributions give the next candidate."""
+
+from collections.abc import Sequence
+
+from cutlayer.commit.actions import CachePolicy, MergeResult
+from cutlayer.commit.ledger import EMPTY_ENTRY, record_step
+from cutlayer.commit.messages import Contribution
+from cutlayer.commit.registry import RegistryChanges
+from cutlayer.commit.version import (
+    Candidate,
+    Cursor,
+    Delta,
+    MergeRule,
+    Version,
+    apply_changes,
+    build_version,
+    compute_checksum,
+)
+from cutlayer.protocol.cache_records import CacheCommand
+from cutlayer.protocol.records import LedgerEntry
+
+
+def merge_round(
+    version: Version,
+    epoch: int,
+    contributions: Sequence[tuple[int, Contribution]],
+    rule: MergeRule,
+    update_cache: CachePolicy,
+) -> MergeResult:
+    """Merge `contributions`, given as (node, contribution). Return None if that overflows."""
+    ledger: dict[str, LedgerEntry] = {}
+    batch_count, sample_count = version.batch_count, version.sample_count
+    registry = RegistryChanges(version)
+    cache_commands: list[CacheCommand] = []
+    for _, contribution in contributions:
+        for step in contribution.steps:
+            batch_count += 1
+            sample_count += step.row_count
+            entry = ledger.get(step.client) or version.ledger.get(step.client, EMPTY_ENTRY)
+            ledger[step.client] = record_step(entry, step, batch_count)
+        for command in contribution.commands:
+            if isinstance(command, CacheCommand):
+                cache_commands.append(command)
+            else:
+                registry.apply(command)
+
+    for name, record in registry.clients.items():
+        if record.state == "left":
+            # Only the last step ID outlives a leave: the rest derives from the client's data.
+            entry = ledger.get(name) or version.ledger.get(name, EMPTY_ENTRY)
+            ledger[name] = LedgerEntry(step_id=entry.step_id)
+    cache = {}
+    if cache_commands or registry.clients:
+        clients = apply_changes(version.clients, registry.clients)
+        cache = update_cache(version.cache, clients, cache_commands)
+
+    tensors, update = registry.tensors or version.tensors, None
+    trained = [contribution for _, contribution in contributions if contribution.steps]
+    if trained and registry.tensors is None:
+        update = rule.compute_update(
+            tensors,
+            [contribution.gradient_sum for contribution in trained],
+            batch_count=batch_count - version.batch_count,
+            replica_count=sum(contribution.replica_count for contribution in trained),
+            merged_sample_count=version.sample_count,
+        )
+        if update is None:
+            return None
+        tensors = rule.apply_update(tensors, update)
+
+    delta = Delta(
+        number=version.number + 1,
+        parent=version.digest,
+        epoch=epoch,
+        batch_count=batch_count,
+        sample_count=sample_count,
+        cursors={node: Cursor(last.incarnation, last.sequence) for node, last in contributions},
+        ledger=ledger,
+        clients=registry.clients,
+        invitations=registry.invitations,
+        cache=cache,
+        servers=registry.servers,
+        update=update,
+        tensors=registry.tensors,
+        checksum=None if update is None else compute_checksum(tensors),
+    )
+    candidate = Candidate.from_delta(delta)
+    return candidate, build_version(version, candidate, tensors)

@@ -1,0 +1,167 @@
+"""A version, and the delta that leads from one version to the next.
+
+A delta names its parent's digest, and a version's digest is that of its delta, so one digest
+fixes the whole history and with it every field of the version.
+"""
+
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass
+from typing import Protocol, TypeVar
+
+import msgspec
+import numpy as np
+import xxhash
+from blake3 import blake3
+from numpy.typing import NDArray
+
+from cutlayer.protocol.cache_records import CacheEntry
+from cutlayer.protocol.records import ClientRecord, InvitationRecord, LedgerEntry, ServerAddress
+
+Tensors = dict[str, bytes]
+_Value = TypeVar("_Value")
+
+
+class MergeRule(Protocol):
+    """The arithmetic of a merge. `cutlayer.tail.merge` implements it."""
+
+    def encode_sum(self, slot_sum: NDArray[np.float32]) -> bytes: ...
+
+    def compute_update(
+        self,
+        state: Tensors,
+        sums: Sequence[bytes],
+        *,
+        batch_count: int,
+        replica_count: int,
+        merged_sample_count: int,
+    ) -> Tensors | None: ...
+
+    def apply_update(self, state: Tensors, update: Tensors) -> Tensors: ...
+
+
+class Cursor(msgspec.Struct, frozen=True):
+    """A node's last merged contribution."""
+
+    incarnation: int = 0
+    sequence: int = 0
+
+
+class Version(msgspec.Struct, frozen=True):
+    """The whole replicated state. Its mappings are never modified."""
+
+    number: int
+    digest: bytes
+    tensors: Tensors
+    servers: tuple[ServerAddress, ...]
+    servers_revision: int = 0
+    batch_count: int = 0
+    sample_count: int = 0
+    ledger: dict[str, LedgerEntry] = {}
+    clients: dict[str, ClientRecord] = {}
+    invitations: dict[str, InvitationRecord] = {}
+    cache: dict[str, CacheEntry] = {}
+    cursors: dict[int, Cursor] = {}
+
+
+class Delta(msgspec.Struct, frozen=True):
+    """What one round changed. A mapping holds changed entries only, and None deletes one.
+
+    `update` goes through the merge rule; `tensors` replaces the tail outright. `checksum` covers
+    the resulting tensors, so that a node cannot compute other weights unnoticed.
+    """
+
+    number: int
+    parent: bytes
+    epoch: int
+    batch_count: int
+    sample_count: int
+    cursors: dict[int, Cursor]
+    ledger: dict[str, LedgerEntry]
+    clients: dict[str, ClientRecord]
+    invitations: dict[str, InvitationRecord | None]
+    cache: dict[str, CacheEntry | None]
+    servers: tuple[ServerAddress, ...] | None
+    update: Tensors | None
+    tensors: Tensors | None
+    checksum: int | None
+
+
+@dataclass(frozen=True)
+class Candidate:
+    """A delta with its encoding and digest. It is committed once a commit record names it."""
+
+    digest: bytes
+    encoded: bytes
+    delta: Delta
+
+    @classmethod
+    def from_delta(cls, delta: Delta) -> "Candidate":
+        encoded = msgspec.msgpack.encode(delta)
+        return cls(blake3(encoded).digest(), encoded, delta)
+
+    @classmethod
+    def decode(cls, encoded: bytes) -> "Candidate":
+        return cls(blake3(encoded).digest(), encoded, msgspec.msgpack.decode(encoded, type=Delta))
+
+
+def create_first_version(
+    cluster_id: str, tensors: Tensors, servers: tuple[ServerAddress, ...]
+) -> Version:
+    """Return version 0, which every node derives from its server directory."""
+    digest = blake3(f"{cluster_id}:{compute_checksum(tensors)}".encode()).digest()
+    return Version(0, digest, tensors, servers)
+
+
+def compute_checksum(tensors: Tensors) -> int:
+    checksum = xxhash.xxh3_64()
+    for name in sorted(tensors):
+        checksum.update(tensors[name])
+    return checksum.intdigest()
+
+
+def apply_changes(
+    entries: dict[str, _Value], changes: Mapping[str, _Value | None]
+) -> dict[str, _Value]:
+    """Return `entries` with `changes` applied; the same object if there are none."""
+    if not changes:
+        return entries
+    result = entries.copy()
+    for key, value in changes.items():
+        if value is None:
+            result.pop(key, None)
+        else:
+            result[key] = value
+    return result
+
+
+def apply_delta(parent: Version, candidate: Candidate, rule: MergeRule) -> Version:
+    """Return the version that `candidate` describes. Raises if the weights are not reproduced."""
+    delta = candidate.delta
+    tensors = delta.tensors or parent.tensors
+    if delta.update is not None:
+        tensors = rule.apply_update(tensors, delta.update)
+        if compute_checksum(tensors) != delta.checksum:
+            raise ArithmeticError(
+                f"the weights of version {delta.number} do not match the coordinator's checksum; "
+                "check this machine's memory, and that all servers run the same release"
+            )
+    return build_version(parent, candidate, tensors)
+
+
+def build_version(parent: Version, candidate: Candidate, tensors: Tensors) -> Version:
+    """Return the version that `candidate` describes, given its resulting `tensors`."""
+    delta = candidate.delta
+    return Version(
+        number=delta.number,
+        digest=candidate.digest,
+        tensors=tensors,
+        servers=delta.servers or parent.servers,
+        servers_revision=delta.number if delta.servers else parent.servers_revision,
+        batch_count=delta.batch_count,
+        sample_count=delta.sample_count,
+        ledger=apply_changes(parent.ledger, delta.ledger),
+        clients=apply_changes(parent.clients, delta.clients),
+        invitations=apply_changes(parent.invitations, delta.invitations),
+        cache=apply_changes(parent.cache, delta.cache),
+        cursors=parent.cursors | delta.cursors,
+    )
