@@ -1,0 +1,40 @@
+"""Cached images as a PyTorch dataset, preprocessed as the task prescribes."""
+
+from collections.abc import Sequence
+
+import numpy as np
+import torch
+from numpy.typing import NDArray
+from torch import Tensor
+from torch.utils.data import Dataset
+
+from cutlayer.client.scans.image_cache import ImageCache
+from cutlayer.client.scans.images import WHITE
+from cutlayer.client.scans.samples import Sample
+from cutlayer.protocol.task import ClinicSettings
+
+
+def preprocess_pixels(pixels: NDArray[np.uint16], settings: ClinicSettings) -> Tensor:
+    """Return a head's input for one decoded image: float32 (1, image_size, image_size)."""
+    brightness = pixels[None].astype(np.float32) / WHITE
+    return torch.from_numpy((brightness - settings.pixel_mean) / settings.pixel_std)
+
+
+class ScanDataset(Dataset[tuple[Tensor, Tensor]]):
+    """(image, label) pairs of `samples`, read from `cache`."""
+
+    def __init__(
+        self, samples: Sequence[Sample], cache: ImageCache, settings: ClinicSettings
+    ) -> None:
+        self._samples = samples
+        self._cache = cache
+        self._settings = settings
+
+    def __len__(self) -> int:
+        return len(self._samples)
+
+    def __getitem__(self, index: int) -> tuple[Tensor, Tensor]:
+        sample = self._samples[index]
+        label_type = torch.int64 if isinstance(sample.label, int) else torch.float32
+        image = preprocess_pixels(self._cache.read_pixels(sample.path), self._settings)
+        return image, torch.tensor(sample.label, dtype=label_type)

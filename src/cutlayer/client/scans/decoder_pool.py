@@ -1,0 +1,60 @@
+"""Decoding of many files in child processes, so that a native decoder's crash costs one file."""
+
+import functools
+import multiprocessing
+import os
+import signal
+import threading
+from collections.abc import Iterator, Sequence
+from concurrent.futures.process import BrokenProcessPool, ProcessPoolExecutor
+from pathlib import Path
+
+from tqdm import tqdm
+
+from cutlayer.client.scans.images import DecodedImage, DecodeFailure, decode_image
+
+_MAX_PROCESS_COUNT = 8
+_CHUNK_SIZE = 16
+_WINDOW_SIZE = 2048
+"""Files submitted at a time. It bounds the memory of results that await a slow consumer."""
+
+
+def decode_images(paths: Sequence[Path], image_size: int) -> Iterator[DecodedImage | DecodeFailure]:
+    """Yield one result per path, in order, and show progress on a terminal."""
+    decode = functools.partial(decode_image, image_size=image_size)
+    done_count = 0
+    is_isolating_crash = False
+    with tqdm(desc="decoding", total=len(paths), unit="file", disable=None, delay=1) as progress:
+        while done_count < len(paths):
+            pool = ProcessPoolExecutor(
+                1 if is_isolating_crash else min(_MAX_PROCESS_COUNT, os.cpu_count() or 1),
+                multiprocessing.get_context("spawn"),
+                initializer=_initialize_process,
+            )
+            try:
+                pool.submit(os.getpid).result()  # A failure to start is no file's fault.
+                try:
+                    while window := paths[done_count : done_count + _WINDOW_SIZE]:
+                        chunk_size = 1 if is_isolating_crash else _CHUNK_SIZE
+                        for result in pool.map(decode, window, chunksize=chunk_size):
+                            done_count += 1
+                            progress.update()
+                            yield result
+                except BrokenProcessPool:
+                    if is_isolating_crash:
+                        done_count += 1
+                        yield DecodeFailure("damaged", "the decoder crashed on it")
+                    is_isolating_crash = not is_isolating_crash
+            finally:
+                pool.shutdown(cancel_futures=True)
+
+
+def _initialize_process() -> None:
+    signal.signal(signal.SIGINT, signal.SIG_IGN)
+    threading.Thread(target=_exit_with_parent, daemon=True).start()
+
+
+def _exit_with_parent() -> None:
+    if parent := multiprocessing.parent_process():
+        parent.join()
+        os._exit(1)

@@ -1,0 +1,85 @@
+"""The files under the image directory, and the lookup of the names that a label file uses."""
+
+import functools
+import os
+import re
+import unicodedata
+from collections import defaultdict
+from pathlib import Path, PureWindowsPath
+
+from cutlayer.client.scans.problems import RowError
+
+_IMAGE_EXTENSION = re.compile(r"\.(dcm|dicom|png|jpe?g)$")
+_LEADING_ZEROS = re.compile(r"(?<![^/])0+(?=\d+$)")
+
+
+class ImageDirectory:
+    """A listing of `root`. Lookups only select from it, so no name reaches a file outside.
+
+    `paths` maps relative POSIX names to the regular files under `root`. A symbolic link counts
+    only if its target is one of them.
+    """
+
+    def __init__(self, root: Path) -> None:
+        self._given_root = root.absolute()
+        self._root = root.resolve()
+        self.paths: dict[str, Path] = {}
+        self._external_links: set[str] = set()
+        self._list_files(self._root, "")
+        self._get_index = functools.cache(self._build_index)
+
+    def find_name(self, reference: str) -> str:
+        """Return the key in `paths` of the one file that `reference` names. Raises RowError.
+
+        After an exact match come matches of the end of a path, in any case: first as written,
+        then without the extension, then without the leading zeros that spreadsheets drop.
+        """
+        if reference in self.paths:
+            return reference
+        name = reference.replace("\\", "/")
+        for root in (self._given_root, self._root):
+            name = name.removeprefix(root.as_posix() + "/")
+        parts = [part for part in name.split("/") if part not in ("", ".")]
+        if PureWindowsPath(name).anchor or ".." in parts or name in self._external_links:
+            raise RowError("outside_images", f"image {reference!r} is outside {self._root}")
+        if (name := "/".join(parts)) in self.paths:
+            return name
+        for leniency in range(3):
+            matches = self._get_index(len(parts), leniency).get(_fold_case(name), [])
+            if len(matches) == 1:
+                return matches[0]
+            if matches:
+                raise RowError(
+                    "ambiguous_image",
+                    f"image {reference!r} matches {matches[0]!r} and {matches[1]!r}; "
+                    "write its whole relative path",
+                )
+        raise RowError("missing_image", f"image {reference!r} is not in {self._root}")
+
+    def _list_files(self, directory: Path, prefix: str) -> None:
+        with os.scandir(directory) as iterator:
+            entries = sorted(iterator, key=lambda entry: entry.name)
+        for entry in entries:
+            name, path = prefix + entry.name, directory / entry.name
+            if entry.is_dir(follow_symlinks=False):
+                if os.access(path, os.R_OK | os.X_OK):  # lost+found, System Volume Information
+                    self._list_files(path, name + "/")
+            elif entry.is_symlink() and not Path(os.path.realpath(path)).is_relative_to(self._root):
+                self._external_links.add(name)
+            elif entry.is_file(follow_symlinks=False) or os.path.isfile(path):
+                self.paths[name] = path
+
+    def _build_index(self, depth: int, leniency: int) -> dict[str, list[str]]:
+        index = defaultdict(list)
+        for name, path in self.paths.items():
+            key = _fold_case("/".join(path.parts[-depth:]))
+            if leniency >= 1:
+                key = _IMAGE_EXTENSION.sub("", key)
+            if leniency >= 2:
+                key = _LEADING_ZEROS.sub("", key)
+            index[key].append(name)
+        return index
+
+
+def _fold_case(name: str) -> str:
+    return unicodedata.normalize("NFC", name).casefold()

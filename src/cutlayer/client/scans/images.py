@@ -1,0 +1,167 @@
+"""Decoding of one DICOM, PNG or JPEG file, recognized by its content, to a grayscale square."""
+
+import warnings
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Literal
+
+import numpy as np
+import pydicom
+from numpy.typing import NDArray
+from PIL import Image, ImageOps, UnidentifiedImageError
+from pydicom import uid
+from pydicom.pixels.processing import apply_color_lut, apply_modality_lut, apply_windowing
+
+WHITE = 65535
+MAX_PIXEL_COUNT = 64_000_000
+
+_LUMA_WEIGHTS = np.array([0.299, 0.587, 0.114], dtype=np.float32)
+_COMMON_BIT_DEPTHS = (8, 10, 12, 14, 16)
+_TRANSFER_SYNTAX_BY_ENCODING = {
+    (True, True): uid.ImplicitVRLittleEndian,
+    (False, True): uid.ExplicitVRLittleEndian,
+    (False, False): uid.ExplicitVRBigEndian,
+}
+
+Brightness = NDArray[np.float32]
+"""A two-dimensional image from 0 (black) to 1 (white)."""
+
+FailureReason = Literal["not_an_image", "damaged", "unsupported", "unreadable"]
+
+
+@dataclass(frozen=True)
+class DecodedImage:
+    """Pixels from 0 to WHITE, as a viewer shows them, and the DICOM PatientID or ""."""
+
+    pixels: NDArray[np.uint16]
+    patient: str
+
+
+@dataclass(frozen=True)
+class DecodeFailure:
+    """Why a file is skipped."""
+
+    reason: FailureReason
+    detail: str
+
+
+class _SkippedFileError(Exception):
+    """Raised with the fields of a DecodeFailure."""
+
+
+def decode_image(path: Path, image_size: int) -> DecodedImage | DecodeFailure:
+    """Decode `path` and stretch it to `image_size` by `image_size`. No content makes it raise."""
+    try:
+        with warnings.catch_warnings(action="ignore"):  # Most real files violate some DICOM rule.
+            try:
+                brightness, patient = _read_picture(path, image_size), ""
+            except UnidentifiedImageError:
+                brightness, patient = _read_dicom(path)
+        resized = Image.fromarray(brightness).resize(
+            (image_size, image_size), Image.Resampling.BILINEAR, reducing_gap=3
+        )
+    except _SkippedFileError as error:
+        return DecodeFailure(*error.args)
+    except Exception as error:  # The decoders raise many unrelated types on damaged input.
+        is_system_error = isinstance(error, OSError) and error.errno is not None
+        detail = " ".join(str(error).split())[:200] or type(error).__name__
+        return DecodeFailure("unreadable" if is_system_error else "damaged", detail)
+    return DecodedImage(np.rint(np.clip(resized, 0, 1) * WHITE).astype(np.uint16), patient)
+
+
+def _check_pixel_count(width: int, height: int) -> None:
+    if width * height > MAX_PIXEL_COUNT:
+        raise _SkippedFileError(
+            "unsupported", f"{width}x{height} pixels exceed the limit of {MAX_PIXEL_COUNT:,}"
+        )
+
+
+def _read_picture(path: Path, image_size: int) -> Brightness:
+    with Image.open(path, formats=("PNG", "JPEG")) as image:
+        _check_pixel_count(*image.size)
+        image.draft("L", (2 * image_size, 2 * image_size))  # JPEG decodes faster at a lower scale.
+        ImageOps.exif_transpose(image, in_place=True)
+        if not image.mode.startswith("I"):
+            return np.asarray(image.convert("L"), dtype=np.float32) / 255
+        pixels = np.asarray(image, dtype=np.float32)
+    # Exporters put 10 to 14 bits in a 16-bit PNG without scaling them or recording the depth.
+    maximum = pixels.max()
+    return pixels / next(2**depth - 1 for depth in _COMMON_BIT_DEPTHS if maximum < 2**depth)
+
+
+def _read_dicom(path: Path) -> tuple[Brightness, str]:
+    dataset = _read_dicom_dataset(path)
+    if int(dataset.get("NumberOfFrames") or 1) > 1:
+        raise _SkippedFileError("unsupported", f"it has {dataset.NumberOfFrames} frames, not 1")
+    _check_pixel_count(dataset.Columns, dataset.Rows)
+    pixels = dataset.pixel_array
+    if dataset.PhotometricInterpretation == "PALETTE COLOR":
+        colors = apply_color_lut(pixels, dataset)[..., :3]
+        brightness = colors @ _LUMA_WEIGHTS / np.iinfo(colors.dtype).max
+    elif pixels.ndim == 3:
+        brightness = pixels @ _LUMA_WEIGHTS / (2**dataset.BitsStored - 1)
+    elif dataset.BitsStored > 16:
+        raise _SkippedFileError("unsupported", f"BitsStored is {dataset.BitsStored}, above 16")
+    else:
+        lowest = -(2 ** (dataset.BitsStored - 1)) if dataset.PixelRepresentation else 0
+        table = _compute_brightness(np.arange(2**dataset.BitsStored) + lowest, dataset)
+        brightness = table.take(pixels.astype(np.int32) - lowest, mode="clip")
+    return brightness.astype(np.float32, copy=False), str(dataset.get("PatientID") or "").strip()
+
+
+def _read_dicom_dataset(path: Path) -> pydicom.Dataset:
+    with path.open("rb") as file:
+        prefix = file.read(132)
+    # Without the preamble, a file starts with a tag of group 2 or 8.
+    if prefix[128:] != b"DICM" and prefix[:2] not in (b"\x02\x00", b"\x08\x00", b"\x00\x08"):
+        raise _SkippedFileError("not_an_image", "it is not a DICOM, PNG or JPEG file")
+    dataset = pydicom.dcmread(path, force=True)
+    if "PixelData" not in dataset:
+        sop_class = dataset.get("SOPClassUID") or dataset.file_meta.get("MediaStorageSOPClassUID")
+        if not sop_class or "Image Storage" in sop_class.name:
+            raise _SkippedFileError("damaged", "the DICOM file ends before its pixel data does")
+        raise _SkippedFileError("not_an_image", f"it is a DICOM {sop_class.name}")
+    if not dataset.file_meta.get("TransferSyntaxUID"):
+        is_implicit, is_little_endian = map(bool, dataset.original_encoding)
+        transfer_syntax = _TRANSFER_SYNTAX_BY_ENCODING[is_implicit, is_little_endian]
+        dataset.file_meta.TransferSyntaxUID = transfer_syntax
+    return dataset
+
+
+def _compute_brightness(stored_values: NDArray[np.int64], dataset: pydicom.Dataset) -> Brightness:
+    """Apply the modality LUT, the VOI LUT or window, and the polarity to every storable value."""
+    for keyword in ("RescaleSlope", "RescaleIntercept"):
+        if not dataset.get(keyword):  # Blank, absent, or a slope of 0.
+            setattr(dataset, keyword, int(keyword == "RescaleSlope"))
+    values = apply_modality_lut(stored_values, dataset)
+    if dataset.get("VOILUTSequence") and dataset.VOILUTSequence[0].get("LUTData"):
+        values = _apply_voi_table(values, dataset)
+        black, white = 0, max(values.max(), 1)
+    elif _has_window(dataset):
+        black, white = apply_windowing(np.array([-np.inf, np.inf]), dataset)
+        values = apply_windowing(values, dataset)
+    else:
+        black, white = values.min(), values.max()
+    brightness: Brightness = ((values - black) / (white - black)).astype(np.float32)
+    # A MONOCHROME1 file that also says INVERSE describes one inversion, not two.
+    is_inverted = (
+        dataset.PhotometricInterpretation == "MONOCHROME1"
+        or dataset.get("PresentationLUTShape") == "INVERSE"
+    )
+    return 1 - brightness if is_inverted else brightness
+
+
+def _has_window(dataset: pydicom.Dataset) -> bool:
+    width = dataset.get("WindowWidth") or 0
+    return dataset.get("WindowCenter") is not None and float(np.ravel(width)[0]) >= 1
+
+
+def _apply_voi_table(values: NDArray[np.float64], dataset: pydicom.Dataset) -> NDArray[np.float64]:
+    """Look `values` up in the VOI LUT. pydicom's apply_voi wraps indices of 8-bit tables at 256."""
+    item = dataset.VOILUTSequence[0]
+    entry_count, first_value, _ = item.LUTDescriptor
+    entries = item.LUTData
+    if isinstance(entries, bytes):
+        word_type = "<u2" if dataset.file_meta.TransferSyntaxUID.is_little_endian else ">u2"
+        entries = np.frombuffer(entries, "u1" if len(entries) == entry_count else word_type)
+    return np.asarray(entries, np.float64).take(values.astype(np.int64) - first_value, mode="clip")

@@ -1,0 +1,249 @@
+"""The label file: which columns mean what, and each row's label in the task's terms."""
+
+import re
+import unicodedata
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass, field
+from pathlib import Path
+
+from cutlayer.client.scans.problems import Problem, RowError
+from cutlayer.client.scans.table import Cells, read_table
+from cutlayer.protocol.errors import ConfigurationError
+
+POSITIVE, NEGATIVE, UNKNOWN = 1, 0, -1
+POLICIES = {"positive": POSITIVE, "negative": NEGATIVE, "unknown": UNKNOWN}
+
+Label = int | tuple[int, ...]
+"""A class index, or POSITIVE, NEGATIVE or UNKNOWN for each finding."""
+
+_DEFAULT_HEADERS = {
+    "image": ("image", "image index", "path", "file", "file name", "image id"),
+    "label": ("label", "labels", "finding labels", "findings", "finding"),
+    "patient": ("patient", "patient id"),
+}
+_NO_FINDING_NAMES = ("nofinding", "nofindings", "normal")
+_WHOLE_NUMBER = re.compile(r"\+?(-?\d{1,9})(?:[.,]0*)?")
+
+
+@dataclass(frozen=True)
+class LabelOptions:
+    """How to read a label file. `blank` and `uncertain` are keys of POLICIES.
+
+    `aliases` maps the file's names of classes to the task's; "" ignores a finding.
+    """
+
+    image_column: str | None = None
+    label_column: str | None = None
+    patient_column: str | None = None
+    sheet: str | None = None
+    blank: str = "negative"
+    uncertain: str = "unknown"
+    aliases: Mapping[str, str] = field(default_factory=dict)
+
+
+@dataclass(frozen=True)
+class LabelRow:
+    """A row whose label is valid. `image` and `patient` are the cells as written."""
+
+    number: int
+    image: str
+    label: Label
+    patient: str
+
+
+@dataclass(frozen=True)
+class LabelFile:
+    """The valid rows, the skipped rows, and notes on how the file was understood."""
+
+    rows: list[LabelRow]
+    problems: list[Problem]
+    notes: list[str]
+
+
+def read_labels(
+    path: Path, class_names: Sequence[str], is_multilabel: bool, options: LabelOptions
+) -> LabelFile:
+    """Read a CSV file or workbook. Raises ConfigurationError if it has no usable header."""
+    parser = _RowParser(class_names, is_multilabel, options)
+    try:
+        table = read_table(path, options.sheet, parser.is_header)
+        notes = parser.select_columns(table.header)
+    except ConfigurationError as error:
+        raise ConfigurationError(f"label file {path}: {error}") from error
+    label_file = LabelFile([], [], notes)
+    for number, cells in table.rows.items():
+        try:
+            label_file.rows.append(parser.parse_row(number, cells))
+        except RowError as error:
+            label_file.problems.append(Problem(number, error.reason, str(error)))
+    return label_file
+
+
+def _normalize(text: str) -> str:
+    """Reduce a header or label to what distinguishes it: no case, spacing or number format."""
+    text = unicodedata.normalize("NFKC", text).strip().replace("\N{MINUS SIGN}", "-")
+    if number := _WHOLE_NUMBER.fullmatch(text):
+        return str(int(number[1]))
+    return re.sub(r"[\s_\u200b\ufeff]|(?<=[^\W\d])-(?=\w)", "", text).casefold()
+
+
+class _RowParser:
+    def __init__(
+        self, class_names: Sequence[str], is_multilabel: bool, options: LabelOptions
+    ) -> None:
+        self._class_names = class_names
+        self._is_multilabel = is_multilabel
+        self._options = options
+        self._class_indices = {_normalize(name): index for index, name in enumerate(class_names)}
+        if len(self._class_indices) < len(class_names):
+            raise ConfigurationError(
+                f"the task's class_names {list(class_names)} differ only in case or spacing"
+            )
+        self._ignored_names = set()
+        for alias, name in options.aliases.items():
+            if not name and is_multilabel:
+                self._ignored_names.add(_normalize(alias))
+            elif _normalize(name) in map(_normalize, class_names):
+                index = [_normalize(other) for other in class_names].index(_normalize(name))
+                self._class_indices[_normalize(alias)] = index
+            else:
+                raise ConfigurationError(
+                    f"--alias {alias}={name}: {name!r} is not one of {list(class_names)}"
+                )
+        # If a class is named "1", the cell "2" could be a name or an index, so indices are off.
+        self._accepts_indices = not any(name.isdecimal() for name in self._class_indices)
+        self._values = {
+            **dict.fromkeys(("1", "yes", "y", "true", "x", "positive"), POSITIVE),
+            **dict.fromkeys(("0", "no", "n", "false", "negative"), NEGATIVE),
+            **dict.fromkeys(("-1", "?", "uncertain"), POLICIES[options.uncertain]),
+            **dict.fromkeys(("na", "n/a", "unknown"), UNKNOWN),
+            "": POLICIES[options.blank],
+        }
+        self._header: Cells = []
+        self._columns: dict[str, int | None] = {}
+        self._finding_columns: dict[int, int] = {}
+
+    def is_header(self, cells: Cells) -> bool:
+        return bool(
+            self._find_columns(cells, "image")
+            and (self._find_columns(cells, "label") or self._find_finding_columns(cells))
+        )
+
+    def select_columns(self, header: Cells) -> list[str]:
+        """Prepare for the rows below `header`, and return notes for the user."""
+        self._header = header
+        for role in _DEFAULT_HEADERS:
+            columns = self._find_columns(header, role)
+            self._columns[role] = columns[0] if columns else None
+            if len(columns) > 1:
+                raise ConfigurationError(f"two columns are named {header[columns[0]]!r}; rename one")
+            if role == "label" and not columns:
+                self._finding_columns = self._find_finding_columns(header)
+            name = self._get_column_option(role)
+            is_optional = role == "patient" or (role == "label" and self._finding_columns)
+            if not columns and (name or not is_optional):
+                raise ConfigurationError(
+                    f"no column is named {name or role!r} among {header[:30]}; "
+                    f"name the right one with --{role}-column"
+                )
+        return self._describe_finding_columns() if self._finding_columns else []
+
+    def parse_row(self, number: int, cells: Cells) -> LabelRow:
+        if any(cells[len(self._header) :]):
+            raise RowError(
+                "malformed_row",
+                f"it has {len(cells)} cells and the header has {len(self._header)}; "
+                "quote the cells that contain the separator",
+            )
+        cells = cells + [""] * (len(self._header) - len(cells))
+        image, text, patient = (
+            "" if column is None else cells[column] for column in self._columns.values()
+        )
+        if not image:
+            raise RowError("missing_image", "the image cell is empty")
+        label: Label
+        if self._finding_columns:
+            label = self._parse_finding_cells(cells)
+        elif not text.strip("| "):
+            raise RowError("missing_label", f"image {image!r} has no label")
+        elif self._is_multilabel:
+            label = self._parse_joined_findings(text)
+        else:
+            label = self._parse_class(text)
+        return LabelRow(number, image, label, patient)
+
+    def _get_column_option(self, role: str) -> str | None:
+        name: str | None = getattr(self._options, f"{role}_column")
+        return name
+
+    def _find_columns(self, header: Cells, role: str) -> list[int]:
+        name = self._get_column_option(role)
+        keys = [_normalize(cell) for cell in header]
+        for expected in map(_normalize, [name] if name else _DEFAULT_HEADERS[role]):
+            if expected in keys:
+                return [column for column, key in enumerate(keys) if key == expected]
+        return []
+
+    def _find_finding_columns(self, header: Cells) -> dict[int, int]:
+        """Map columns to the findings after which they are named."""
+        return {
+            column: self._class_indices[key]
+            for column, key in enumerate(map(_normalize, header))
+            if self._is_multilabel and key in self._class_indices
+        }
+
+    def _describe_finding_columns(self) -> list[str]:
+        indices = list(self._finding_columns.values())
+        for index, name in enumerate(self._class_names):
+            if indices.count(index) > 1:
+                raise ConfigurationError(f"two columns hold the finding {name!r}; rename one")
+        notes = [
+            f"One column per finding: blank cells count as {self._options.blank} (--blank), "
+            f"and -1 as {self._options.uncertain} (--uncertain)."
+        ]
+        if absent := [name for i, name in enumerate(self._class_names) if i not in indices]:
+            used_columns = {*self._finding_columns, *self._columns.values()}
+            unused = [name for i, name in enumerate(self._header) if name and i not in used_columns]
+            notes.append(
+                f"Findings without a column count as unknown: {absent}. Unused columns: {unused}. "
+                "Match them with --alias COLUMN=FINDING."
+            )
+        return notes
+
+    def _parse_class(self, text: str) -> int:
+        key = _normalize(text)
+        if key in self._class_indices:
+            return self._class_indices[key]
+        if self._accepts_indices and key in map(str, range(len(self._class_names))):
+            return int(key)
+        raise RowError(
+            "unknown_label",
+            f"label {text!r} is not one of the task's {list(self._class_names[:20])}; "
+            "correct it or pass --alias",
+        )
+
+    def _parse_joined_findings(self, text: str) -> tuple[int, ...]:
+        names = {_normalize(name): name.strip() for name in text.split("|") if name.strip()}
+        positives = set()
+        for key, name in names.items():
+            if key in _NO_FINDING_NAMES and key not in self._class_indices:
+                if len(names) > 1:
+                    raise RowError("invalid_label", f"label {text!r} contradicts itself")
+            elif key not in self._ignored_names:
+                positives.add(self._parse_class(name))
+        return tuple(int(index in positives) for index in range(len(self._class_names)))
+
+    def _parse_finding_cells(self, cells: Cells) -> tuple[int, ...]:
+        label = [UNKNOWN] * len(self._class_names)
+        for column, index in self._finding_columns.items():
+            value = self._values.get(cells[column] and _normalize(cells[column]))
+            if value is None:
+                raise RowError(
+                    "invalid_label",
+                    f"column {self._header[column]!r} has {cells[column]!r}; "
+                    "expected 1, 0, -1 or a blank",
+                )
+            label[index] = value
+        if max(label) == UNKNOWN:
+            raise RowError("missing_label", "every finding is unknown")
+        return tuple(label)
