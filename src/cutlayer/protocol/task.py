@@ -51,7 +51,10 @@ class ClinicSettings(Settings, frozen=True):
     """The `[clinic]` table: how a clinic turns its images into activations."""
 
     head: str = "reference"
-    image_size: PositiveInt = 64
+    image_size: Annotated[int, Meta(gt=0, le=2048)] = 64
+    pixel_mean: Annotated[float, Meta(ge=0, le=1)] = 0.5
+    pixel_std: PositiveFloat = 0.25
+    head_learning_rate_scale: PositiveFloat = 1.0
 
 
 class MergeSettings(Settings, frozen=True):
