@@ -1,0 +1,54 @@
+"""Calls to the JSON gateway of one etcd member. Bytes are base64, and 64-bit integers strings."""
+
+import ssl
+from collections.abc import Mapping, Sequence
+from typing import Any
+
+import aiohttp
+import msgspec
+
+from cutlayer.protocol.certificates import SERVER_NAME
+from cutlayer.protocol.records import ServerAddress
+
+Reply = dict[str, Any]
+
+
+class EtcdError(Exception):
+    """A call was refused, failed or timed out. It may still take effect."""
+
+
+class EtcdGateway:
+    """Keeps mutual-TLS connections to the etcd members of `servers`."""
+
+    def __init__(self, servers: Sequence[ServerAddress], ssl_context: ssl.SSLContext) -> None:
+        self.servers = servers
+        self._ssl_context = ssl_context
+        self._session: aiohttp.ClientSession | None = None
+
+    async def call(
+        self, index: int, method: str, request: Mapping[str, object], timeout: float = 2.0
+    ) -> Reply:
+        """Call `method`, such as "kv/txn", on server `index`. Raises EtcdError."""
+        if self._session is None:
+            self._session = aiohttp.ClientSession(connector=aiohttp.TCPConnector(limit=0))
+        server = self.servers[index]
+        address = ServerAddress(server.host, server.etcd_client_port)
+        try:
+            async with self._session.post(
+                f"https://{address}/v3/{method}",
+                data=msgspec.json.encode(request),
+                ssl=self._ssl_context,
+                server_hostname=SERVER_NAME,
+                timeout=aiohttp.ClientTimeout(total=timeout),
+            ) as response:
+                body = await response.read()
+            if response.status != 200:
+                raise EtcdError(f"{method} at {address}: {body.decode(errors='replace').strip()}")
+            return msgspec.json.decode(body, type=Reply)
+        except (aiohttp.ClientError, OSError, msgspec.DecodeError) as error:
+            raise EtcdError(f"{method} at {address}: {str(error) or 'timeout'}") from error
+
+    async def close(self) -> None:
+        if self._session is not None:
+            await self._session.close()
+            self._session = None

@@ -1,0 +1,139 @@
+"""The commit log of a replicated cluster: one key in etcd. See journal/etcd.md."""
+
+import asyncio
+import base64
+import contextlib
+import itertools
+import ssl
+import time
+from collections.abc import Mapping, Sequence
+
+from cutlayer.commit.etcd_gateway import EtcdError, EtcdGateway
+from cutlayer.commit.log import CommitRecord
+from cutlayer.commit.record_codec import decode_record, encode_record
+from cutlayer.protocol.errors import OutcomeUnknownError
+from cutlayer.protocol.records import ServerAddress
+
+RECORD_KEY = b"cutlayer/record"
+SWAP_TIMEOUT = 1.5
+_RESEND_INTERVAL = 0.1
+_LOCAL_RETRY_INTERVAL = 5.0
+
+
+class EtcdLog:
+    """A CommitLog on the etcd members of `servers`.
+
+    A proposal that was forwarded to a dead leader is never answered, so an unanswered swap is sent
+    again, to the same member and to the next one, and the first answer counts. Therefore a result
+    other than `new` does not prove that the register never held `new`, and a caller must not
+    swap an earlier record back in.
+    """
+
+    def __init__(
+        self,
+        servers: Sequence[ServerAddress],
+        own_index: int,
+        ssl_context: ssl.SSLContext,
+        initial: CommitRecord,
+    ) -> None:
+        self._gateway = EtcdGateway(servers, ssl_context)
+        self._own_index = own_index
+        self._initial = initial
+        self._preferred_index = own_index
+        self._preference_expires_at = 0.0
+        others = [index for index in range(len(servers)) if index != own_index]
+        self._rotation = itertools.cycle([*others, own_index])
+
+    def set_servers(self, servers: Sequence[ServerAddress]) -> None:
+        """Use new addresses for the same number of servers."""
+        self._gateway.servers = servers
+
+    async def compare_and_swap(self, expected: CommitRecord, new: CommitRecord) -> CommitRecord:
+        """See CommitLog. With `expected == new` this is a linearizable read."""
+        request = self._build_transaction(expected, new)
+        started_at = time.monotonic()
+        is_preferred = started_at < self._preference_expires_at
+        first_index = self._preferred_index if is_preferred else self._own_index
+        attempts: dict[asyncio.Task[CommitRecord], int] = {}
+        last_error = "no member answered"
+
+        def start_attempt(index: int) -> None:
+            attempts[asyncio.create_task(self._send_transaction(index, request))] = index
+
+        start_attempt(first_index)
+        resend_at = started_at + _RESEND_INTERVAL
+        # A refusal is passed on to the next member at once, but once per member and interval.
+        failover_count = 0
+        try:
+            while (now := time.monotonic()) < started_at + SWAP_TIMEOUT:
+                if now >= resend_at:
+                    resend_at, failover_count = now + _RESEND_INTERVAL, 0
+                    for index in {first_index, next(self._rotation)}:
+                        start_attempt(index)
+                if not attempts:
+                    await asyncio.sleep(resend_at - now)
+                    continue
+                done, _ = await asyncio.wait(
+                    attempts, timeout=resend_at - now, return_when=asyncio.FIRST_COMPLETED
+                )
+                for attempt in done:
+                    index = attempts.pop(attempt)
+                    try:
+                        record = attempt.result()
+                    except EtcdError as error:
+                        last_error = str(error)
+                        if failover_count < len(self._gateway.servers):
+                            failover_count += 1
+                            start_attempt(next(self._rotation))
+                        continue
+                    if index != first_index:
+                        self._preferred_index = index
+                        self._preference_expires_at = now + _LOCAL_RETRY_INTERVAL
+                    return record
+        finally:
+            for attempt in attempts:
+                if not attempt.cancel():
+                    attempt.exception()
+        raise OutcomeUnknownError(f"etcd did not commit within {SWAP_TIMEOUT} s: {last_error}")
+
+    async def prefer_local_leader(self) -> None:
+        """Try to make this server's member the Raft leader, which saves a round trip per swap."""
+        with contextlib.suppress(EtcdError):
+            status = await self._gateway.call(self._own_index, "maintenance/status", {})
+            member_id = status["header"]["member_id"]
+            if status.get("leader", member_id) != member_id and not status.get("isLearner"):
+                # Every member but the leader refuses the request.
+                method, request = "maintenance/transfer-leadership", {"targetID": member_id}
+                calls = (
+                    self._gateway.call(index, method, request, timeout=0.5)
+                    for index in range(len(self._gateway.servers))
+                    if index != self._own_index
+                )
+                await asyncio.gather(*calls, return_exceptions=True)
+
+    async def close(self) -> None:
+        await self._gateway.close()
+
+    def _build_transaction(self, expected: CommitRecord, new: CommitRecord) -> dict[str, object]:
+        """A transaction that contains a put goes through the Raft log, whichever branch it takes.
+
+        Reads use ReadIndex instead, which returns stale values after a pause in etcd before
+        3.4.42, 3.5.28 and 3.6.9.
+        """
+        put = [{"request_put": {"key": RECORD_KEY, "value": encode_record(new)}}]
+        is_expected = {"key": RECORD_KEY, "target": "VALUE", "value": encode_record(expected)}
+        swap: dict[str, object] = {"compare": [is_expected], "success": put}
+        if expected == self._initial:
+            is_absent = {"key": RECORD_KEY, "target": "VERSION", "version": 0}
+            swap["failure"] = [{"request_txn": {"compare": [is_absent], "success": put}}]
+        return {"success": [{"request_txn": swap}, {"request_range": {"key": RECORD_KEY}}]}
+
+    async def _send_transaction(self, index: int, request: Mapping[str, object]) -> CommitRecord:
+        reply = await self._gateway.call(index, "kv/txn", request, SWAP_TIMEOUT)
+        entries = reply["responses"][-1]["response_range"].get("kvs")
+        if not entries:
+            return self._initial
+        try:
+            return decode_record(base64.b64decode(entries[0].get("value", "")))
+        except ValueError as error:
+            raise EtcdError(f"the etcd member of server {index} is damaged: {error}") from error

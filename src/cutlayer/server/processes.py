@@ -1,0 +1,47 @@
+"""Child processes that never outlive their parent."""
+
+import asyncio
+import contextlib
+import ctypes
+import functools
+import os
+import signal
+import sys
+from asyncio.subprocess import DEVNULL, Process
+from collections.abc import Mapping, Sequence
+from pathlib import Path
+
+_PR_SET_PDEATHSIG = 1
+_LIBC = ctypes.CDLL(None)
+
+
+async def start_child(
+    arguments: Sequence[str | Path],
+    *,
+    pass_fds: Sequence[int] = (),
+    environment: Mapping[str, str] | None = None,
+    stderr: int | None = None,
+) -> Process:
+    """Start a process in this process group. Linux kills it when the calling thread ends."""
+    return await asyncio.create_subprocess_exec(
+        *map(str, arguments),
+        stdin=DEVNULL,
+        stderr=stderr,
+        env=environment,
+        pass_fds=pass_fds,
+        preexec_fn=functools.partial(_set_parent_death_signal, os.getpid()),
+    )
+
+
+async def stop_child(process: Process) -> None:
+    """Kill `process` and wait for it. Children are crash-safe, so none needs a grace period."""
+    with contextlib.suppress(ProcessLookupError):
+        process.kill()
+    await process.wait()
+
+
+def _set_parent_death_signal(parent_pid: int) -> None:
+    if sys.platform == "linux":
+        _LIBC.prctl(_PR_SET_PDEATHSIG, ctypes.c_ulong(signal.SIGKILL))
+    if os.getppid() != parent_pid:
+        os._exit(1)
