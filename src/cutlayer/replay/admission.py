@@ -1,0 +1,146 @@
+"""Which rows enter the cache, and in which order their blocks are replicated. No I/O."""
+
+from collections import deque
+from dataclasses import dataclass, field
+from typing import Any, NamedTuple
+
+import msgspec
+import numpy as np
+from numpy.typing import NDArray
+
+from cutlayer.replay.rows import Floats, RowCodec, Rows
+
+BLOCK_ROW_COUNT = 32
+REFRESH_PROBABILITY = 0.05
+NEWCOMER_SAMPLE_COUNT = 512
+"""Up to this many samples a client's rows are all admitted, because its head changes fast."""
+RARE_PREVALENCE = 1 / BLOCK_ROW_COUNT
+_RARE_ROWS_PER_FINDING = 2
+_MIN_REFRESH_ROW_COUNT = 8
+_DISCARD_SECONDS = 300.0
+
+
+class Demand(NamedTuple):
+    """What the cache can take from one client now."""
+
+    row_limit: int
+    missing_row_count: int
+    block_count: int
+    is_accepting: bool
+
+
+class NewBlock(msgspec.Struct, frozen=True, tag=True):
+    """A block's plaintext on its way from a worker to its node."""
+
+    client: str
+    step_id: int
+    row_count: int
+    plaintext: bytes
+
+
+@dataclass
+class _Candidate:
+    rows: deque[Rows]
+    step_id: int = 0
+    seen_at: float = 0.0
+    sample_count: int = 0
+    positive_counts: NDArray[np.int64] = field(default_factory=lambda: np.zeros(1, np.int64))
+    rare_rows: dict[int, deque[Rows]] = field(default_factory=dict)
+
+
+class RowCollector:
+    """Samples a worker's committed steps row by row, so that the batch size does not matter."""
+
+    def __init__(self, codec: RowCodec, is_multilabel: bool, generator: np.random.Generator):
+        self._codec = codec
+        self._is_multilabel = is_multilabel
+        self._generator = generator
+        self._candidates: dict[str, _Candidate] = {}
+
+    def list_clients(self) -> list[str]:
+        return list(self._candidates)
+
+    def discard_client(self, client: str) -> None:
+        self._candidates.pop(client, None)
+
+    def add_step(
+        self,
+        client: str,
+        step_id: int,
+        activations: Floats,
+        labels: NDArray[Any],
+        *,
+        sample_count: int,
+        demand: Demand,
+        now: float,
+    ) -> None:
+        """Keep some rows of a step. `sample_count` is the client's total, this step included."""
+        if demand.row_limit == 0:
+            return
+        candidate = self._candidates.setdefault(client, _Candidate(deque()))
+        candidate.step_id, candidate.seen_at = step_id, now
+        probability = min(1, max(REFRESH_PROBABILITY, NEWCOMER_SAMPLE_COUNT / sample_count))
+        capacity = max(_get_block_size(demand), demand.missing_row_count * demand.is_accepting)
+        missing_count = min(capacity, demand.missing_row_count) - len(candidate.rows)
+        count = min(capacity, max(missing_count, self._generator.binomial(len(labels), probability)))
+        selected = self._generator.permutation(len(labels))[:count].tolist()
+        rare = self._find_rare_rows(candidate, labels) if self._is_multilabel else []
+        rows = {
+            index: self._codec.quantize_rows(activations[index, None], labels[index, None])
+            for index in {*selected, *(index for index, _ in rare)}
+        }
+        candidate.rows.extend(rows[index] for index in selected)
+        while len(candidate.rows) > capacity:
+            candidate.rows.popleft()
+        for index, finding in rare:
+            latest = candidate.rare_rows.setdefault(finding, deque(maxlen=_RARE_ROWS_PER_FINDING))
+            latest.appendleft(rows[index])
+
+    def take_block(self, client: str, demand: Demand, now: float) -> tuple[int, Rows] | None:
+        """Return the step ID and the rows of a block that is due.
+
+        A partial block is due once its client is idle. The timeout grows with the client's block
+        count, so that a slow client with small batches does not fragment its quota.
+        """
+        candidate = self._candidates.get(client)
+        if candidate is None:
+            return None
+        idle_seconds = now - candidate.seen_at
+        block_size = _get_block_size(demand)
+        if idle_seconds > _DISCARD_SECONDS or block_size == 0:
+            self.discard_client(client)
+            return None
+        required_count = block_size
+        if idle_seconds > 1 + demand.block_count:
+            required_count = 1 if demand.missing_row_count else _MIN_REFRESH_ROW_COUNT
+        if not demand.is_accepting or len(candidate.rows) < min(block_size, required_count):
+            return None
+        recent = [candidate.rows.popleft() for _ in range(min(block_size, len(candidate.rows)))]
+        # Rare rows come first, because a shrinking quota evicts a block's last rows.
+        rare = self._select_rare_rows(candidate)[: max(1, len(recent) // 2)]
+        rows = list({id(row): row for row in (*rare, *reversed(recent))}.values())
+        return candidate.step_id, np.concatenate(rows[:block_size])
+
+    def _find_rare_rows(self, candidate: _Candidate, labels: NDArray[Any]) -> list[list[int]]:
+        """Return the row index and finding of each positive that a block would often miss."""
+        positives = labels == 1
+        candidate.sample_count += len(labels)
+        candidate.positive_counts = candidate.positive_counts + positives.sum(axis=0)
+        is_rare = candidate.positive_counts <= 1 + RARE_PREVALENCE * candidate.sample_count
+        pairs: list[list[int]] = np.argwhere(positives & is_rare).tolist()
+        for finding in np.flatnonzero(~is_rare).tolist():
+            candidate.rare_rows.pop(finding, None)
+        return pairs
+
+    def _select_rare_rows(self, candidate: _Candidate) -> list[Rows]:
+        """Return the latest positives of the rare findings, newest and then rarest first."""
+        ranked = [
+            (age, candidate.positive_counts[finding], row)
+            for finding, rows in candidate.rare_rows.items()
+            for age, row in enumerate(rows)
+        ]
+        return [row for *_, row in sorted(ranked, key=lambda item: item[:2])]
+
+
+def _get_block_size(demand: Demand) -> int:
+    return min(BLOCK_ROW_COUNT, demand.row_limit)

@@ -1,0 +1,68 @@
+"""A directory whose files each belong to one client, so that a leave finds them all by name."""
+
+import functools
+import hashlib
+import os
+from pathlib import Path
+
+from cutlayer.protocol.errors import FormatVersionError
+from cutlayer.protocol.files import sync_directory
+
+FORMAT_VERSION = 1
+_SUFFIX = f".v{FORMAT_VERSION}"
+
+
+@functools.cache
+def get_owner_tag(client: str) -> str:
+    """Return the prefix of a client's file names. A client's name need not be a valid path."""
+    return hashlib.blake2b(client.encode(), digest_size=12).hexdigest()
+
+
+class OwnedFiles:
+    """Files named `OWNER_TAG-ITEM_ID.vFORMAT`. Readers detect torn writes by their content."""
+
+    def __init__(self, directory: Path) -> None:
+        self.directory = directory
+
+    def prepare_directory(self) -> None:
+        """Create the directory. Raises FormatVersionError if another release wrote its files."""
+        self.directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+        for parent in self.directory.parents[:2]:
+            sync_directory(parent)
+        for path in self.directory.glob("*-*.v*"):
+            if path.suffix != _SUFFIX:
+                raise FormatVersionError(
+                    f"{path} has format {path.suffix[2:]}; this release reads {FORMAT_VERSION}"
+                )
+
+    def get_path(self, client: str, item_id: str) -> str:
+        return f"{self.directory}/{get_owner_tag(client)}-{item_id}{_SUFFIX}"
+
+    def list_files(self) -> list[tuple[str, str, Path]]:
+        """Return the owner tag, item ID and path of every file."""
+        parts = ((path.stem.partition("-"), path) for path in self.directory.glob(f"*-*{_SUFFIX}"))
+        return [(owner_tag, item_id, path) for (owner_tag, _, item_id), path in parts]
+
+    def read_file(self, client: str, item_id: str, size: int = -1, offset: int = 0) -> bytes:
+        """Return up to `size` bytes. A file that cannot be read counts as empty."""
+        try:
+            with open(self.get_path(client, item_id), "rb", buffering=0) as file:
+                file.seek(offset)
+                return file.read(size)
+        except OSError:
+            return b""
+
+    def write_file(self, client: str, item_id: str, content: bytes) -> None:
+        """Write in place and fsync, without a temporary file."""
+        if not self.directory.exists():
+            self.prepare_directory()
+        descriptor = os.open(self.get_path(client, item_id), os.O_WRONLY | os.O_CREAT, 0o600)
+        with os.fdopen(descriptor, "wb") as file:
+            file.write(content)
+            file.truncate()
+            file.flush()
+            os.fsync(descriptor)
+        sync_directory(self.directory)
+
+    def delete_file(self, path: Path) -> None:
+        path.unlink()

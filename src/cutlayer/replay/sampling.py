@@ -1,0 +1,92 @@
+"""Draws replay rows uniformly by client, then by row, then by view."""
+
+from typing import NamedTuple
+
+import msgspec
+import numpy as np
+
+from cutlayer.protocol.cache_records import BlockRef
+from cutlayer.replay.block_store import BlockStore
+from cutlayer.replay.rows import Floats, RowCodec, Rows
+
+
+class ReadableBlock(msgspec.Struct, frozen=True, array_like=True):
+    """A listed block and its key."""
+
+    block: BlockRef
+    secret: bytes
+
+
+class ReplayRows(NamedTuple):
+    """Mixed rows, with the client that owns each."""
+
+    owners: list[str]
+    activations: Floats
+    teacher_outputs: Floats
+    targets: Floats
+
+
+class ReplaySampler:
+    """Reads rows straight from the block files. It keeps no plaintext between calls."""
+
+    def __init__(self, codec: RowCodec, store: BlockStore, generator: np.random.Generator) -> None:
+        self._codec = codec
+        self._store = store
+        self._generator = generator
+        self._blocks: dict[str, tuple[ReadableBlock, ...]] = {}
+        self._unreadable_clients: set[str] = set()
+
+    def set_blocks(self, client: str, blocks: tuple[ReadableBlock, ...]) -> None:
+        if blocks:
+            self._blocks[client] = blocks
+        else:
+            self._blocks.pop(client, None)
+
+    def take_unreadable_clients(self) -> set[str]:
+        """Return the owners of the rows that were missing or damaged since the last call."""
+        clients, self._unreadable_clients = self._unreadable_clients, set()
+        return clients
+
+    def draw_rows(self, row_count: int) -> ReplayRows | None:
+        """Return up to `row_count` rows, skipping unreadable ones, or None if there are none."""
+        clients = list(self._blocks)
+        if not clients:
+            return None
+        owners, rows, partners, views = [], [], [], []
+        for client_draw, row_draw, view_draw in self._generator.random((row_count, 3)).tolist():
+            client = clients[int(client_draw * len(clients))]
+            if drawn := self._read_view(client, row_draw, view_draw):
+                owners.append(client)
+                rows.append(drawn[0])
+                partners.append(drawn[1])
+                views.append(drawn[2])
+            else:
+                self._unreadable_clients.add(client)
+        if not owners:
+            return None
+        own_rows, view_indices = self._parse_rows(rows), np.array(views)
+        mixed, targets = self._codec.mix_rows(own_rows, self._parse_rows(partners), view_indices)
+        outputs = own_rows["outputs"][np.arange(len(owners)), view_indices]
+        return ReplayRows(owners, mixed, outputs, targets)
+
+    def _read_view(
+        self, client: str, row_draw: float, view_draw: float
+    ) -> tuple[bytes, bytes, int] | None:
+        """Return a row, its partner and the view. The draws are uniform in [0, 1)."""
+        blocks = self._blocks[client]
+        index = int(row_draw * sum(readable.block.row_count for readable in blocks))
+        for readable in blocks:
+            if index < readable.block.row_count:
+                break
+            index -= readable.block.row_count
+        row = self._store.read_row(client, readable.block, readable.secret, index)
+        if row is None or len(row) != self._codec.dtype.itemsize:
+            return None
+        partners = self._parse_rows([row])["partners"][0].tolist()
+        views = [view for view, other in enumerate(partners) if other < readable.block.row_count]
+        view = views[int(view_draw * len(views))]
+        partner = self._store.read_row(client, readable.block, readable.secret, partners[view])
+        return None if partner is None else (row, partner, view)
+
+    def _parse_rows(self, rows: list[bytes]) -> Rows:
+        return np.frombuffer(b"".join(rows), self._codec.dtype)

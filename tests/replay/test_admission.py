@@ -1,0 +1,103 @@
+import numpy as np
+import pytest
+
+from cutlayer.protocol.cache_records import BlockRef
+from cutlayer.protocol.task import TaskSettings
+from cutlayer.replay.admission import Demand, RowCollector
+from cutlayer.replay.block_queue import BlockQueue, QueuedBlock
+from cutlayer.replay.rows import RowCodec
+
+
+class Worker:
+    """A collector whose blocks are listed at once."""
+
+    def __init__(self, loss="cross_entropy", row_limit=128):
+        codec = RowCodec(TaskSettings("", (4,), 14, loss), (14,))
+        self.collector = RowCollector(codec, loss == "multilabel", np.random.default_rng(0))
+        self.row_limit = row_limit
+        self.blocks = []
+        self.sample_count = 0
+        self.is_accepting = True
+
+    def get_demand(self):
+        missing_count = max(0, self.row_limit - sum(map(len, self.blocks)))
+        return Demand(self.row_limit, missing_count, min(4, len(self.blocks)), self.is_accepting)
+
+    def train(self, batch_size, labels=None):
+        self.sample_count += batch_size
+        self.collector.add_step(
+            "a",
+            1,
+            np.zeros((batch_size, 4), np.float32),
+            np.zeros(batch_size, int) if labels is None else labels,
+            sample_count=self.sample_count,
+            demand=self.get_demand(),
+            now=0,
+        )
+        self.take_blocks(0)
+
+    def take_blocks(self, now):
+        while taken := self.collector.take_block("a", self.get_demand(), now):
+            self.blocks.append(taken[1])
+
+
+@pytest.mark.parametrize("batch_size", [1, 7, 32, 200])
+def test_batch_size_changes_neither_the_fill_nor_the_refresh_rate(batch_size):
+    worker = Worker()
+    while worker.sample_count < 128:
+        worker.train(batch_size)
+    assert [len(block) for block in worker.blocks] == [32] * 4
+    worker.sample_count = 20_000
+    while worker.sample_count < 40_000:
+        worker.train(batch_size)
+    assert 26 <= len(worker.blocks) - 4 <= 35  # 5% of 20,000 rows are 31 blocks.
+
+
+def test_client_that_goes_absent_after_three_rows_is_cached():
+    worker = Worker()
+    for _ in range(3):
+        worker.train(1)
+    assert worker.blocks == []
+    worker.take_blocks(now=1.5)
+    assert [len(block) for block in worker.blocks] == [3]
+
+
+@pytest.mark.parametrize(("row_limit", "expected"), [(5, [5]), (0, [])])
+def test_blocks_are_no_larger_than_the_quota(row_limit, expected):
+    worker = Worker(row_limit=row_limit)
+    worker.train(32)
+    assert [len(block) for block in worker.blocks] == expected
+
+
+def test_one_block_waits_while_the_node_is_not_accepting():
+    worker = Worker()
+    worker.is_accepting = False
+    for _ in range(20):
+        worker.train(32)
+    worker.is_accepting = True
+    worker.take_blocks(now=0)
+    assert [len(block) for block in worker.blocks] == [32]
+    worker.take_blocks(now=301)
+    assert worker.collector.list_clients() == []
+
+
+def test_rare_positives_are_in_the_cache_at_every_moment():
+    worker, generator = Worker("multilabel"), np.random.default_rng(1)
+    prevalences = np.geomspace(0.002, 0.18, 14)
+    for step in range(1500):
+        worker.train(32, (generator.random((32, 14)) < prevalences).astype(np.float32))
+        if step > 200:
+            assert np.concatenate(worker.blocks[-4:])["targets"].any(axis=0).all()
+
+
+def test_queue_serves_newcomers_first_and_then_in_order_of_arrival():
+    queue = BlockQueue()
+    for client, held_row_count in [("a", 128), ("b", 128), ("new", 0), ("new", 32), ("left", 0)]:
+        queue.add_block(QueuedBlock(client, BlockRef("", "", 1, 32, 99), None, b"", held_row_count))
+    queue.remove_client("left")
+    assert (queue.count_rows("new"), queue.byte_count) == (64, 4 * 99)
+    order = []
+    while queued := queue.find_next_block():
+        queued.is_sending = True
+        order.append(queued.client)
+    assert order == ["new", "new", "a", "b"]

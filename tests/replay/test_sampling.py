@@ -1,0 +1,120 @@
+"""Rows from quantization through views, encryption and files to the sampler."""
+
+from collections import Counter
+from pathlib import Path
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from cutlayer.protocol.task import TaskSettings
+from cutlayer.replay.block_store import BlockStore, encrypt_block, is_block_intact
+from cutlayer.replay.key_shares import create_key
+from cutlayer.replay.rows import RowCodec
+from cutlayer.replay.sampling import ReadableBlock, ReplaySampler
+
+
+def predict(activations):
+    flat = activations.reshape(len(activations), -1)
+    return np.stack([flat.sum(axis=1), flat[:, 0], flat[:, -1]], axis=1)
+
+
+class Cache:
+    def __init__(self, directory, shape=(4, 8, 8), loss="cross_entropy"):
+        self.generator = np.random.default_rng(0)
+        self.shape = shape
+        self.codec = RowCodec(TaskSettings("", shape, 3, loss), (3,))
+        self.store = BlockStore(directory)
+        self.sampler = ReplaySampler(self.codec, self.store, self.generator)
+        self.key = create_key(1)
+
+    def add_block(self, client, row_count, activations=None, labels=None):
+        if activations is None:
+            activations = self.generator.normal(size=(row_count, *self.shape))
+        if labels is None:
+            labels = np.arange(row_count) % 3
+        rows = self.codec.quantize_rows(activations.astype(np.float32), labels)
+        self.codec.add_views(rows, predict, self.generator)
+        block, content = encrypt_block(self.key, 1, rows.tobytes(), row_count)
+        self.store.write_file(client, block.block_id, content)
+        self.list_block(client, block)
+        return block
+
+    def list_block(self, client, block):
+        self.sampler.set_blocks(client, (ReadableBlock(block, self.key.secret),))
+
+
+@pytest.mark.parametrize("shape", [(4, 8, 8), (1,), (40,), (6, 20), (9, 1, 1), (2, 4, 4, 4)])
+@pytest.mark.parametrize("row_count", [1, 11, 32])
+def test_stored_outputs_are_the_teachers_on_the_replayed_mix(tmp_path, shape, row_count):
+    cache = Cache(tmp_path, shape)
+    cache.add_block("a", row_count)
+    rows = cache.sampler.draw_rows(64)
+    assert rows.activations.shape == (64, *shape)
+    np.testing.assert_array_equal(rows.teacher_outputs, predict(rows.activations))
+
+
+@pytest.mark.parametrize("magnitude", [0, 1e-6, 1, 3e37])
+def test_quantization_error_is_half_a_level_of_each_channel(tmp_path, magnitude):
+    cache = Cache(tmp_path)
+    limits = np.array([1e-3, 0.1, 1, 4]).reshape(1, 4, 1, 1) * magnitude
+    activations = cache.generator.uniform(-1, 1, (1, 4, 8, 8)) * limits
+    rows = cache.codec.quantize_rows(activations.astype(np.float32), np.array([0]))
+    restored, _ = cache.codec.mix_rows(rows, rows, np.array([0]))
+    assert (np.abs(restored - activations) <= limits / 254).all()
+
+
+def test_targets_are_mixed_by_area(tmp_path):
+    cache = Cache(tmp_path)
+    labels = np.arange(32) % 2
+    cache.add_block("a", 32, np.ones((32, 4, 8, 8)) * labels[:, None, None, None], labels)
+    rows = cache.sampler.draw_rows(200)
+    np.testing.assert_allclose(rows.targets[:, 1], rows.activations.mean(axis=(1, 2, 3)), atol=1e-6)
+    assert 0.2 < np.mean((rows.targets[:, 1] > 0) & (rows.targets[:, 1] < 1))
+
+
+def test_finding_is_unknown_if_it_is_unknown_in_either_row(tmp_path):
+    codec = Cache(tmp_path, loss="multilabel").codec
+    labels = np.array([[1, -1, 0], [1, 1, -1]], np.float32)
+    rows = codec.quantize_rows(np.zeros((2, 4, 8, 8), np.float32), labels)
+    _, targets = codec.mix_rows(rows, rows[::-1], np.zeros(2, int))
+    assert targets.tolist() == [[1, -1, -1]] * 2
+
+
+def test_labels_of_a_custom_loss_are_not_stored(tmp_path):
+    cache = Cache(tmp_path, loss="module:function")
+    cache.add_block("a", 4, labels=np.ones((4, 7, 7)))
+    assert cache.sampler.draw_rows(5).targets.shape == (5, 0)
+
+
+def test_clients_are_drawn_equally_whatever_they_hold(tmp_path):
+    cache = Cache(tmp_path)
+    cache.add_block("small", 2)
+    cache.add_block("large", 32)
+    assert 450 < Counter(cache.sampler.draw_rows(1000).owners)["small"] < 550
+
+
+@pytest.mark.parametrize("row_count", [1, 2, 9, 31])
+def test_every_prefix_of_a_block_is_replayable(tmp_path, row_count):
+    cache = Cache(tmp_path)
+    block = cache.add_block("a", 32)
+    block = replace(block, row_count=row_count, byte_count=row_count * block.row_size)
+    cache.store.truncate_block("a", block)
+    cache.list_block("a", block)
+    assert Path(cache.store.get_path("a", block.block_id)).stat().st_size == block.byte_count
+    assert len(cache.sampler.draw_rows(200).owners) == 200
+
+
+@pytest.mark.parametrize(
+    "damage", [lambda data: data[::-1], lambda data: b"", lambda data: data[len(data) // 2 :] * 2]
+)
+def test_damaged_rows_are_skipped_and_reported(tmp_path, damage):
+    cache = Cache(tmp_path)
+    cache.add_block("intact", 2)
+    block = cache.add_block("damaged", 2)
+    content = cache.store.read_block("damaged", block)
+    assert is_block_intact(cache.key.secret, block, content)
+    assert not is_block_intact(cache.key.secret, block, damage(content))
+    cache.store.write_file("damaged", block.block_id, damage(content))
+    assert set(cache.sampler.draw_rows(50).owners) == {"intact"}
+    assert cache.sampler.take_unreadable_clients() == {"damaged"}
