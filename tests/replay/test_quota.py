@@ -91,7 +91,9 @@ def test_simulated_year_holds_the_budget_and_every_share():
 
 def never_evict_absent_clients(replay, cache, clients, commands):
     changes = update_cache(replay, cache, clients, commands)
-    return {command.client: changes[command.client] for command in commands if command.client in changes}
+    return {
+        command.client: changes[command.client] for command in commands if command.client in changes
+    }
 
 
 def evict_whole_blocks(replay, cache, clients, commands):

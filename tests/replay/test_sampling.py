@@ -70,7 +70,7 @@ def test_targets_are_mixed_by_area(tmp_path):
     cache.add_block("a", 32, np.ones((32, 4, 8, 8)) * labels[:, None, None, None], labels)
     rows = cache.sampler.draw_rows(200)
     np.testing.assert_allclose(rows.targets[:, 1], rows.activations.mean(axis=(1, 2, 3)), atol=1e-6)
-    assert 0.2 < np.mean((rows.targets[:, 1] > 0) & (rows.targets[:, 1] < 1))
+    assert np.mean((rows.targets[:, 1] > 0) & (rows.targets[:, 1] < 1)) > 0.2
 
 
 def test_finding_is_unknown_if_it_is_unknown_in_either_row(tmp_path):
@@ -105,9 +105,11 @@ def test_every_prefix_of_a_block_is_replayable(tmp_path, row_count):
     assert len(cache.sampler.draw_rows(200).owners) == 200
 
 
-@pytest.mark.parametrize(
-    "damage", [lambda data: data[::-1], lambda data: b"", lambda data: data[len(data) // 2 :] * 2]
-)
+def swap_rows(content):
+    return content[len(content) // 2 :] + content[: len(content) // 2]
+
+
+@pytest.mark.parametrize("damage", [lambda content: content[::-1], lambda _: b"", swap_rows])
 def test_damaged_rows_are_skipped_and_reported(tmp_path, damage):
     cache = Cache(tmp_path)
     cache.add_block("intact", 2)

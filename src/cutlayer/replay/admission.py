@@ -82,7 +82,9 @@ class RowCollector:
         probability = min(1, max(REFRESH_PROBABILITY, NEWCOMER_SAMPLE_COUNT / sample_count))
         capacity = max(_get_block_size(demand), demand.missing_row_count * demand.is_accepting)
         missing_count = min(capacity, demand.missing_row_count) - len(candidate.rows)
-        count = min(capacity, max(missing_count, self._generator.binomial(len(labels), probability)))
+        count = min(
+            capacity, max(missing_count, self._generator.binomial(len(labels), probability))
+        )
         selected = self._generator.permutation(len(labels))[:count].tolist()
         rare = self._find_rare_rows(candidate, labels) if self._is_multilabel else []
         rows = {

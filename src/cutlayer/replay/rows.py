@@ -8,12 +8,12 @@ import numpy as np
 from numpy.typing import NDArray
 
 from cutlayer.protocol.task import TaskSettings
+from cutlayer.protocol.tensors import UNKNOWN_LABEL
 
 Rows = NDArray[np.void]
 Floats = NDArray[np.float32]
 
 VIEW_COUNT = 4
-UNKNOWN_LABEL = -1
 _MIXED_FRACTION_RANGE = (0.19, 0.57)
 _MIN_VALUES_PER_SCALE = 16
 
@@ -83,8 +83,8 @@ class RowCodec:
         partner_activations = self._dequantize_rows(partners)
         boxes = rows["boxes"][np.arange(len(rows)), views]
         for index, box in enumerate(boxes.tolist()):
-            region = (index, slice(None), *(slice(start, stop) for start, stop in box))
-            activations[region] = partner_activations[region]
+            region = (slice(None), *(slice(start, stop) for start, stop in box))
+            activations[index][region] = partner_activations[index][region]
         fractions = np.prod((boxes[..., 1] - boxes[..., 0]) / self._shape[1:], axis=1)[:, None]
         targets = (1 - fractions) * rows["targets"] + fractions * partners["targets"]
         targets[np.minimum(rows["targets"], partners["targets"]) < 0] = UNKNOWN_LABEL
