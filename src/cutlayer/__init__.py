@@ -1,1 +1,58 @@
 """Split learning with private heads and one shared, replicated tail."""
+
+import importlib
+from typing import TYPE_CHECKING
+
+from cutlayer.protocol.errors import (
+    AuthenticationError,
+    BatchTooLargeError,
+    ConfigurationError,
+    CutlayerError,
+    FormatVersionError,
+    InvalidBatchError,
+    InvalidRequestError,
+    OutcomeUnknownError,
+    StepConflictError,
+    StepGapError,
+    UnavailableError,
+)
+
+if TYPE_CHECKING:
+    from cutlayer.client.admin import Admin, AsyncAdmin
+    from cutlayer.client.async_client import AsyncClient, StepResult
+    from cutlayer.client.client import Client
+
+__all__ = [
+    "Admin",
+    "AsyncAdmin",
+    "AsyncClient",
+    "AuthenticationError",
+    "BatchTooLargeError",
+    "Client",
+    "ConfigurationError",
+    "CutlayerError",
+    "FormatVersionError",
+    "InvalidBatchError",
+    "InvalidRequestError",
+    "OutcomeUnknownError",
+    "StepConflictError",
+    "StepGapError",
+    "StepResult",
+    "UnavailableError",
+]
+
+# Imported on first use, so that the admin commands and the node start without torch.
+_MODULES_BY_NAME = {
+    "Admin": "admin",
+    "AsyncAdmin": "admin",
+    "AsyncClient": "async_client",
+    "Client": "client",
+    "StepResult": "async_client",
+    "Trainer": "trainer",
+}
+
+
+def __getattr__(name: str) -> object:
+    if name not in _MODULES_BY_NAME:
+        raise AttributeError(f"module {__name__!r} has no attribute {name!r}")
+    return getattr(importlib.import_module(f"cutlayer.client.{_MODULES_BY_NAME[name]}"), name)

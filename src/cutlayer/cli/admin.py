@@ -1,0 +1,188 @@
+"""`cutlayer invite`, `status` and `export`."""
+
+import csv
+import io
+import re
+import time
+from collections.abc import Callable, Sequence
+from pathlib import Path
+from typing import TypeVar
+
+import click
+import msgspec
+
+from cutlayer.client.admin import EXPORT_TIMEOUT_SECONDS, Admin
+from cutlayer.protocol.api import ServerStatus, StatusReply
+from cutlayer.protocol.errors import InvalidRequestError, UnavailableError
+from cutlayer.protocol.files import write_atomically
+
+_SECONDS_BY_UNIT = {"s": 1, "m": 60, "h": 3600, "d": 86400}
+
+CommandT = TypeVar("CommandT", bound=Callable[..., None])
+
+
+def add_admin_option(command: CommandT) -> CommandT:
+    return click.option(
+        "--admin",
+        "admin_directory",
+        required=True,
+        type=click.Path(exists=True, file_okay=False, path_type=Path),
+        help="DIR/admin of `cutlayer init DIR`.",
+    )(command)
+
+
+def parse_duration(text: str) -> float:
+    match = re.fullmatch(r"(\d{1,9}(?:\.\d+)?)([smhd])", text, re.ASCII)
+    if match is None or float(match[1]) == 0:
+        raise ValueError(f"{text!r} is not a duration such as 90s, 30m, 12h or 7d")
+    return float(match[1]) * _SECONDS_BY_UNIT[match[2]]
+
+
+def read_names(path: Path) -> list[str]:
+    with path.open(encoding="utf-8-sig", newline="") as file:
+        rows = list(csv.DictReader(file))
+    if not rows or "name" not in rows[0]:
+        raise InvalidRequestError(f"{path} needs a column `name`")
+    return [row["name"] for row in rows]
+
+
+def format_invitation_table(invitations: dict[str, str]) -> str:
+    """Return CSV in which no name is a spreadsheet formula."""
+    output = io.StringIO()
+    writer = csv.writer(output, lineterminator="\n")
+    writer.writerow(["name", "invitation"])
+    for name, invitation in invitations.items():
+        is_formula = name.lstrip().startswith(("=", "+", "-", "@"))
+        writer.writerow([f"'{name}" if is_formula else name, invitation])
+    return output.getvalue()
+
+
+@click.command()
+@click.argument("name", required=False)
+@add_admin_option
+@click.option(
+    "--csv",
+    "table_file",
+    type=click.Path(exists=True, dir_okay=False, path_type=Path),
+    help="Invite everyone in this table's column `name`, and print a CSV of invitations.",
+)
+@click.option(
+    "--expires",
+    "lifetime_seconds",
+    type=parse_duration,
+    metavar="DURATION",
+    default="7d",
+    show_default=True,
+    help="How long the invitation is valid, such as 30m, 12h or 7d.",
+)
+@click.option(
+    "--replace-key",
+    "replaces_key",
+    is_flag=True,
+    help="For a client that has lost its key or whose certificate has expired.",
+)
+def invite_command(
+    name: str | None,
+    admin_directory: Path,
+    table_file: Path | None,
+    lifetime_seconds: float,
+    replaces_key: bool,
+) -> None:
+    """Print a single-use invitation for the client NAME."""
+    if name is not None and table_file is None:
+        names = [name]
+    elif name is None and table_file is not None:
+        names = read_names(table_file)
+    else:
+        raise click.UsageError("pass either NAME or --csv FILE")
+    with Admin(admin_directory) as admin:
+        invitations = admin.invite(
+            names, lifetime_seconds=lifetime_seconds, replaces_key=replaces_key
+        )
+    if name is None:
+        click.echo(format_invitation_table(invitations).encode(), nl=False)
+    else:
+        click.echo(invitations[name])
+
+
+def format_table(header: Sequence[str], rows: Sequence[Sequence[object]]) -> str:
+    """Align the columns. Put free text last, because its display width is unknown."""
+    cells = [[str(cell) for cell in row] for row in (header, *rows)]
+    widths = [max(map(len, column)) for column in zip(*cells, strict=True)]
+    return "\n".join("  ".join(map(str.ljust, row, widths)).rstrip() for row in cells)
+
+
+def format_status(status: StatusReply) -> str:
+    summary = (
+        f"Version {status.version}: {status.batch_count:,} batches, "
+        f"{status.sample_count:,} samples, {len(status.clients):,} clients."
+        if status.can_commit
+        else f"Cannot commit: {status.problem}"
+    )
+    server_rows = [
+        (
+            server.address,
+            ("coordinator" if server.coordinator else "healthy") if server.healthy else "down",
+            server.version,
+            server.digest[:12],
+            f"{server.cache_bytes / 2**20:.1f}",
+        )
+        for server in status.servers
+    ]
+    client_rows = [
+        (
+            client.state,
+            client.last_step_id,
+            client.sample_count,
+            client.cached_samples,
+            f"{client.loss:.3f}" if client.last_step_id else "-",
+            time.strftime("%Y-%m-%d %H:%M", time.localtime(client.seen_at))
+            if client.seen_at
+            else "never",
+            client.name,
+        )
+        for client in status.clients
+    ]
+    sections = [
+        "\n".join([summary, *(f"Warning: {warning}" for warning in status.warnings)]),
+        format_table(("SERVER", "STATE", "VERSION", "DIGEST", "CACHE MIB"), server_rows),
+    ]
+    if client_rows:
+        header = ("STATE", "STEP", "SAMPLES", "CACHED", "LOSS", "LAST STEP AT", "CLIENT")
+        sections.append(format_table(header, client_rows))
+    return "\n\n".join(sections)
+
+
+@click.command()
+@add_admin_option
+@click.option("--json", "as_json", is_flag=True, help="Print JSON.")
+def status_command(admin_directory: Path, as_json: bool) -> None:
+    """Show the servers and clients. Exits with 0 only when the cluster can commit."""
+    with Admin(admin_directory) as admin:
+        try:
+            status = admin.get_status()
+        except UnavailableError as error:
+            servers = tuple(
+                ServerStatus(str(address), False, False, 0, "", 0, {})
+                for address in admin.async_admin.directory.config.servers
+            )
+            status = StatusReply(False, str(error), 0, 0, 0, servers, ())
+    click.echo(msgspec.json.encode(status) if as_json else format_status(status))
+    if not status.can_commit:
+        raise SystemExit(1)
+
+
+@click.command()
+@click.argument("file", type=click.Path(dir_okay=False, path_type=Path))
+@add_admin_option
+@click.option(
+    "--timeout", default=EXPORT_TIMEOUT_SECONDS, show_default=True, help="Seconds to keep retrying."
+)
+def export_command(file: Path, admin_directory: Path, timeout: float) -> None:
+    """Write the latest committed tail to FILE: its state_dict as safetensors."""
+    if not file.parent.is_dir() or (file.exists() and not file.is_file()):
+        raise click.BadParameter(f"{file} is not a regular file in an existing directory")
+    with Admin(admin_directory) as admin:
+        content = admin.export(timeout=timeout)
+    write_atomically(file, content)
+    click.echo(f"Wrote {len(content):,} bytes to {file}.")

@@ -1,0 +1,30 @@
+"""`cutlayer join`."""
+
+import asyncio
+import sys
+from pathlib import Path
+
+import click
+
+from cutlayer.client.enrolment import redeem_invitation
+from cutlayer.client.state import StateDirectory
+from cutlayer.protocol.invitation import Invitation
+
+
+@click.command()
+@click.argument("invitation")
+@click.option(
+    "--state",
+    "state_directory",
+    required=True,
+    type=click.Path(file_okay=False, path_type=Path),
+    help="Directory for this client's key and certificate.",
+)
+@click.option("--proxy", metavar="URL", help="HTTP CONNECT proxy.  [default: HTTPS_PROXY]")
+@click.option("--timeout", default=30.0, show_default=True, help="Seconds to keep retrying.")
+def join_command(invitation: str, state_directory: Path, proxy: str | None, timeout: float) -> None:
+    """Redeem an invitation. With "-", read it from standard input. Repeating this is safe."""
+    decoded = Invitation.decode(sys.stdin.read() if invitation == "-" else invitation)
+    state = StateDirectory(state_directory)
+    asyncio.run(redeem_invitation(decoded, state, timeout=timeout, proxy=proxy))
+    click.echo(f"Joined as {decoded.name}. Keep {state_directory} private: it holds the key.")

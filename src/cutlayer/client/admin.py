@@ -1,0 +1,117 @@
+"""The admin's requests. This module imports no tensor library."""
+
+import collections
+import functools
+import math
+from collections.abc import Iterable
+from pathlib import Path
+
+from cutlayer.client.blocking import BlockingWrapper, run_blocking
+from cutlayer.client.channel import Channel, create_caller_context
+from cutlayer.client.connection import LinkOptions
+from cutlayer.client.router import Router
+from cutlayer.protocol.api import InviteReply, InviteRequest, Route, StatusReply
+from cutlayer.protocol.certificates import get_certificate_fingerprint, load_certificate
+from cutlayer.protocol.deployment import AdminDirectory
+from cutlayer.protocol.errors import InvalidRequestError
+from cutlayer.protocol.invitation import (
+    Invitation,
+    check_client_name,
+    digest_secret,
+    generate_secret,
+)
+
+DEFAULT_INVITATION_SECONDS = 7 * 86400.0
+MAX_INVITATION_COUNT = 10_000
+STATUS_TIMEOUT_SECONDS = 5.0
+INVITE_TIMEOUT_SECONDS = 15.0
+EXPORT_TIMEOUT_SECONDS = 60.0
+
+
+class AsyncAdmin(Channel):
+    """An admin's connection. `call` sends any other control request."""
+
+    def __init__(self, admin_directory: Path | str, *, proxy: str | None = None) -> None:
+        self.directory = directory = AdminDirectory(admin_directory)
+        routes = [Route(address, 1.0) for address in directory.config.servers]
+        context = create_caller_context(
+            directory.server_ca_file, directory.certificate_file, directory.key_file
+        )
+        super().__init__(Router(routes, LinkOptions(context, proxy)))
+
+    async def invite(
+        self,
+        names: Iterable[str],
+        *,
+        lifetime_seconds: float = DEFAULT_INVITATION_SECONDS,
+        replaces_key: bool = False,
+        timeout: float | None = INVITE_TIMEOUT_SECONDS,
+    ) -> dict[str, str]:
+        """Return an invitation for each name; all commit together. Servers see only digests."""
+        names = [names] if isinstance(names, str) else list(names)
+        _check_names(names)
+        if not 0 < lifetime_seconds < math.inf:
+            raise InvalidRequestError(f"lifetime_seconds is {lifetime_seconds}; use more than 0")
+        secrets = {name: generate_secret() for name in names}
+        digests = {name: digest_secret(secret) for name, secret in secrets.items()}
+        request = InviteRequest(digests, lifetime_seconds, replaces_key)
+        reply = await self.call("POST", "/admin/invite", request, InviteReply, timeout)
+        fingerprint = get_certificate_fingerprint(load_certificate(self.directory.server_ca_file))
+        return {
+            name: Invitation(name, reply.servers, fingerprint, secret).encode()
+            for name, secret in secrets.items()
+        }
+
+    async def get_status(self, *, timeout: float | None = STATUS_TIMEOUT_SECONDS) -> StatusReply:
+        """Ask a server that has a majority or, if there is none, any server that answers."""
+        return await self.call(
+            "GET", "/admin/status", None, StatusReply, timeout, requires_majority=False
+        )
+
+    async def export(self, *, timeout: float | None = EXPORT_TIMEOUT_SECONDS) -> bytes:
+        """Return the latest committed tail's state_dict as safetensors."""
+        return await self.call("GET", "/admin/export", None, bytes, timeout)
+
+
+def _check_names(names: list[str]) -> None:
+    if not 1 <= len(names) <= MAX_INVITATION_COUNT:
+        raise InvalidRequestError(
+            f"there are {len(names)} names; invite 1 to {MAX_INVITATION_COUNT} at a time"
+        )
+    for name, count in collections.Counter(names).items():
+        check_client_name(name)
+        if count > 1:
+            raise InvalidRequestError(f"name {name!r} occurs {count} times; names must be unique")
+
+
+class Admin(BlockingWrapper[AsyncAdmin]):
+    """The blocking form of AsyncAdmin."""
+
+    def __init__(self, admin_directory: Path | str, *, proxy: str | None = None) -> None:
+        directory = Path(admin_directory).absolute()
+        super().__init__(functools.partial(AsyncAdmin, directory, proxy=proxy))
+
+    @property
+    def async_admin(self) -> AsyncAdmin:
+        """For other control requests: pass its coroutines to `run_blocking`."""
+        return self._get_instance()
+
+    def invite(
+        self,
+        names: Iterable[str],
+        *,
+        lifetime_seconds: float = DEFAULT_INVITATION_SECONDS,
+        replaces_key: bool = False,
+        timeout: float | None = INVITE_TIMEOUT_SECONDS,
+    ) -> dict[str, str]:
+        return run_blocking(
+            self.async_admin.invite(
+                names, lifetime_seconds=lifetime_seconds, replaces_key=replaces_key, timeout=timeout
+            )
+        )
+
+    def get_status(self, *, timeout: float | None = STATUS_TIMEOUT_SECONDS) -> StatusReply:
+        return run_blocking(self.async_admin.get_status(timeout=timeout))
+
+    def export(self, *, timeout: float | None = EXPORT_TIMEOUT_SECONDS) -> bytes:
+        return run_blocking(self.async_admin.export(timeout=timeout))

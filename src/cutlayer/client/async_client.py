@@ -1,0 +1,313 @@
+"""The client library for asyncio. See docs/client.md."""
+
+import asyncio
+import logging
+import operator
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Self, TypedDict, TypeVar, Unpack, get_args
+
+import msgspec
+import torch
+import xxhash
+
+from cutlayer.client.call import Call, limit_call
+from cutlayer.client.channel import Channel, create_caller_context
+from cutlayer.client.connection import (
+    MAX_MESSAGE_SIZE,
+    BadReplyError,
+    LinkOptions,
+    Reply,
+    Request,
+    decode_message,
+)
+from cutlayer.client.enrolment import redeem_invitation
+from cutlayer.client.session import Session
+from cutlayer.client.unresolved_steps import UnresolvedSteps
+from cutlayer.client.state import Observation, StateDirectory
+from cutlayer.protocol import certificates, errors
+from cutlayer.protocol.api import RECEIPT_HEADER, BatchResult, Route, SessionReply
+from cutlayer.protocol.deployment import parse_address
+from cutlayer.protocol.invitation import Invitation
+from cutlayer.protocol.records import ServerAddress
+from cutlayer.protocol.tensors import (
+    WireFormat,
+    decode_batch,
+    decode_tensor,
+    encode_batch,
+    get_max_body_size,
+)
+
+_MAX_STEP_ID = 2**63 - 1
+_MAX_OUTPUTS_SIZE = 1 << 28
+
+Addresses = Mapping[int, ServerAddress | str] | Sequence[ServerAddress | str]
+ResultT = TypeVar("ResultT")
+
+
+
+class ClientOptions(TypedDict, total=False):
+    """The keyword arguments of AsyncClient and Client. See docs/client.md."""
+
+    wire_format: WireFormat
+    addresses: Addresses | None
+    proxy: str | None
+    max_bytes_per_second: float | None
+
+
+@dataclass(frozen=True)
+class StepResult:
+    """An acknowledged step. With `duplicate`, an earlier send of it trained the tail."""
+
+    step_id: int
+    version: int
+    gradient: torch.Tensor
+    loss: float
+    duplicate: bool
+
+
+@dataclass(frozen=True)
+class EncodedBatch:
+    """A snapshot of a batch; the caller may reuse its tensors."""
+
+    body: bytes
+    shape: torch.Size
+    device: torch.device
+
+
+def _parse_addresses(addresses: Addresses | None) -> dict[int, ServerAddress]:
+    items = addresses.items() if isinstance(addresses, Mapping) else enumerate(addresses or ())
+    return {index: parse_address(str(address)) for index, address in items}
+
+
+class AsyncClient:
+    """A joined client. It connects on first use, and runs its calls one at a time.
+
+    A `timeout` is in seconds, and includes retries; None means 10 minutes and math.inf no limit.
+    """
+
+    def __init__(self, state_directory: Path | str, **options: Unpack[ClientOptions]) -> None:
+        if unknown_names := options.keys() - ClientOptions.__annotations__.keys():
+            raise TypeError(f"unexpected keyword arguments {sorted(unknown_names)}")
+        self.wire_format = options.get("wire_format", "float32")
+        if self.wire_format not in get_args(WireFormat):
+            raise errors.ConfigurationError(
+                f"wire_format is {self.wire_format!r}; use one of {get_args(WireFormat)}"
+            )
+        self.state = StateDirectory(state_directory)
+        self._session = Session(
+            self.state,
+            LinkOptions(False, options.get("proxy"), options.get("max_bytes_per_second")),
+            _parse_addresses(options.get("addresses")),
+        )
+        self._channel = self._session.channel
+        self._unresolved_steps = UnresolvedSteps()
+        self.name = self._session.config.name
+
+    @classmethod
+    async def join(
+        cls,
+        invitation: str,
+        state_directory: Path | str,
+        *,
+        timeout: float | None = None,
+        **options: Unpack[ClientOptions],
+    ) -> Self:
+        """Redeem `invitation` into `state_directory`. Repeating the call is safe."""
+        await redeem_invitation(
+            Invitation.decode(invitation),
+            StateDirectory(state_directory),
+            timeout=timeout,
+            addresses=_parse_addresses(options.get("addresses")),
+            proxy=options.get("proxy"),
+        )
+        return cls(state_directory, **options)
+
+    @property
+    def version(self) -> int:
+        """The highest tail version that this client has seen."""
+        return self._session.version
+
+    @property
+    def last_step_id(self) -> int:
+        """The ledger's last step as of the latest reply; 0 before the first."""
+        return self._session.last_step_id
+
+    @property
+    def server_index(self) -> int | None:
+        """The server to which this client is connected."""
+        return self._channel.server_index
+
+    async def __aenter__(self) -> Self:
+        return self
+
+    async def __aexit__(self, *exception_info: object) -> None:
+        await self.close()
+
+    async def close(self) -> None:
+        """Close the connection after the current call. A later call opens a new one."""
+        async with self._channel.lock:
+            await self._channel.close()
+
+    async def call(
+        self,
+        method: str,
+        path: str,
+        body: msgspec.Struct | None,
+        reply_type: type[ResultT],
+        timeout: float | None = None,
+    ) -> ResultT:
+        """Send an idempotent JSON request with failover. `path` follows /v1."""
+        return await self._channel.call(method, path, body, reply_type, timeout)
+
+    async def get_session(self, *, timeout: float | None = None) -> SessionReply:
+        """Return the task and this client's ledger entry, as of now."""
+        async with limit_call("the session request", timeout) as call, self._channel.lock:
+            return await self._session.refresh(call)
+
+    async def train_step(
+        self,
+        activations: torch.Tensor,
+        labels: torch.Tensor,
+        *,
+        step_id: int | None = None,
+        timeout: float | None = None,
+    ) -> StepResult:
+        """Train the tail on one batch at most once, and return the gradient of `activations`.
+
+        Without `step_id`, the batch follows the ledger's last step. Past `timeout`, raises
+        UnavailableError (certainly not applied) or OutcomeUnknownError (repeat the call with the
+        same tensors). InvalidBatchError, StepConflictError and AuthenticationError are final.
+        """
+        batch = self.encode_step(activations, labels)
+        return await self.send_step(batch, step_id=step_id, timeout=timeout)
+
+    async def predict(
+        self, activations: torch.Tensor, *, timeout: float | None = None
+    ) -> torch.Tensor:
+        """Return the committed tail's outputs. Nothing is trained or cached."""
+        return await self.send_prediction(self.encode(activations, None), timeout=timeout)
+
+    def encode(self, activations: torch.Tensor, labels: torch.Tensor | None) -> EncodedBatch:
+        body = encode_batch(activations, labels, self.wire_format)
+        return EncodedBatch(body, activations.shape, activations.device)
+
+    def encode_step(self, activations: torch.Tensor, labels: torch.Tensor | None) -> EncodedBatch:
+        if labels is None:
+            raise errors.InvalidBatchError("labels is None; a step needs a tensor of labels")
+        return self.encode(activations, labels)
+
+    async def send_prediction(self, batch: EncodedBatch, *, timeout: float | None) -> torch.Tensor:
+        async with limit_call("the prediction", timeout) as call, self._channel.lock:
+            _, outputs = await self._send_batch(batch, 0, call)
+        return outputs
+
+    async def send_step(
+        self, batch: EncodedBatch, *, step_id: int | None, timeout: float | None
+    ) -> StepResult:
+        """Do the part of train_step that follows `encode_step`."""
+        if step_id is not None:
+            step_id = _check_step_id(step_id)
+        async with limit_call("the step", timeout) as call:
+            call.may_be_applied = self._unresolved_steps.find(batch.body, step_id) is not None
+            async with self._channel.lock:
+                if step_id is not None:
+                    return await self._send_numbered_step(batch, step_id, call)
+                return await self._send_next_step(batch, call)
+
+    async def _send_next_step(self, batch: EncodedBatch, call: Call) -> StepResult:
+        step_id = self._unresolved_steps.find(batch.body, None)
+        await self._session.get_reply(call)
+        while True:
+            try:
+                result = await self._send_numbered_step(
+                    batch, step_id or self.last_step_id + 1, call
+                )
+                if not result.duplicate or call.may_be_applied:
+                    return result
+            except errors.StepConflictError:
+                pass
+            # Another process took the ID, so no attempt of this call can ever be applied.
+            step_id, call.may_be_applied = None, False
+            await self._session.refresh(call)
+
+    async def _send_numbered_step(
+        self, batch: EncodedBatch, step_id: int, call: Call
+    ) -> StepResult:
+        call.description = f"step {step_id}"
+        call.may_be_applied = self._unresolved_steps.find(batch.body, step_id) is not None
+        try:
+            result, gradient = await self._send_batch(batch, step_id, call)
+        except errors.StepConflictError:
+            call.may_be_applied = False
+            raise
+        except (errors.InvalidRequestError, errors.AuthenticationError) as error:
+            if call.may_be_applied:
+                self._report_unknown_outcome(batch, step_id, error)
+            raise
+        finally:
+            self._unresolved_steps.discard(batch.body, step_id)
+            if call.may_be_applied:
+                self._unresolved_steps.add(batch.body, step_id)
+        # A payload that took the ID proves that no other one with that ID was applied.
+        self._unresolved_steps.discard(batch.body if result.duplicate else None, step_id)
+        return StepResult(step_id, result.version, gradient, result.loss, result.duplicate)
+
+    def _report_unknown_outcome(
+        self, batch: EncodedBatch, step_id: int, error: errors.CutlayerError
+    ) -> None:
+        """Raise an error that, unlike `error`, leaves open whether an earlier attempt applied."""
+        message = f"{error}. An earlier attempt of step {step_id} may have been applied"
+        if isinstance(error, errors.AuthenticationError):
+            raise errors.AuthenticationError(message) from error
+        assert self._session.reply is not None
+        # A batch that fails validation here failed it on every server.
+        decode_batch(batch.body, self._session.reply.task, labeled=True)
+        raise errors.OutcomeUnknownError(f"{message}; continue with the next batch") from error
+
+    async def _send_batch(
+        self, batch: EncodedBatch, step_id: int, call: Call
+    ) -> tuple[BatchResult, torch.Tensor]:
+        """Send a step, or with `step_id` 0 a prediction."""
+        session = await self._session.get_reply(call)
+        if len(batch.body) > get_max_body_size(session.task):
+            raise errors.BatchTooLargeError(
+                f"activations has shape {tuple(batch.shape)}; the task expects at most "
+                f"max_batch_size={session.task.max_batch_size} rows "
+                f"of shape {session.task.activation_shape}"
+            )
+
+        def parse_reply(reply: Reply) -> tuple[BatchResult, torch.Tensor]:
+            result = decode_message(reply.result, BatchResult)
+            try:
+                tensor = decode_tensor("gradient" if step_id else "outputs", reply.body)
+            except errors.CutlayerError as error:
+                raise BadReplyError(str(error)) from error
+            if result.step_id != step_id or (step_id and tensor.shape != batch.shape):
+                raise BadReplyError(
+                    f"the reply is for step {result.step_id} with shape {tuple(tensor.shape)}; "
+                    f"expected step {step_id} with shape {tuple(batch.shape)}"
+                )
+            self._session.observe_version(result.version, result.receipt)
+            return result, tensor
+
+        request = Request(
+            "POST",
+            f"/steps/{step_id}" if step_id else "/predictions",
+            batch.body,
+            self._session.get_receipt_headers(),
+            4 * batch.shape.numel() + MAX_MESSAGE_SIZE if step_id else _MAX_OUTPUTS_SIZE,
+            is_streamed=True,
+        )
+        result, tensor = await self._channel.send(
+            request, parse_reply, call, is_read_only=not step_id
+        )
+        self._session.observe_result(result)
+        return result, tensor.to(batch.device)
+
+def _check_step_id(step_id: int) -> int:
+    is_integer = hasattr(step_id, "__index__") and not isinstance(step_id, bool)
+    if not is_integer or not 1 <= step_id <= _MAX_STEP_ID:
+        raise errors.InvalidBatchError(f"step_id is {step_id!r}; use an integer from 1, or None")
+    return operator.index(step_id)

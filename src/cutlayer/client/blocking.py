@@ -1,0 +1,86 @@
+"""Runs the asynchronous clients for blocking callers, on one background event loop per process."""
+
+import asyncio
+import contextlib
+import ctypes
+import os
+import threading
+import weakref
+from collections.abc import Callable, Coroutine
+from typing import Any, Generic, Protocol, Self, TypeVar
+
+_CLOSE_TIMEOUT_SECONDS = 1.0
+_INTERRUPT_POLL_SECONDS = 0.5
+
+ResultT = TypeVar("ResultT")
+
+
+class _Closeable(Protocol):
+    async def close(self) -> None: ...
+
+
+AsyncT = TypeVar("AsyncT", bound=_Closeable)
+
+_loops_by_process_id: dict[int, asyncio.AbstractEventLoop] = {}
+
+
+def _get_loop() -> asyncio.AbstractEventLoop:
+    process_id = os.getpid()
+    if process_id not in _loops_by_process_id:
+        loop = asyncio.new_event_loop()
+        # setdefault is atomic, and unlike a lock it cannot be held across a fork.
+        if _loops_by_process_id.setdefault(process_id, loop) is loop:
+            threading.Thread(target=loop.run_forever, name="cutlayer-client", daemon=True).start()
+        else:
+            loop.close()
+    return _loops_by_process_id[process_id]
+
+
+def run_blocking(coroutine: Coroutine[Any, Any, ResultT]) -> ResultT:
+    """Return the result of `coroutine`. KeyboardInterrupt cancels it."""
+    future = asyncio.run_coroutine_threadsafe(coroutine, _get_loop())
+    try:
+        # Windows delivers Ctrl-C only between waits.
+        while not future.done():
+            with contextlib.suppress(TimeoutError):
+                future.exception(_INTERRUPT_POLL_SECONDS)
+        return future.result()
+    finally:
+        future.cancel()
+
+
+def _release(instance: _Closeable, process_id: int) -> None:
+    if process_id != os.getpid():
+        # Finalizing an inherited connection would close the parent's TLS session. Leak it.
+        ctypes.pythonapi.Py_IncRef(ctypes.py_object(instance))
+    elif loop := _loops_by_process_id.get(process_id):
+        future = asyncio.run_coroutine_threadsafe(instance.close(), loop)
+        if threading.current_thread().name != "cutlayer-client":
+            with contextlib.suppress(TimeoutError):
+                future.result(_CLOSE_TIMEOUT_SECONDS)
+
+
+class BlockingWrapper(Generic[AsyncT]):
+    """Owns one asynchronous client per process, and closes it when collected or at exit."""
+
+    def __init__(self, create_instance: Callable[[], AsyncT]) -> None:
+        self._create_instance = create_instance
+        self._instances_by_process_id: dict[int, AsyncT] = {}
+        self._get_instance()
+
+    def _get_instance(self) -> AsyncT:
+        process_id = os.getpid()
+        if process_id not in self._instances_by_process_id:
+            instance = self._instances_by_process_id.setdefault(process_id, self._create_instance())
+            weakref.finalize(self, _release, instance, process_id)
+        return self._instances_by_process_id[process_id]
+
+    def close(self) -> None:
+        """Close the connection after the current call. A later call opens a new one."""
+        run_blocking(self._get_instance().close())
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *exception_info: object) -> None:
+        self.close()

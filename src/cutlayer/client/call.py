@@ -1,0 +1,84 @@
+"""What one library call knows about its attempts, and the error that this knowledge allows."""
+
+import asyncio
+import contextlib
+import logging
+import math
+import random
+from collections.abc import AsyncIterator, Iterator
+from dataclasses import dataclass, field
+
+from cutlayer.protocol.errors import (
+    ConfigurationError,
+    CutlayerError,
+    OutcomeUnknownError,
+    UnavailableError,
+)
+
+DEFAULT_TIMEOUT_SECONDS = 600.0
+
+_MIN_BACKOFF_SECONDS = 0.05
+_MAX_BACKOFF_SECONDS = 1.0
+
+logger = logging.getLogger("cutlayer.client")
+
+
+def generate_backoff_delays() -> Iterator[float]:
+    """Yield jittered delays in seconds that grow to at most _MAX_BACKOFF_SECONDS."""
+    limit = _MIN_BACKOFF_SECONDS
+    while True:
+        yield draw_uniform(limit / 2, limit)
+        limit = min(1.5 * limit, _MAX_BACKOFF_SECONDS)
+
+
+draw_uniform = random.SystemRandom().uniform
+"""Independent of random.seed: clients that seed alike must not retry in lockstep."""
+
+
+@dataclass
+class Call:
+    """`may_be_applied` stays false only while every attempt was certainly not applied."""
+
+    description: str
+    timeout: float
+    may_be_applied: bool = False
+    problems_by_server: dict[str, str] = field(default_factory=dict)
+    is_warning_due: bool = True
+
+    def describe_problems(self) -> str:
+        problems = sorted(self.problems_by_server.items())
+        return "; ".join(f"{server}: {text}" for server, text in problems) or "no reply yet"
+
+    def warn_once(self) -> None:
+        if self.is_warning_due:
+            self.is_warning_due = False
+            logger.warning(
+                "%s is delayed (%s); retrying with timeout=%g s",
+                *(self.description, self.describe_problems(), self.timeout),
+            )
+
+    def create_timeout_error(self) -> CutlayerError:
+        detail = f"within timeout={self.timeout:g} s ({self.describe_problems()})"
+        if self.may_be_applied:
+            return OutcomeUnknownError(
+                f"{self.description} was not acknowledged {detail}. "
+                "It may have been applied; send it again unchanged"
+            )
+        return UnavailableError(
+            f"{self.description} found no available server {detail}. Nothing was applied"
+        )
+
+
+@contextlib.asynccontextmanager
+async def limit_call(description: str, timeout: float | None) -> AsyncIterator[Call]:
+    """Cancel the body after `timeout` seconds, and raise the error that its Call allows."""
+    call = Call(description, DEFAULT_TIMEOUT_SECONDS if timeout is None else timeout)
+    if not call.timeout >= 0:
+        raise ConfigurationError(f"timeout is {timeout}; use seconds from 0 to math.inf, or None")
+    # A caller that chose a finite timeout gets the error instead of a warning.
+    call.is_warning_due = timeout is None or math.isinf(timeout)
+    try:
+        async with asyncio.timeout(None if math.isinf(call.timeout) else call.timeout):
+            yield call
+    except TimeoutError:
+        raise call.create_timeout_error() from None

@@ -1,0 +1,247 @@
+"""Sends a request until a server answers it: timeouts, failover and backoff."""
+
+import asyncio
+import ssl
+import time
+from collections import deque
+from collections.abc import Callable
+from pathlib import Path
+from typing import TypeVar
+
+import msgspec
+
+from cutlayer.client.call import Call, generate_backoff_delays, limit_call
+from cutlayer.client.connection import (
+    CONNECTION_ERRORS,
+    Connection,
+    Reply,
+    Request,
+    decode_message,
+    describe_error,
+)
+from cutlayer.client.router import Router
+from cutlayer.protocol.certificates import create_tls_context
+from cutlayer.protocol.errors import CutlayerError, OutcomeUnknownError, UnavailableError
+
+MIN_SILENCE_SECONDS = 0.6
+"""Three missed PROGRESS frames."""
+
+_MAX_SILENCE_SECONDS = 20.0
+_CONTROL_SILENCE_SECONDS = 5.0
+_SAME_SERVER_DELAY_SECONDS = 2.0
+_RECHECK_SECONDS = 0.1
+
+ResultT = TypeVar("ResultT")
+
+
+def create_caller_context(
+    server_ca_file: Path, certificate_file: Path | None = None, key_file: Path | None = None
+) -> ssl.SSLContext:
+    """Return the TLS context of a client or an admin."""
+    context = create_tls_context([server_ca_file], certificate_file, key_file)
+    # The server CA signs only this cluster's servers and any of them may answer, so the chain
+    # proves all that is needed, also through a tunnel or NAT.
+    context.check_hostname = False
+    return context
+
+
+class _StalledError(OSError):
+    """The server stayed silent while `replacement` answered a probe."""
+
+    def __init__(self, silence: float, replacement: Connection) -> None:
+        super().__init__(f"sent nothing for {silence:.1f} s")
+        self.replacement = replacement
+
+
+class Channel:
+    """At most one connection to a cluster. Hold `lock` around `send`."""
+
+    def __init__(self, router: Router) -> None:
+        self.router = router
+        self.lock = asyncio.Lock()
+        self._connection: Connection | None = None
+        self._next_index: int | None = None
+        self._recent_durations: deque[float] = deque(maxlen=3)
+
+    @property
+    def server_index(self) -> int | None:
+        return None if self._connection is None else self._connection.index
+
+    def move_to(self, index: int) -> None:
+        """Open a new connection before the next request, to server `index` if it is available."""
+        if 0 <= index < len(self.router.routes):
+            self._next_index = index
+
+    async def close(self) -> None:
+        connection, self._connection = self._connection, None
+        if connection is not None:
+            await connection.close()
+
+    async def call(
+        self,
+        method: str,
+        path: str,
+        body: msgspec.Struct | None,
+        reply_type: type[ResultT],
+        timeout: float | None = None,
+        *,
+        requires_majority: bool = True,
+    ) -> ResultT:
+        """Send an idempotent JSON request. With `reply_type` bytes, return the raw reply."""
+        content = b"" if body is None else msgspec.json.encode(body)
+        headers = {"Content-Type": "application/json"} if content else {}
+
+        def parse_reply(reply: Reply) -> ResultT:
+            if isinstance(reply.body, reply_type):
+                return reply.body
+            return decode_message(reply.body, reply_type)
+
+        max_reply_size = 1 << (32 if reply_type is bytes else 28)
+        request = Request(
+            method, path, content, headers, max_reply_size, requires_majority=requires_majority
+        )
+        async with limit_call(f"{method} {path}", timeout) as call, self.lock:
+            return await self.send(request, parse_reply, call, is_read_only=method == "GET")
+
+    async def send(
+        self,
+        request: Request,
+        parse_reply: Callable[[Reply], ResultT],
+        call: Call,
+        *,
+        is_read_only: bool,
+    ) -> ResultT:
+        """Retry until there is a valid reply or a final error; only `call` limits the duration.
+
+        Sets `call.may_be_applied` after each attempt that ends, or is cancelled, with an unknown
+        outcome. `parse_reply` raises BadReplyError to reject a reply.
+        """
+        delays = generate_backoff_delays()
+        silence_factor = 1.0
+        failed_index = None
+        while True:
+            connection = await self._connect(call, request, failed_index)
+            connection.is_request_sent = False
+            is_outcome_known = False
+            try:
+                result = parse_reply(
+                    await self._watch_exchange(connection, request, call, silence_factor)
+                )
+                is_outcome_known = True
+                return result
+            except (*CONNECTION_ERRORS, CutlayerError) as error:
+                is_outcome_known = _is_final(error) or isinstance(error, UnavailableError)
+                if _is_final(error):
+                    raise
+                failure = error
+            finally:
+                if not is_outcome_known:
+                    connection.abort()
+                    call.may_be_applied |= connection.is_request_sent and not is_read_only
+
+            call.problems_by_server[str(connection.address)] = describe_error(failure)
+            failed_index = connection.index
+            if isinstance(failure, _StalledError):
+                self._connection = failure.replacement
+                silence_factor *= 2
+                await connection.close()
+            else:
+                if isinstance(failure, CutlayerError):
+                    call.warn_once()
+                await self.close()
+                await asyncio.sleep(next(delays))
+
+    async def _connect(self, call: Call, request: Request, failed_index: int | None) -> Connection:
+        next_index, self._next_index = self._next_index, None
+        if self._connection is not None and (self._connection.is_aborted or next_index is not None):
+            await self.close()
+        if self._connection is None:
+            if failed_index is None:
+                first_index = self.router.shuffle_indexes()[0] if next_index is None else next_index
+                delays = self.router.schedule_probes(first_index)
+            else:
+                delays = self.router.schedule_probes(last=failed_index)
+            self._connection = await self.router.find_server(
+                call, delays, requires_majority=request.requires_majority
+            )
+        return self._connection
+
+    async def _watch_exchange(
+        self, connection: Connection, request: Request, call: Call, silence_factor: float
+    ) -> Reply:
+        """Run one attempt. Raises _StalledError if the server is silent and the link is not."""
+        started_at = progress_at = time.monotonic()
+        exchange = asyncio.create_task(connection.exchange(request))
+        try:
+            while not exchange.done():
+                progress_at = max(progress_at, connection.received_at)
+                # A failover repeats the transfer, so a slow transfer is worth a longer wait.
+                duration = max(progress_at - started_at, min(self._recent_durations, default=0))
+                limit = silence_factor * max(MIN_SILENCE_SECONDS, duration / 2)
+                remaining = progress_at + min(limit, _MAX_SILENCE_SECONDS) - time.monotonic()
+                if remaining > 0:
+                    await asyncio.wait([exchange], timeout=remaining)
+                    continue
+                replacement = await self._find_replacement(connection, request, call, exchange)
+                if replacement is None:
+                    continue
+                silence = time.monotonic() - max(started_at, connection.received_at)
+                # Control requests get no PROGRESS frames; a probe of their server stands in.
+                if (
+                    request.is_streamed
+                    or replacement.index != connection.index
+                    or silence > silence_factor * _CONTROL_SILENCE_SECONDS
+                ):
+                    raise _StalledError(silence, replacement)
+                await replacement.close()
+                progress_at = time.monotonic()
+            reply = exchange.result()
+            if request.is_streamed:
+                self._recent_durations.append(time.monotonic() - started_at)
+            return reply
+        finally:
+            _discard_task(exchange)
+
+    async def _find_replacement(
+        self, connection: Connection, request: Request, call: Call, exchange: asyncio.Task[Reply]
+    ) -> Connection | None:
+        """Return a connection to an available server, or None once `connection` gets a byte."""
+        received_at = connection.received_at
+        if request.is_streamed:
+            delays = self.router.schedule_probes(last=connection.index)
+            delays[connection.index] = _SAME_SERVER_DELAY_SECONDS
+        else:
+            delays = self.router.schedule_probes(connection.index)
+        call.problems_by_server[str(connection.address)] = "no answer"
+        search = asyncio.create_task(
+            self.router.find_server(call, delays, requires_majority=request.requires_majority)
+        )
+        is_claimed = False
+        try:
+            while not exchange.done() and connection.received_at == received_at:
+                if search.done():
+                    is_claimed = True
+                    return search.result()
+                await asyncio.wait(
+                    [exchange, search],
+                    timeout=_RECHECK_SECONDS,
+                    return_when=asyncio.FIRST_COMPLETED,
+                )
+            return None
+        finally:
+            if not is_claimed and _discard_task(search):
+                await search.result().close()
+
+
+def _is_final(error: Exception) -> bool:
+    """A plain CutlayerError is a server's internal error, whose outcome is unknown."""
+    retried_types = (CutlayerError, UnavailableError, OutcomeUnknownError)
+    return isinstance(error, CutlayerError) and type(error) not in retried_types
+
+
+def _discard_task(task: asyncio.Task[ResultT]) -> bool:
+    """Cancel `task` and ignore its exception. Returns whether it already has a result."""
+    if task.cancel():
+        task.add_done_callback(_discard_task)
+        return False
+    return not task.cancelled() and task.exception() is None

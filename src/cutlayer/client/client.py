@@ -1,0 +1,85 @@
+"""The blocking client library. See docs/client.md, and AsyncClient for each method's contract."""
+
+import functools
+from pathlib import Path
+from typing import Self, TypeVar, Unpack
+
+import msgspec
+import torch
+
+from cutlayer.client.async_client import AsyncClient, ClientOptions, StepResult
+from cutlayer.client.blocking import BlockingWrapper, run_blocking
+from cutlayer.protocol.api import SessionReply
+
+ResultT = TypeVar("ResultT")
+
+
+class Client(BlockingWrapper[AsyncClient]):
+    """A joined client. It is usable from any thread, inside an event loop and after a fork."""
+
+    def __init__(self, state_directory: Path | str, **options: Unpack[ClientOptions]) -> None:
+        self.state_directory = Path(state_directory).absolute()
+        super().__init__(functools.partial(AsyncClient, self.state_directory, **options))
+
+    @classmethod
+    def join(
+        cls,
+        invitation: str,
+        state_directory: Path | str,
+        *,
+        timeout: float | None = None,
+        **options: Unpack[ClientOptions],
+    ) -> Self:
+        """Redeem `invitation` into `state_directory`. Repeating the call is safe."""
+        run_blocking(AsyncClient.join(invitation, state_directory, timeout=timeout, **options))
+        return cls(state_directory, **options)
+
+    @property
+    def name(self) -> str:
+        return self._get_instance().name
+
+    @property
+    def version(self) -> int:
+        return self._get_instance().version
+
+    @property
+    def last_step_id(self) -> int:
+        return self._get_instance().last_step_id
+
+    @property
+    def server_index(self) -> int | None:
+        return self._get_instance().server_index
+
+    def train_step(
+        self,
+        activations: torch.Tensor,
+        labels: torch.Tensor,
+        *,
+        step_id: int | None = None,
+        timeout: float | None = None,
+    ) -> StepResult:
+        """Train the tail on one batch at most once. See AsyncClient.train_step for the errors."""
+        client = self._get_instance()
+        # Encoded in the calling thread, whose accelerator stream produced the tensors.
+        batch = client.encode_step(activations, labels)
+        return run_blocking(client.send_step(batch, step_id=step_id, timeout=timeout))
+
+    def predict(self, activations: torch.Tensor, *, timeout: float | None = None) -> torch.Tensor:
+        """Return the committed tail's outputs. Nothing is trained or cached."""
+        client = self._get_instance()
+        batch = client.encode(activations, None)
+        return run_blocking(client.send_prediction(batch, timeout=timeout))
+
+    def get_session(self, *, timeout: float | None = None) -> SessionReply:
+        """Return the task and this client's ledger entry, as of now."""
+        return run_blocking(self._get_instance().get_session(timeout=timeout))
+
+    def call(
+        self,
+        method: str,
+        path: str,
+        body: msgspec.Struct | None,
+        reply_type: type[ResultT],
+        timeout: float | None = None,
+    ) -> ResultT:
+        return run_blocking(self._get_instance().call(method, path, body, reply_type, timeout))

@@ -1,0 +1,277 @@
+"""One persistent HTTPS connection to one server, with a record of its progress."""
+
+import asyncio
+import contextlib
+import ipaddress
+import socket
+import ssl
+import struct
+import sys
+import time
+import urllib.request
+from collections.abc import Mapping
+from dataclasses import dataclass, field
+from typing import TypeVar
+
+import aiohttp
+import msgspec
+from aiohttp.abc import AbstractStreamWriter
+from aiohttp.http_writer import StreamWriter
+
+from cutlayer.protocol.api import API_PREFIX, FRAME_HEADER, STREAM_CONTENT_TYPE, FrameKind
+from cutlayer.protocol.errors import (
+    ConfigurationError,
+    CutlayerError,
+    ErrorReply,
+    InvalidRequestError,
+)
+from cutlayer.protocol.records import ServerAddress
+
+MAX_MESSAGE_SIZE = 1 << 16
+"""Limit in bytes of an error, a health reply or a RESULT frame."""
+
+_UPLOAD_CHUNK_SIZE = 1 << 18
+_READ_BUFFER_SIZE = 1 << 22
+_PACING_INTERVAL_SECONDS = 0.05
+_NO_LINGER = struct.pack("HH" if sys.platform == "win32" else "ii", 1, 0)
+
+MessageT = TypeVar("MessageT")
+
+
+class BadReplyError(Exception):
+    """The reply violates the protocol, so the request's outcome is unknown."""
+
+
+CONNECTION_ERRORS = (aiohttp.ClientError, OSError, BadReplyError)
+
+
+@dataclass(frozen=True)
+class Request:
+    """`path` follows API_PREFIX. A streamed request expects frames with PROGRESS among them."""
+
+    method: str
+    path: str
+    body: bytes = b""
+    headers: Mapping[str, str] = field(default_factory=dict)
+    max_reply_size: int = 1 << 28
+    is_streamed: bool = False
+    requires_majority: bool = True
+
+
+@dataclass(frozen=True)
+class Reply:
+    """For a streamed request, `body` is the TENSORS frame and `result` the RESULT frame."""
+
+    body: bytes
+    result: bytes = b""
+
+
+@dataclass(frozen=True)
+class LinkOptions:
+    """How to reach a server. `ssl_context` is False only while an invitation's CA is fetched."""
+
+    ssl_context: ssl.SSLContext | bool
+    proxy: str | None = None
+    max_bytes_per_second: float | None = None
+
+    def __post_init__(self) -> None:
+        if self.max_bytes_per_second is not None and not self.max_bytes_per_second >= 1000:
+            raise ConfigurationError(
+                f"max_bytes_per_second is {self.max_bytes_per_second}; use at least 1000, or None"
+            )
+
+
+def decode_message(content: bytes, message_type: type[MessageT]) -> MessageT:
+    try:
+        return msgspec.json.decode(content, type=message_type)
+    except (ValueError, msgspec.DecodeError) as error:
+        raise BadReplyError(f"invalid {message_type.__name__}: {error}") from error
+
+
+def select_proxy(address: ServerAddress, proxy: str | None) -> str | None:
+    """Return `proxy`, else HTTPS_PROXY unless NO_PROXY names `address` or it is loopback."""
+    if proxy is None and not _is_loopback(address.host):
+        proxies = urllib.request.getproxies()
+        if "https" in proxies and not urllib.request.proxy_bypass(str(address)):
+            proxy = proxies["https"]
+    if not proxy:
+        return None
+    url = proxy if "://" in proxy else f"http://{proxy}"
+    if (scheme := url.partition("://")[0].lower()) not in ("http", "https"):
+        raise ConfigurationError(f"proxy has the scheme {scheme!r}; use http://HOST:PORT")
+    return url
+
+
+def _is_loopback(host: str) -> bool:
+    try:
+        return ipaddress.ip_address(host).is_loopback
+    except ValueError:
+        return host == "localhost"
+
+
+def describe_error(error: BaseException) -> str:
+    """Return a one-line description that never includes a proxy's password."""
+    if isinstance(error, aiohttp.ClientHttpProxyError):
+        return f"the proxy refused CONNECT with {error.status} {error.message}"
+    if isinstance(error, aiohttp.InvalidURL):
+        return "the proxy URL is invalid"
+    return str(error) or type(error).__name__
+
+
+def _create_socket(address_info: aiohttp.AddrInfoType) -> socket.socket:
+    # Closing then discards unsent bytes: an abandoned upload does not compete with its retry.
+    new_socket = socket.socket(*address_info[:3])
+    new_socket.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, _NO_LINGER)
+    return new_socket
+
+
+class _Upload(aiohttp.Payload):
+    """A request body that its Connection writes."""
+
+    _autoclose = True
+
+    def __init__(self, body: bytes, connection: "Connection") -> None:
+        super().__init__(body)
+        self._size = len(body)
+        self._connection = connection
+
+    def decode(self, encoding: str = "utf-8", errors: str = "strict") -> str:
+        return str(self._value, encoding, errors)
+
+    async def write(self, writer: AbstractStreamWriter) -> None:
+        assert isinstance(writer, StreamWriter)
+        await self._connection.write_body(self._value, writer)
+
+
+class Connection:
+    """Carries one request at a time, and connects on the first.
+
+    `is_request_sent` is false only if the server cannot have the current request's whole body.
+    `received_at` is when the last byte of its reply arrived, in time.monotonic() seconds.
+    """
+
+    def __init__(self, index: int, address: ServerAddress, options: LinkOptions) -> None:
+        self.index = index
+        self.address = address
+        self.is_request_sent = False
+        self.received_at = 0.0
+        self._rate = options.max_bytes_per_second
+        self._paced_until = 0.0
+        self.is_aborted = False
+        self._chunk_size = int(self._rate * _PACING_INTERVAL_SECONDS) if self._rate else None
+        self._transport: asyncio.Transport | None = None
+        self._proxy = select_proxy(address, options.proxy)
+        self._session = aiohttp.ClientSession(
+            connector=aiohttp.TCPConnector(
+                ssl=options.ssl_context, keepalive_timeout=3600, socket_factory=_create_socket
+            ),
+            timeout=aiohttp.ClientTimeout(),
+            cookie_jar=aiohttp.DummyCookieJar(),
+            auto_decompress=False,
+            skip_auto_headers=["Accept-Encoding"],
+            read_bufsize=2 * self._chunk_size if self._chunk_size else _READ_BUFFER_SIZE,
+        )
+
+    async def exchange(self, request: Request) -> Reply:
+        """Raises the server's CutlayerError, or one of CONNECTION_ERRORS."""
+        self.is_request_sent = not request.body
+        headers = dict(request.headers)
+        if request.is_streamed:
+            headers["Accept"] = STREAM_CONTENT_TYPE
+        async with self._session.request(
+            request.method,
+            f"https://{self.address}{API_PREFIX}{request.path}",
+            data=_Upload(request.body, self) if request.body else None,
+            headers=headers,
+            proxy=self._proxy,
+            allow_redirects=False,
+        ) as response:
+            self.received_at = time.monotonic()
+            if response.status != 200:
+                raise await self._read_error(response, request)
+            if request.is_streamed:
+                return await self._read_frames(response.content, request.max_reply_size)
+            return Reply(await self._read_body(response.content, request.max_reply_size))
+
+    def abort(self) -> None:
+        """Stop sending at once, so that `is_request_sent` is final."""
+        if self._transport is not None:
+            self._transport.abort()
+        self.is_aborted = True
+
+    async def close(self) -> None:
+        self.abort()
+        await self._session.close()
+
+    async def write_body(self, body: bytes, writer: StreamWriter) -> None:
+        self._transport = writer.transport
+        view = memoryview(body)
+        chunk_size = self._chunk_size or _UPLOAD_CHUNK_SIZE
+        for offset in range(0, len(body), chunk_size):
+            if self.is_aborted:
+                raise ConnectionAbortedError("the upload was abandoned")
+            chunk = view[offset : offset + chunk_size]
+            if offset + chunk_size >= len(body):
+                self.is_request_sent = True
+            await writer.write(chunk)
+            await self._pace(len(chunk))
+
+    async def _pace(self, byte_count: int) -> None:
+        if self._rate:
+            now = time.monotonic()
+            start = max(self._paced_until, now - _PACING_INTERVAL_SECONDS)
+            self._paced_until = start + byte_count / self._rate
+            await asyncio.sleep(self._paced_until - now)
+
+    async def _read_up_to(self, stream: aiohttp.StreamReader, size: int) -> bytes:
+        """Return `size` bytes, or fewer at the end of the reply."""
+        chunks = []
+        while size and (chunk := await stream.read(min(size, self._chunk_size or size))):
+            chunks.append(chunk)
+            size -= len(chunk)
+            self.received_at = time.monotonic()
+            await self._pace(len(chunk))
+        return b"".join(chunks)
+
+    async def _read_exactly(self, stream: aiohttp.StreamReader, size: int) -> bytes:
+        content = await self._read_up_to(stream, size)
+        if len(content) < size:
+            raise BadReplyError("the reply ended before its RESULT frame")
+        return content
+
+    async def _read_body(self, stream: aiohttp.StreamReader, max_size: int) -> bytes:
+        content = await self._read_up_to(stream, max_size + 1)
+        if len(content) > max_size:
+            raise BadReplyError(f"the reply exceeds {max_size} bytes")
+        return content
+
+    async def _read_error(self, response: aiohttp.ClientResponse, request: Request) -> Exception:
+        content = await self._read_body(response.content, MAX_MESSAGE_SIZE)
+        with contextlib.suppress(BadReplyError):
+            return _decode_error(content)
+        message = f"HTTP {response.status} for {request.method} {API_PREFIX}{request.path}"
+        is_final = 400 <= response.status < 500 and response.status not in (408, 429)
+        return InvalidRequestError(message) if is_final else BadReplyError(message)
+
+    async def _read_frames(self, stream: aiohttp.StreamReader, max_tensor_size: int) -> Reply:
+        tensors = None
+        while True:
+            kind, size = FRAME_HEADER.unpack(await self._read_exactly(stream, FRAME_HEADER.size))
+            max_size = max_tensor_size if kind == FrameKind.TENSORS else MAX_MESSAGE_SIZE
+            if size > max_size:
+                raise BadReplyError(f"a frame has {size} bytes; expected at most {max_size}")
+            payload = await self._read_exactly(stream, size)
+            if kind == FrameKind.TENSORS and tensors is None:
+                tensors = payload
+            elif kind == FrameKind.RESULT and tensors is not None:
+                # Only a reply that was read to its end leaves the connection reusable.
+                await self._read_body(stream, 0)
+                return Reply(tensors, payload)
+            elif kind == FrameKind.ERROR:
+                raise _decode_error(payload)
+            elif kind != FrameKind.PROGRESS:
+                raise BadReplyError(f"unexpected frame of kind {kind}")
+
+
+def _decode_error(content: bytes) -> CutlayerError:
+    return decode_message(content, ErrorReply).to_error()

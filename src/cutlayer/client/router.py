@@ -1,0 +1,172 @@
+"""Finds an available server by racing staggered health probes. See journal/client-failover.md."""
+
+import asyncio
+import contextlib
+import math
+import time
+from collections.abc import Mapping, Sequence
+
+import aiohttp
+
+from cutlayer.client.call import Call, draw_uniform, generate_backoff_delays
+from cutlayer.client.connection import (
+    CONNECTION_ERRORS,
+    MAX_MESSAGE_SIZE,
+    Connection,
+    LinkOptions,
+    Request,
+    decode_message,
+    describe_error,
+)
+from cutlayer.protocol.api import HealthReply, Route
+from cutlayer.protocol.errors import AuthenticationError, CutlayerError
+from cutlayer.protocol.records import ServerAddress
+
+_HEALTH_REQUEST = Request("GET", "/health", max_reply_size=MAX_MESSAGE_SIZE)
+_HEAD_START_SECONDS = 0.3
+_STAGGER_SECONDS = 0.04
+_UNAVAILABLE_PENALTY_SECONDS = 0.3
+_WARNING_DELAY_SECONDS = 2.0
+_MIN_WEIGHT = 1e-6
+
+# Short probes notice a healed link soon, and long ones complete on a congested link.
+_PROBE_TIMEOUT_RANGE_SECONDS = (2.0, 8.0)
+
+
+class Router:
+    """The servers of one cluster. `addresses` overrides the routes' addresses by index."""
+
+    def __init__(
+        self,
+        routes: Sequence[Route],
+        options: LinkOptions,
+        addresses: Mapping[int, ServerAddress] | None = None,
+    ) -> None:
+        self.routes = routes
+        self.options = options
+        self.certificate_expires_at = math.inf
+        self._addresses = addresses or {}
+
+    def get_address(self, index: int) -> ServerAddress:
+        return self._addresses.get(index, self.routes[index].address)
+
+    def shuffle_indexes(self) -> list[int]:
+        """Return the server indexes; each is first with a probability that follows its weight."""
+
+        def draw_key(index: int) -> float:
+            return -math.log(1 - draw_uniform(0, 1)) / max(self.routes[index].weight, _MIN_WEIGHT)
+
+        return sorted(range(len(self.routes)), key=draw_key)
+
+    def schedule_probes(
+        self, first: int | None = None, *, last: int | None = None
+    ) -> dict[int, float]:
+        """Return each server's start delay in seconds. Server `first` gets a head start."""
+        indexes = sorted(self.shuffle_indexes(), key=lambda index: (index != first, index == last))
+        head_start = 0.0 if first is None else _HEAD_START_SECONDS
+        return {
+            index: 0.0 if index == first else head_start + rank * _STAGGER_SECONDS
+            for rank, index in enumerate(indexes)
+        }
+
+    async def find_server(
+        self, call: Call, delays: Mapping[int, float], *, requires_majority: bool = True
+    ) -> Connection:
+        """Probe until a server is available, and return the open connection of that probe.
+
+        Raises AuthenticationError if no server has a certificate from the cluster's CA, or if
+        this side's certificate has expired.
+        """
+        race = _Race(self, call, requires_majority)
+        probes = [asyncio.create_task(race.probe(index, delay)) for index, delay in delays.items()]
+        warning = asyncio.get_running_loop().call_later(_WARNING_DELAY_SECONDS, call.warn_once)
+        try:
+            await race.is_over.wait()
+            if isinstance(race.outcome, Connection):
+                connection, race.outcome = race.outcome, None
+                return connection
+            assert race.outcome is not None
+            raise race.outcome
+        finally:
+            warning.cancel()
+            for probe in probes:
+                probe.cancel()
+            if isinstance(race.outcome, Connection):
+                await race.outcome.close()
+
+
+class _Race:
+    """The probes of one search. Each owns its connection unless that is the `outcome`."""
+
+    def __init__(self, router: Router, call: Call, requires_majority: bool) -> None:
+        self.outcome: Connection | Exception | None = None
+        self.is_over = asyncio.Event()
+        self._router = router
+        self._call = call
+        self._requires_majority = requires_majority
+        self._untrusted_indexes: set[int] = set()
+
+    async def probe(self, index: int, delay: float) -> None:
+        """Poll server `index`, starting after `delay` seconds."""
+        await asyncio.sleep(delay)
+        async with contextlib.AsyncExitStack() as cleanup:
+            try:
+                connection = Connection(
+                    index, self._router.get_address(index), self._router.options
+                )
+                cleanup.push_async_callback(connection.close)
+                await self._poll_health(connection)
+            except Exception as error:
+                self._finish(error)
+            else:
+                if self._finish(connection):
+                    cleanup.pop_all()
+
+    def _finish(self, outcome: Connection | Exception) -> bool:
+        """Return whether `outcome` is the first."""
+        if self.is_over.is_set():
+            return False
+        self.outcome = outcome
+        self.is_over.set()
+        return True
+
+    async def _poll_health(self, connection: Connection) -> None:
+        for delay in generate_backoff_delays():
+            try:
+                async with asyncio.timeout(draw_uniform(*_PROBE_TIMEOUT_RANGE_SECONDS)):
+                    reply = await connection.exchange(_HEALTH_REQUEST)
+                if decode_message(reply.body, HealthReply).available:
+                    return
+                if not self._requires_majority:
+                    await asyncio.sleep(_UNAVAILABLE_PENALTY_SECONDS)
+                    return
+                self._record_problem(connection, "it has no majority, or is not ready")
+                self._call.warn_once()
+            except TimeoutError:
+                self._record_problem(connection, "no answer")
+                continue
+            except (*CONNECTION_ERRORS, CutlayerError) as error:
+                self._record_problem(connection, describe_error(error))
+                self._check_certificates(connection, error)
+            await asyncio.sleep(delay)
+
+    def _record_problem(self, connection: Connection, problem: str) -> None:
+        self._call.problems_by_server[str(connection.address)] = problem
+
+    def _check_certificates(self, connection: Connection, error: Exception) -> None:
+        if isinstance(error, aiohttp.ClientConnectorCertificateError):
+            self._untrusted_indexes.add(connection.index)
+            if len(self._untrusted_indexes) == len(self._router.routes):
+                raise AuthenticationError(
+                    "no server has a valid certificate from this cluster's CA; check the clock, "
+                    f"and that no proxy intercepts TLS ({self._call.describe_problems()})"
+                ) from error
+        # In TLS 1.3 a server rejects a certificate by disconnecting after the handshake.
+        elif (
+            not isinstance(error, aiohttp.ClientConnectorError)
+            and time.time() > self._router.certificate_expires_at
+        ):
+            raise AuthenticationError(
+                f"the certificate expired on {time.ctime(self._router.certificate_expires_at)}; "
+                "ask the admin for an invitation that replaces the key, and join again"
+            ) from error

@@ -1,0 +1,101 @@
+"""What a client knows of its cluster: routes, the highest version and its last step."""
+
+import asyncio
+import dataclasses
+from collections.abc import Mapping
+
+import msgspec
+
+from cutlayer.client.call import Call, logger
+from cutlayer.client.channel import Channel, create_caller_context
+from cutlayer.client.connection import BadReplyError, LinkOptions, Reply, Request, decode_message
+from cutlayer.client.router import Router
+from cutlayer.client.state import Observation, StateDirectory
+from cutlayer.protocol.api import RECEIPT_HEADER, BatchResult, Route, SessionReply
+from cutlayer.protocol.certificates import load_certificate
+from cutlayer.protocol.records import ServerAddress
+
+_MAX_RECEIPT_LENGTH = 1024
+
+
+class Session:
+    """Keeps `channel` and the state directory up to date. Hold `channel.lock` around requests."""
+
+    def __init__(
+        self, state: StateDirectory, link: LinkOptions, addresses: Mapping[int, ServerAddress]
+    ) -> None:
+        self.state = state
+        self.config = state.read_config()
+        self.reply: SessionReply | None = None
+        self.last_step_id = 0
+        self._observation = state.read_observation()
+        self._servers_revision = 0
+        weights = dict(enumerate(self._observation.weights))
+        routes = [
+            Route(address, weights.get(index, 1.0))
+            for index, address in enumerate(self.config.servers)
+        ]
+        self.channel = Channel(Router(routes, link, addresses))
+        self.load_identity()
+
+    @property
+    def version(self) -> int:
+        return self._observation.version
+
+    def load_identity(self) -> None:
+        """Use the stored certificate for new connections."""
+        router = self.channel.router
+        context = create_caller_context(self.state.server_ca_file, self.state.identity_file)
+        router.options = dataclasses.replace(router.options, ssl_context=context)
+        certificate = load_certificate(self.state.identity_file)
+        router.certificate_expires_at = certificate.not_valid_after_utc.timestamp()
+
+    def get_receipt_headers(self) -> dict[str, str]:
+        receipt = self._observation.receipt
+        return {RECEIPT_HEADER: receipt} if receipt else {}
+
+    def observe_version(self, version: int, receipt: str) -> None:
+        """Store a reply's version. Raises BadReplyError if it goes backward."""
+        if version < self.version:
+            raise BadReplyError(f"the reply has version {version}; already saw {self.version}")
+        if len(receipt) > _MAX_RECEIPT_LENGTH or not (receipt.isascii() and receipt.isprintable()):
+            raise BadReplyError("the reply's receipt is not a valid header value")
+        weights = tuple(route.weight for route in self.channel.router.routes)
+        self._observation = Observation(version=version, receipt=receipt, weights=weights)
+        self.state.write_observation(self._observation)
+
+    def observe_result(self, result: BatchResult) -> None:
+        self.last_step_id = max(self.last_step_id, result.step_id, result.last_step_id)
+        self._servers_revision = result.servers_revision
+        if result.move_to is not None:
+            self.channel.move_to(result.move_to)
+
+    async def get_reply(self, call: Call) -> SessionReply:
+        """Return the last session reply, or a new one if a server's address has changed."""
+        if self.reply is None or self._servers_revision > self.reply.servers_revision:
+            return await self.refresh(call)
+        return self.reply
+
+    async def refresh(self, call: Call) -> SessionReply:
+        request = Request("GET", "/session", headers=self.get_receipt_headers())
+        self.reply = reply = await self.channel.send(
+            request, self._parse_reply, call, is_read_only=True
+        )
+        self.last_step_id = reply.last_step_id
+        self._servers_revision = reply.servers_revision
+        self.channel.router.routes = reply.routes
+        servers = tuple(route.address for route in reply.routes)
+        if servers != self.config.servers:
+            self.config = msgspec.structs.replace(self.config, servers=servers)
+            try:
+                await asyncio.to_thread(self.state.write_config, self.config)
+            except OSError as error:
+                logger.warning("cannot store the servers' new addresses: %s", error)
+        return reply
+
+    def _parse_reply(self, reply: Reply) -> SessionReply:
+        session = decode_message(reply.body, SessionReply)
+        if not session.routes:
+            raise BadReplyError("the session has no routes")
+        self.observe_version(session.version, session.receipt)
+        return session

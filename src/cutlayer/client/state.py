@@ -1,0 +1,67 @@
+"""A client's state directory: its identity, the servers' addresses and its latest receipt."""
+
+import contextlib
+import os
+from pathlib import Path
+from typing import Annotated
+
+import msgspec
+import xxhash
+
+from cutlayer.protocol.deployment import FORMAT_VERSION, ConfigFile, read_config, write_config
+from cutlayer.protocol.records import ServerAddress
+
+
+class ClientConfig(ConfigFile, frozen=True, kw_only=True):
+    """client.json. Writing it completes a join."""
+
+    name: str
+    server_ca_fingerprint: str
+    invitation_digest: str
+    servers: Annotated[tuple[ServerAddress, ...], msgspec.Meta(min_length=1)]
+
+
+class Observation(ConfigFile, frozen=True, kw_only=True):
+    """The highest version seen and the last route weights. Losing them is harmless."""
+
+    version: int = 0
+    receipt: str = ""
+    weights: tuple[float, ...] = ()
+
+
+class StateDirectory:
+    """`identity_file` holds the key and the certificate, so that one rename replaces both."""
+
+    def __init__(self, path: Path | str) -> None:
+        self.path = Path(path).absolute()
+        self.config_file = self.path / "client.json"
+        self.identity_file = self.path / "identity.pem"
+        self.server_ca_file = self.path / "server-ca.pem"
+        self.receipt_file = self.path / "receipt"
+
+    def read_config(self) -> ClientConfig:
+        hint = "run `cutlayer join INVITATION --state DIR` or Client.join first"
+        return read_config(self.config_file, ClientConfig, hint)
+
+    def write_config(self, config: ClientConfig) -> None:
+        write_config(self.config_file, config)
+
+    def read_observation(self) -> Observation:
+        """Return the stored observation, or an empty one if the file is missing or torn."""
+        with contextlib.suppress(OSError, ValueError, msgspec.DecodeError):
+            checksum, content, *_ = self.receipt_file.read_bytes().split(b"\n")
+            if checksum == xxhash.xxh3_64_hexdigest(content).encode():
+                observation = msgspec.json.decode(content, type=Observation)
+                if observation.format_version == FORMAT_VERSION:
+                    return observation
+        return Observation()
+
+    def write_observation(self, observation: Observation) -> None:
+        """Overwrite the file in place. A full or read-only disk must not fail a step."""
+        content = msgspec.json.encode(observation)
+        checksum = xxhash.xxh3_64_hexdigest(content).encode()
+        # Neither O_TRUNC nor a rename: ext4 answers both with a flush of the data.
+        with contextlib.suppress(OSError):
+            descriptor = os.open(self.receipt_file, os.O_WRONLY | os.O_CREAT, 0o600)
+            with open(descriptor, "wb", buffering=0) as file:
+                file.write(b"%s\n%s\n" % (checksum, content))
