@@ -1,7 +1,5 @@
 """The client library for asyncio. See docs/client.md."""
 
-import asyncio
-import logging
 import operator
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
@@ -10,10 +8,8 @@ from typing import Self, TypedDict, TypeVar, Unpack, get_args
 
 import msgspec
 import torch
-import xxhash
 
 from cutlayer.client.call import Call, limit_call
-from cutlayer.client.channel import Channel, create_caller_context
 from cutlayer.client.connection import (
     MAX_MESSAGE_SIZE,
     BadReplyError,
@@ -24,10 +20,10 @@ from cutlayer.client.connection import (
 )
 from cutlayer.client.enrolment import redeem_invitation
 from cutlayer.client.session import Session
+from cutlayer.client.state import StateDirectory
 from cutlayer.client.unresolved_steps import UnresolvedSteps
-from cutlayer.client.state import Observation, StateDirectory
-from cutlayer.protocol import certificates, errors
-from cutlayer.protocol.api import RECEIPT_HEADER, BatchResult, Route, SessionReply
+from cutlayer.protocol import errors
+from cutlayer.protocol.api import BatchResult, SessionReply
 from cutlayer.protocol.deployment import parse_address
 from cutlayer.protocol.invitation import Invitation
 from cutlayer.protocol.records import ServerAddress
@@ -44,7 +40,6 @@ _MAX_OUTPUTS_SIZE = 1 << 28
 
 Addresses = Mapping[int, ServerAddress | str] | Sequence[ServerAddress | str]
 ResultT = TypeVar("ResultT")
-
 
 
 class ClientOptions(TypedDict, total=False):
@@ -278,16 +273,21 @@ class AsyncClient:
                 f"of shape {session.task.activation_shape}"
             )
 
+        expected_shape: tuple[int, ...] | None = tuple(batch.shape)
+        if not step_id:
+            is_custom_loss = ":" in session.task.loss
+            expected_shape = None if is_custom_loss else (batch.shape[0], session.task.class_count)
+
         def parse_reply(reply: Reply) -> tuple[BatchResult, torch.Tensor]:
             result = decode_message(reply.result, BatchResult)
             try:
                 tensor = decode_tensor("gradient" if step_id else "outputs", reply.body)
             except errors.CutlayerError as error:
                 raise BadReplyError(str(error)) from error
-            if result.step_id != step_id or (step_id and tensor.shape != batch.shape):
+            if result.step_id != step_id or expected_shape not in (None, tensor.shape):
                 raise BadReplyError(
                     f"the reply is for step {result.step_id} with shape {tuple(tensor.shape)}; "
-                    f"expected step {step_id} with shape {tuple(batch.shape)}"
+                    f"expected step {step_id} with shape {expected_shape}"
                 )
             self._session.observe_version(result.version, result.receipt)
             return result, tensor
@@ -305,6 +305,7 @@ class AsyncClient:
         )
         self._session.observe_result(result)
         return result, tensor.to(batch.device)
+
 
 def _check_step_id(step_id: int) -> int:
     is_integer = hasattr(step_id, "__index__") and not isinstance(step_id, bool)

@@ -17,6 +17,7 @@ from cutlayer.protocol.errors import (
 
 DEFAULT_TIMEOUT_SECONDS = 600.0
 
+_MAX_QUIET_TIMEOUT_SECONDS = 15.0
 _MIN_BACKOFF_SECONDS = 0.05
 _MAX_BACKOFF_SECONDS = 1.0
 
@@ -75,8 +76,8 @@ async def limit_call(description: str, timeout: float | None) -> AsyncIterator[C
     call = Call(description, DEFAULT_TIMEOUT_SECONDS if timeout is None else timeout)
     if not call.timeout >= 0:
         raise ConfigurationError(f"timeout is {timeout}; use seconds from 0 to math.inf, or None")
-    # A caller that chose a finite timeout gets the error instead of a warning.
-    call.is_warning_due = timeout is None or math.isinf(timeout)
+    # A caller that chose a short timeout gets the error instead of a warning.
+    call.is_warning_due = call.timeout > _MAX_QUIET_TIMEOUT_SECONDS
     try:
         async with asyncio.timeout(None if math.isinf(call.timeout) else call.timeout):
             yield call

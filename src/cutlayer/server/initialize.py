@@ -24,7 +24,8 @@ from cutlayer.protocol.errors import ConfigurationError
 from cutlayer.protocol.files import sync_directory, write_atomically
 from cutlayer.protocol.records import ServerAddress
 from cutlayer.protocol.task import REFERENCE_TASK_FILE, Task, TaskSettings, load_task
-from cutlayer.tail.model import build_tail
+from cutlayer.tail.model import Layout, build_tail
+from cutlayer.tail.replica import Replica
 
 _ROLES = ("server", "admin", "client")
 
@@ -88,20 +89,18 @@ def _read_task_files(task_file: Path) -> dict[Path, bytes]:
 
 def _build_initial_weights(task: Task, task_directory: Path) -> bytes:
     tail = build_tail(task, task_directory)
+    layout, state = Layout(tail), tail.state_dict()
     if task.task.initial_weights is not None:
         path = task_directory / task.task.initial_weights
         try:
-            safetensors.torch.load_model(tail, path)
-        except (OSError, RuntimeError, safetensors.SafetensorError) as error:
+            state = safetensors.torch.load_file(path)
+        except (OSError, safetensors.SafetensorError) as error:
             raise ConfigurationError(
                 f"initial_weights {path} is not the tail's state_dict as safetensors: {error}"
             ) from error
-    # Copies, because safetensors refuses tied weights.
-    state = {name: tensor.contiguous().clone() for name, tensor in tail.state_dict().items()}
-    for name, tensor in state.items():
-        if not tensor.isfinite().all():
-            raise ConfigurationError(f"the tail's initial {name} holds a non-finite value")
+    state = layout.build_state_dict(layout.flatten_state(state), batch_count=0)
     _check_forward_pass(tail, task.task)
+    Replica(task, task_directory)  # Raises what a worker would, for example for the loss.
     return safetensors.torch.save(state)
 
 
