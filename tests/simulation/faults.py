@@ -1,0 +1,147 @@
+"""Draws faults at random times, and directly after chosen actions of the state machines."""
+
+from cutlayer.commit import actions, messages
+from tests.simulation.clients import send_admin_command
+from tests.simulation.disk import Files
+
+_TRIGGER_TYPES = (
+    actions.WriteDelta,
+    actions.WriteSnapshot,
+    actions.Swap,
+    actions.RunMerge,
+    actions.Publish,
+    messages.Contribution,
+    messages.Proposal,
+    messages.Synced,
+    messages.Transfer,
+    messages.ClaimGrant,
+)
+
+
+class FaultInjector:
+    """Each schedule enables a random subset of the faults, so that rare combinations recur."""
+
+    def __init__(self, world):
+        self._world = world
+        self._random = world.random
+        self._backups = {server.index: Files() for server in world.servers}
+        faults = [
+            self.crash,
+            self.crash_all,
+            self.pause,
+            self.lose_disk,
+            self.isolate,
+            self.cut_links,
+            self.isolate_from_log,
+            self.slow_down_disk,
+            self.race_commit_with_disk_loss,
+        ]
+        self._faults = self._random.sample(faults, self._random.randint(1, len(faults)))
+        self._mean_gap = self._random.choice((0.15, 0.4, 1.0))
+        world.schedule(self._random.uniform(0, 1), self._inject)
+
+    def _inject(self):
+        world = self._world
+        if not world.has_faults:
+            return
+        world.schedule(self._random.expovariate(1 / self._mean_gap), self._inject)
+        server = self._random.choice(world.servers)
+        if self._random.random() < 0.3:
+            self._backups[server.index] = server.disk.visible.copy()
+            send_admin_command(world)
+        fault = self._random.choice(self._faults)
+        if self._random.random() < 0.5:
+            self._apply(fault, server)
+        else:
+            self._set_trigger(self._random.choice(_TRIGGER_TYPES), fault)
+
+    def _apply(self, fault, server):
+        self._world.trace("fault", f"{fault.__name__} at node {server.index}")
+        self._world.statistics[fault.__name__] += 1
+        fault(server)
+
+    def _set_trigger(self, trigger_type, fault):
+        def trigger(server, action):
+            if isinstance(getattr(action, "message", action), trigger_type):
+                self._world.trigger = None
+                self._apply(fault, server)
+
+        self._world.trigger = trigger
+
+    def _undo_later(self, callback, *arguments):
+        duration = self._random.choice((0.05, 0.5, 1.0, 2.5)) * self._random.uniform(0.5, 1.5)
+        self._world.schedule(duration, self._call_during_faults, callback, arguments)
+
+    def _call_during_faults(self, callback, arguments):
+        if self._world.has_faults:
+            callback(*arguments)
+
+    def crash(self, server):
+        self._world.kill_server(server)
+        if self._random.random() < 0.5:
+            server.disk.lose_power()
+        self._undo_later(self._world.start_server, server)
+
+    def crash_all(self, _server):
+        for server in self._world.servers:
+            self.crash(server)
+
+    def pause(self, server):
+        if server.process:
+            server.process.pause()
+            self._undo_later(server.process.resume)
+
+    def lose_disk(self, server):
+        """Wipe, restore or damage a disk, while only a minority has not recovered from that."""
+        servers = self._world.servers
+        lost_count = sum(other.has_lost_disk or other is server for other in servers)
+        if lost_count > (len(servers) - 1) // 2:
+            return
+        self.crash(server)
+        files = server.disk.visible
+        intact_deltas = {
+            digest: candidate
+            for digest, candidate in files.deltas.items()
+            if self._random.random() < 0.7
+        }
+        damaged_files = Files(self._random.choice((None, files.snapshot)), intact_deltas)
+        replacements = (Files(), self._backups[server.index], damaged_files)
+        server.disk.replace_files(self._random.choice(replacements))
+        server.has_lost_disk = True
+
+    def isolate(self, server):
+        others = [other.index for other in self._world.servers if other is not server]
+        side = {
+            server.index,
+            *self._random.sample(others, self._random.randrange(len(others) or 1)),
+        }
+        links = {(inside, outside) for inside in side for outside in set(others) - side}
+        reverse_links = {link[::-1] for link in links}
+        self._cut(self._random.choice((links, reverse_links, links | reverse_links)))
+        if self._random.random() < 0.5:
+            self.isolate_from_log(server)
+
+    def cut_links(self, _server):
+        indexes = range(len(self._world.servers))
+        self._cut({(a, b) for a in indexes for b in indexes if self._random.random() < 0.3})
+
+    def _cut(self, links):
+        self._world.network.cut_links |= links
+        self._undo_later(self._world.network.cut_links.difference_update, links)
+
+    def isolate_from_log(self, server):
+        self._world.log.isolated_nodes.add(server.index)
+        self._undo_later(self._world.log.isolated_nodes.discard, server.index)
+
+    def slow_down_disk(self, server):
+        normal_seconds, server.write_seconds = 0.005, self._random.choice((0.1, 0.6))
+        self._undo_later(setattr, server, "write_seconds", normal_seconds)
+
+    def race_commit_with_disk_loss(self, _server):
+        """Hold a coordinator's swap back, and destroy a disk that has acknowledged its version."""
+
+        def hold_swap_and_lose_disk(server):
+            self.isolate_from_log(self._world.servers[self._world.log.record.coordinator])
+            self.lose_disk(server)
+
+        self._set_trigger(messages.Synced, hold_swap_and_lose_disk)

@@ -1,0 +1,69 @@
+"""The simulated network between nodes, and the simulated commit log."""
+
+from cutlayer.commit.etcd_log import SWAP_TIMEOUT
+
+
+class Network:
+    """Loses, delays, duplicates and reorders messages. `cut_links` holds (sender, recipient)."""
+
+    def __init__(self, world):
+        self.cut_links = set()
+        self.loss_rate = world.random.choice((0, 0, 0.02, 0.15))
+        self._duplicate_rate = world.random.choice((0, 0.05))
+        self._world = world
+
+    def send(self, sender, recipient, message):
+        world = self._world
+        if (sender, recipient) in self.cut_links or world.is_unlucky(self.loss_rate):
+            return
+        world.schedule(world.draw_delay(0.002), self._deliver, sender, recipient, message)
+        if world.is_unlucky(self._duplicate_rate):
+            world.schedule(world.random.uniform(0, 2), self._deliver, sender, recipient, message)
+
+    def _deliver(self, sender, recipient, message):
+        if process := self._world.servers[recipient].process:
+            process.handle(process.machine.receive, sender, message)
+
+
+class Log:
+    """A linearizable register that answers even without a majority, which is the harder case.
+
+    A swap may be lost, applied without an answer, applied long after its timeout, or applied twice
+    with the second result as its answer. Swaps of `isolated_nodes` are held until they reconnect.
+    """
+
+    def __init__(self, world):
+        self.record = world.initial_record
+        self.isolated_nodes = set()
+        self._failure_rate = world.random.choice((0, 0.03, 0.2))
+        self._world = world
+
+    def swap(self, process, swap):
+        world = self._world
+        is_isolated = process.index in self.isolated_nodes
+        if is_isolated or world.is_unlucky(self._failure_rate):
+            timeout = world.random.choice((0.01, 0.1, SWAP_TIMEOUT))
+            world.schedule(timeout, process.handle, process.machine.finish_swap, swap, None)
+            if world.random.random() < 0.7:
+                world.schedule(world.random.uniform(0, 2) ** 2, self._apply_late, process, swap)
+            return
+        if world.is_unlucky(0.05):
+            world.schedule(world.draw_delay(0.003), self._apply, swap)
+        world.schedule(world.draw_delay(0.003), self._apply_and_answer, process, swap)
+
+    def _apply_late(self, process, swap):
+        if process.index in self.isolated_nodes and self._world.has_faults:
+            self._world.schedule(0.1, self._apply_late, process, swap)
+        else:
+            self._apply(swap)
+
+    def _apply_and_answer(self, process, swap):
+        self._apply(swap)
+        delay = self._world.draw_delay(0.003)
+        self._world.schedule(delay, process.handle, process.machine.finish_swap, swap, self.record)
+
+    def _apply(self, swap):
+        if self.record == swap.expected != swap.new:
+            previous, self.record = self.record, swap.new
+            self._world.trace("log", swap.new)
+            self._world.checker.check_swap(previous, swap.new)

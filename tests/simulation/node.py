@@ -1,0 +1,183 @@
+"""A simulated node process: the production CommitMachine with a simulated driver and workers."""
+
+from collections import deque
+
+from cutlayer.commit import actions
+from cutlayer.commit.admission import Request
+from cutlayer.commit.ledger import Step
+from cutlayer.commit.machine import CommitMachine
+from cutlayer.protocol.records import Identity
+from tests.simulation.disk import Disk
+from tests.simulation.model import create_slot
+
+TICK_SECONDS = 0.05
+
+
+class Server:
+    """A machine. It outlives its processes."""
+
+    def __init__(self, index):
+        self.index = index
+        self.disk = Disk()
+        self.process = None
+        self.has_lost_disk = False
+        self.write_seconds = 0.005
+
+
+class Process:
+    """One run of a node. Every event reaches the machine through `handle`."""
+
+    def __init__(self, world, server):
+        self.index = server.index
+        self.is_alive = True
+        self.attempts = {}
+        self.published_number = 0
+        self._world = world
+        self._server = server
+        self._deferred = None
+        self._writes = deque()
+        self._local_steps = []
+        self._clock_offset = world.random.choice((-world.now, 1e5))
+        self._log_ready_at = world.now + server.has_lost_disk * world.random.uniform(0, 0.3)
+        context = actions.Context(
+            index=server.index,
+            server_count=len(world.servers),
+            merge_rule=world.merge_rule,
+            update_cache=lambda *arguments: {},
+            max_write_bytes_per_second=world.max_write_bytes_per_second,
+            now=world.now + self._clock_offset,
+        )
+        files = server.disk.visible
+        self.machine = CommitMachine(
+            context,
+            world.initial_record,
+            files.snapshot or world.first_version,
+            sorted(files.deltas.values(), key=lambda candidate: candidate.delta.number),
+            world.random.getrandbits(64),
+        )
+        self._call_later(0, self._tick)
+
+    def handle(self, callback, *arguments):
+        if not self.is_alive:
+            return
+        if self._deferred is not None:
+            self._deferred.append((callback, arguments))
+            return
+        world = self._world
+        self.machine.context.now = world.now + self._clock_offset
+        callback(*arguments)
+        while self.is_alive and (pending := self.machine.take_actions()):
+            for action in pending:
+                if self.is_alive:
+                    self._perform(action)
+                    if world.trigger:
+                        world.trigger(self._server, action)
+            if not self.machine.context.actions:
+                break
+        if self.is_alive:
+            world.checker.check_process(self._server, self)
+
+    def pause(self):
+        if self._deferred is None:
+            self._deferred = []
+
+    def resume(self):
+        deferred, self._deferred = self._deferred or [], None
+        if self._world.random.random() < 0.5:
+            self._world.random.shuffle(deferred)
+        for callback, arguments in deferred:
+            self.handle(callback, *arguments)
+
+    def kill(self):
+        """A write in progress is lost, complete, or visible but not yet durable."""
+        self.is_alive = False
+        if self._writes and (stage := self._world.random.randrange(3)):
+            self._server.disk.write(self._writes[0], is_synced=stage == 2)
+        for attempt in self.attempts.values():
+            self._world.schedule(0.01, attempt.on_answer, attempt, None)
+
+    def accept_attempt(self, attempt):
+        self.attempts[attempt.request_id] = attempt
+        attempt.arrival_number = self._world.log.record.number
+        attempt.arrived_at = self._world.now
+        if attempt.command:
+            self.machine.add_command(attempt.request_id, attempt.command)
+            return
+        identity = Identity("client", attempt.client, attempt.client)
+        self.machine.add_request(
+            Request(
+                attempt.request_id, identity, attempt.step_id, attempt.digest, attempt.min_version
+            )
+        )
+
+    def _call_later(self, delay, callback, *arguments):
+        self._world.schedule(delay, self.handle, callback, *arguments)
+
+    def _tick(self):
+        self.machine.tick(self._world.now >= self._log_ready_at)
+        self._call_later(TICK_SECONDS * (0.5 + self._world.random.random()), self._tick)
+
+    def _perform(self, action):
+        world = self._world
+        if world.is_tracing:
+            world.trace(f"node {self.index}", action)
+        match action:
+            case actions.Send():
+                for recipient in action.recipients:
+                    world.network.send(self.index, recipient, action.message)
+            case actions.Swap():
+                world.log.swap(self, action)
+            case actions.WriteDelta() | actions.WriteSnapshot():
+                self._writes.append(action)
+                if len(self._writes) == 1:
+                    self._start_write()
+            case actions.RunMerge():
+                self._call_later(world.draw_delay(0.005), self._finish_merge, action)
+            case actions.Publish():
+                world.checker.check_publication(self, action.version)
+                for request_id in action.request_ids:
+                    self._answer(request_id, action)
+            case actions.AllowTraining():
+                attempt = self.attempts[action.request_id]
+                world.checker.check_admission(attempt, action.version)
+                self._call_later(world.draw_delay(0.01), self._train, attempt)
+            case actions.AllowRead() | actions.Refuse():
+                self._answer(action.request_id, action)
+            case actions.ResetReplicas():
+                self._local_steps = []
+
+    def _start_write(self):
+        self._call_later(self._world.draw_delay(self._server.write_seconds), self._finish_write)
+
+    def _finish_write(self):
+        write = self._writes.popleft()
+        self._server.disk.write(write)
+        self._world.checker.check_durability()
+        if self._writes:
+            self._start_write()
+        self.machine.finish_write(write)
+
+    def _finish_merge(self, merge):
+        result = merge.compute()
+        if result is not None:
+            self._world.checker.add_candidate(*result)
+        self.machine.finish_merge(merge, result)
+
+    def _train(self, attempt):
+        request_id = attempt.request_id
+        if self._world.is_unlucky(0.02):
+            self.machine.abandon_step(request_id)
+            if self.attempts.pop(request_id, None):
+                self._world.schedule(0.01, attempt.on_answer, attempt, None)
+            return
+        if request_id in self.attempts:
+            attempt.earlier_local_steps = tuple(self._local_steps[-8:])
+            self._local_steps.append(request_id)
+        # The ledger keeps `time`, so the checker can tell which attempt was merged.
+        step = Step(attempt.client, attempt.step_id, attempt.digest, 1, (), 0.0, False, request_id)
+        self.machine.add_step(request_id, step, create_slot(attempt.client, attempt.step_id), 0)
+
+    def _answer(self, request_id, answer):
+        attempt = self.attempts.pop(request_id, None)
+        self._world.checker.check_answer(attempt, answer)
+        self._world.schedule(self._world.draw_delay(0.002), attempt.on_answer, attempt, answer)

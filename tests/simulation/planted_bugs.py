@@ -1,0 +1,105 @@
+"""Bugs that the simulation must catch. Each replaces one expression of the production source."""
+
+import inspect
+import sys
+import textwrap
+from dataclasses import dataclass
+from unittest import mock
+
+from cutlayer.commit.admission import Admission
+from cutlayer.commit.chain import Chain
+from cutlayer.commit.contributor import Contributor
+from cutlayer.commit.coordinator import Coordinator
+from cutlayer.commit.election import Election
+
+
+@dataclass(frozen=True)
+class PlantedBug:
+    """`check` is the safety or liveness check that must report it."""
+
+    owner: type
+    method_name: str
+    correct_source: str
+    wrong_source: str
+    check: str
+
+    def plant(self):
+        source = textwrap.dedent(inspect.getsource(getattr(self.owner, self.method_name)))
+        assert source.count(self.correct_source) == 1, f"{self} does not match the source"
+        namespace = {}
+        module = sys.modules[self.owner.__module__]
+        exec(source.replace(self.correct_source, self.wrong_source), vars(module), namespace)
+        return mock.patch.object(self.owner, self.method_name, namespace[self.method_name])
+
+
+PLANTED_BUGS = {
+    "acknowledge-before-fsync": PlantedBug(
+        Chain,
+        "_acknowledge_proposal",
+        "digest in self._synced",
+        "True",
+        "majority holds each version",
+    ),
+    "commit-with-a-minority": PlantedBug(
+        Coordinator,
+        "advance",
+        ">= self._context.majority",
+        ">= self._context.majority - 1",
+        "majority holds each version",
+    ),
+    "skip-the-ledger-check": PlantedBug(
+        Coordinator,
+        "_find_problem",
+        "step.step_id != last_step_id + 1 or step.client in taken",
+        "False",
+        "at most once",
+    ),
+    "skip-the-tombstone-check": PlantedBug(
+        Coordinator, "_find_problem", 'record.state != "active"', "False", "tombstone"
+    ),
+    "no-epoch-raise-after-disk-loss": PlantedBug(
+        Election,
+        "_start_voting",
+        "record.epoch > self._start_epoch",
+        "record.epoch >= max(1, self._start_epoch)",
+        "majority holds each version",
+    ),
+    "vote-with-an-empty-disk": PlantedBug(
+        Election,
+        "_start_voting",
+        ">= self._start_number",
+        ">= 0",
+        "majority holds each version",
+    ),
+    "snapshot-deletes-candidates": PlantedBug(
+        Chain,
+        "_write_snapshot_if_due",
+        "frozenset(self._candidates)",
+        "frozenset()",
+        "majority holds each version",
+    ),
+    "read-without-a-barrier": PlantedBug(
+        Admission,
+        "_decide",
+        "request.read_number is None or version.number < request.read_number",
+        "version.number < request.min_version",
+        "linearizable read",
+    ),
+    "report-an-unknown-outcome-as-not-applied": PlantedBug(
+        Contributor, "reset", "OutcomeUnknownError(", "UnavailableError(", "refused is not applied"
+    ),
+    "acknowledge-another-incarnation": PlantedBug(
+        Contributor,
+        "take_merged",
+        "cursor.incarnation == self.incarnation",
+        "True",
+        "acknowledged is committed",
+    ),
+    "never-resend-a-proposal": PlantedBug(
+        Coordinator,
+        "advance",
+        "now - current.proposed_at > PROPOSAL_RETRY_SECONDS",
+        "False",
+        "training resumes",
+    ),
+}

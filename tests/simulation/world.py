@@ -1,0 +1,177 @@
+"""One schedule: faults for a few simulated seconds, and then a check of liveness."""
+
+import heapq
+import itertools
+import random
+from collections import Counter
+from unittest import mock
+
+from cutlayer.commit import chain, messages
+from tests.simulation.checker import Checker, require
+from tests.simulation.clients import Client
+from tests.simulation.faults import FaultInjector
+from tests.simulation.model import CLIENT_NAMES, CountingRule, create_first_state
+from tests.simulation.network import Log, Network
+from tests.simulation.node import Process, Server
+
+RECOVERY_TIMEOUT_SECONDS = 12.0
+DRAIN_TIMEOUT_SECONDS = 12.0
+
+
+class World:
+    """Everything is a function of `seed`. Events run in the order of their simulated times."""
+
+    def __init__(self, seed, is_tracing=False):
+        self.random = random.Random(seed)
+        self.is_tracing = is_tracing
+        self.now = 0.0
+        self.has_faults = True
+        self.is_draining = False
+        self.trigger = None
+        self.statistics = Counter()
+        self.recovery_seconds = 0.0
+        self.request_ids = itertools.count(1)
+        self._events = []
+        self._event_ids = itertools.count()
+        self._delay_rate = self.random.choice((0, 0.01, 0.05))
+        self.first_version, self.initial_record = create_first_state(self.random.choice((0, 9999)))
+        self.merge_rule = CountingRule(lambda: self.is_unlucky(0.01))
+        self.max_write_bytes_per_second = self.random.choice((5e3, 1e9))
+        self.servers = [Server(index) for index in range(self.random.choice(_SERVER_COUNTS))]
+        self.network = Network(self)
+        self.log = Log(self)
+        self.checker = Checker(self)
+        self.clients = [Client(self, name) for name in CLIENT_NAMES]
+
+    def run(self):
+        """Raises ViolationError, or whatever the state machines raise."""
+        # Small limits bring snapshots, full queues and evictions into a short schedule.
+        limits = {
+            name: self.random.choice((small_value, getattr(chain, name)))
+            for name, small_value in _SMALL_CHAIN_LIMITS.items()
+        }
+        with mock.patch.multiple(chain, **limits):
+            for server in self.servers:
+                self.schedule(self.random.uniform(0, 0.1), self.start_server, server)
+            FaultInjector(self)
+            self._run_until(lambda: False, self.random.choice((2, 3, 4, 8)))
+            self._stop_faults()
+            self._check_liveness()
+        self.statistics["commits"] = self.log.record.number
+        self.statistics["epochs"] = self.log.record.epoch
+        self.statistics["steps"] = self.checker.history[-1].batch_count
+        self.statistics["events"] = next(self._event_ids)
+
+    def schedule(self, delay, callback, *arguments):
+        heapq.heappush(self._events, (self.now + delay, next(self._event_ids), callback, arguments))
+
+    def is_unlucky(self, probability):
+        """Always false once the faults have stopped."""
+        return self.has_faults and self.random.random() < probability
+
+    def draw_delay(self, mean_seconds):
+        draw = self.random.random()
+        if draw < self._delay_rate and self.has_faults:
+            return self.random.expovariate(2)
+        return 2 * draw * mean_seconds
+
+    def trace(self, source, event):
+        if self.is_tracing and not isinstance(getattr(event, "message", None), messages.Heartbeat):
+            print(f"{self.now:8.3f} {source}: {_describe(event)}")
+
+    def start_server(self, server):
+        if server.process is None:
+            self.trace("start", f"node {server.index}")
+            server.process = Process(self, server)
+
+    def kill_server(self, server):
+        if server.process:
+            server.process.kill()
+            server.process = None
+
+    def _stop_faults(self):
+        """Repair everything, except a minority that may stay down."""
+        self.has_faults, self.trigger = False, None
+        self.network.cut_links.clear()
+        self.log.isolated_nodes.clear()
+        spare_count = (len(self.servers) - 1) // 2
+        intact_servers = [server for server in self.servers if not server.has_lost_disk]
+        spare_count -= len(self.servers) - len(intact_servers)
+        down_servers = self.random.sample(intact_servers, self.random.randint(0, spare_count))
+        down_servers += [
+            server for server in self.servers if server.has_lost_disk and self.random.random() < 0.3
+        ]
+        self.trace("faults stop", f"nodes {[server.index for server in down_servers]} stay down")
+        for server in self.servers:
+            server.write_seconds = 0.005
+            if server in down_servers:
+                self.kill_server(server)
+            else:
+                self.start_server(server)
+                server.process.resume()
+
+    def _check_liveness(self):
+        stopped_at = self.now
+        processes = [server.process for server in self.servers if server.process]
+
+        def has_trained():
+            return all(
+                client.is_refused or client.step_started_at > stopped_at for client in self.clients
+            )
+
+        def is_settled():
+            return all(
+                not process.attempts
+                and not process.machine.problem
+                and process.machine.chain.version.digest == self.log.record.digest
+                for process in processes
+            )
+
+        def describe_processes():
+            return [
+                (process.index, process.machine.problem, list(process.attempts))
+                for process in processes
+            ]
+
+        has_recovered = self._run_until(has_trained, RECOVERY_TIMEOUT_SECONDS)
+        require(has_recovered, "training resumes", describe_processes())
+        self.recovery_seconds = self.now - stopped_at
+        self.is_draining = True
+        has_settled = self._run_until(is_settled, DRAIN_TIMEOUT_SECONDS)
+        require(has_settled, "every request is answered", describe_processes())
+
+    def _run_until(self, condition, timeout):
+        deadline = self.now + timeout
+        while self.now < deadline:
+            pause_at = self.now + 0.05
+            while self._events and self._events[0][0] < pause_at:
+                self.now, _, callback, arguments = heapq.heappop(self._events)
+                callback(*arguments)
+            self.now = pause_at
+            if condition():
+                return True
+        return False
+
+
+_SERVER_COUNTS = (1, 2, *[3] * 12, 4, *[5] * 5)
+_SMALL_CHAIN_LIMITS = {
+    "DELTAS_PER_SNAPSHOT": 3,
+    "MAX_PENDING_WRITES": 2,
+    "MAX_CANDIDATES": 4,
+    "MAX_HISTORY_LENGTH": 2,
+}
+
+
+def _describe(value):
+    """A short form of an action or a record, with digests abbreviated and tensors left out."""
+    if isinstance(value, bytes):
+        return value[:3].hex()
+    if isinstance(value, tuple | frozenset):
+        return f"({', '.join(sorted(map(_describe, value)))})"
+    names = getattr(value, "__struct_fields__", None) or getattr(value, "__dataclass_fields__", ())
+    if not names:
+        return "" if callable(value) else str(value)
+    if "tensors" in names:
+        names = [name for name in ("number", "digest", "epoch") if name in names]
+    fields = " ".join(f"{name}={_describe(getattr(value, name))}" for name in names)
+    return f"{type(value).__name__}({fields})"
