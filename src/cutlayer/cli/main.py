@@ -10,8 +10,11 @@ _COMMANDS_BY_MODULE = {
     "cluster": ("init", "server", "up"),
     "admin": ("invite", "status", "export"),
     "join": ("join",),
+    "clinic": ("train", "evaluate", "predict", "finetune"),
+    "doctor": ("doctor",),
+    "erasure": ("leave", "remove", "audit"),
     "demo": ("demo",),
-    "bench": ("bench",),
+    "bench": ("bench", "bench-report"),
 }
 _MODULE_BY_COMMAND = {
     command: module for module, commands in _COMMANDS_BY_MODULE.items() for command in commands

@@ -25,6 +25,7 @@ class Election:
         self.heartbeats: dict[int, Heartbeat] = {}
         self.leading_epoch: int | None = None
         self.is_voting = False
+        self._is_retired = False
         self._context = context
         self._chain = chain
         self._heard_at: dict[int, float] = {}
@@ -68,8 +69,16 @@ class Election:
         for peer in self._heard_at:
             self._heard_at[peer] += seconds
 
+    def retire(self) -> None:
+        """Stop leading and voting for good, so that the peers need not wait for a timeout."""
+        self._is_retired = True
+        self.is_voting = False
+        self.leading_epoch = None
+
     def tick(self, is_log_ready: bool) -> None:
         self._update_connected()
+        if self._is_retired:
+            return
         record = self._chain.record
         if self.leading_epoch != record.epoch or not self.has_majority or self._chain.alarm:
             self.leading_epoch = None
@@ -121,7 +130,7 @@ class Election:
             self._next_swap_at = self._context.now + SWAP_RETRY_SECONDS * (result is None)
             if result is not None and self._start_epoch is None:
                 self._start_epoch = result.epoch
-            if is_campaign and result == new == self._chain.record:
+            if is_campaign and self.is_voting and result == new == self._chain.record:
                 self.leading_epoch = new.epoch
 
         self._next_swap_at = None

@@ -1,0 +1,88 @@
+"""The HTTP reply to a batch: plain, or a stream of frames that shows progress."""
+
+import asyncio
+import contextlib
+
+import msgspec
+from aiohttp import web
+
+from cutlayer.protocol import api
+from cutlayer.protocol.api import FrameKind
+from cutlayer.protocol.errors import CutlayerError, ErrorReply
+
+
+def create_error_response(request: web.BaseRequest, error: CutlayerError) -> web.Response:
+    response = web.Response(
+        status=error.http_status,
+        body=msgspec.json.encode(ErrorReply.from_error(error)),
+        content_type="application/json",
+    )
+    if not request.content.is_eof():
+        response.force_close()
+    return response
+
+
+class PlainReply:
+    """Sends nothing until the step is committed."""
+
+    def __init__(self, request: web.BaseRequest) -> None:
+        self._request = request
+        self._tensors = b""
+
+    async def send_progress(self) -> None:
+        pass
+
+    async def send_tensors(self, tensors: bytes) -> None:
+        self._tensors = tensors
+
+    async def finish(self, result: api.BatchResult) -> web.StreamResponse:
+        return web.Response(
+            body=self._tensors,
+            content_type="application/octet-stream",
+            headers={api.RESULT_HEADER: msgspec.json.encode(result).decode()},
+        )
+
+    async def fail(self, error: CutlayerError) -> web.StreamResponse:
+        return create_error_response(self._request, error)
+
+
+class StreamReply(PlainReply):
+    """Sends the gradient while its commit is in progress. Only the last frame acknowledges it."""
+
+    def __init__(self, request: web.BaseRequest) -> None:
+        super().__init__(request)
+        self._response = web.StreamResponse(headers={"Content-Type": api.STREAM_CONTENT_TYPE})
+        self._lock = asyncio.Lock()
+        self._is_finished = False
+
+    async def send_progress(self) -> None:
+        if not self._lock.locked():
+            await self._send_frame(FrameKind.PROGRESS, b"")
+
+    async def send_tensors(self, tensors: bytes) -> None:
+        await self._send_frame(FrameKind.TENSORS, tensors)
+
+    async def finish(self, result: api.BatchResult) -> web.StreamResponse:
+        await self._send_frame(FrameKind.RESULT, msgspec.json.encode(result))
+        return self._response
+
+    async def fail(self, error: CutlayerError) -> web.StreamResponse:
+        if not self._response.prepared:
+            self._is_finished = True
+            return await super().fail(error)
+        await self._send_frame(FrameKind.ERROR, msgspec.json.encode(ErrorReply.from_error(error)))
+        return self._response
+
+    async def _send_frame(self, kind: FrameKind, payload: bytes) -> None:
+        """A lost connection is ignored: the step's fate does not depend on it."""
+        async with self._lock:
+            if self._is_finished:
+                return
+            self._is_finished = kind in (FrameKind.RESULT, FrameKind.ERROR)
+            frame = api.FRAME_HEADER.pack(kind, len(payload)) + payload
+            with contextlib.suppress(OSError):
+                await self._response.prepare(self._request)
+                if self._is_finished:
+                    await self._response.write_eof(frame)
+                else:
+                    await self._response.write(frame)

@@ -1,0 +1,193 @@
+"""Runs the commit state machine against the real disk, network, commit log and clock."""
+
+import asyncio
+import contextlib
+import itertools
+import logging
+import time
+from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
+
+from cutlayer.commit import actions
+from cutlayer.commit.admission import Request
+from cutlayer.commit.log import CommitLog
+from cutlayer.commit.machine import CommitMachine
+from cutlayer.commit.messages import Command, Message
+from cutlayer.commit.store import VersionStore
+from cutlayer.commit.version import Version
+from cutlayer.protocol.errors import CutlayerError, OutcomeUnknownError, UnavailableError
+from cutlayer.server.peers import PeerNetwork
+
+TICK_SECONDS = 0.01
+READ_TIMEOUT_SECONDS = 2.0
+COMMAND_TIMEOUT_SECONDS = 15.0
+
+Answer = actions.Publish | actions.AllowTraining | actions.AllowRead | actions.Refuse
+
+logger = logging.getLogger(__name__)
+
+
+class CommitDriver:
+    """Requests made through `read` and `submit` have negative IDs; the workers' are positive.
+
+    `on_answer` receives every Publish, and the answers to the workers' requests. Each listener
+    in `version_listeners` is called with the previous and the new committed version.
+    """
+
+    def __init__(
+        self, machine: CommitMachine, store: VersionStore, log: CommitLog, peers: PeerNetwork
+    ) -> None:
+        self.machine = machine
+        self.version = machine.chain.version
+        self.on_answer: Callable[[Answer], None] = lambda answer: None
+        self.version_listeners: list[Callable[[Version, Version], None]] = []
+        self._store = store
+        self._log = log
+        self._peers = peers
+        self._futures: dict[int, asyncio.Future[Version]] = {}
+        self._request_ids = itertools.count(-1, -1)
+        self._disk_thread = ThreadPoolExecutor(1, "disk")
+        self._merge_thread = ThreadPoolExecutor(1, "merge")
+        self._tasks = asyncio.TaskGroup()
+        self._is_running = False
+        self._is_flushing = False
+        peers.on_message = self._receive
+
+    async def run(self, is_log_ready: Callable[[], bool]) -> None:
+        """Run until cancelled. A failed write ends it, so that nothing false is acknowledged."""
+        state = None
+        async with self._tasks:
+            self._is_running = True
+            try:
+                while True:
+                    with self.update() as machine:
+                        machine.tick(is_log_ready())
+                    if state != (state := (machine.problem, machine.election.coordinator)):
+                        logger.log(
+                            logging.ERROR if machine.chain.alarm else logging.INFO,
+                            "%s; the coordinator is %s",
+                            *(state[0] or "this server is available", state[1]),
+                        )
+                    await asyncio.sleep(TICK_SECONDS)
+            finally:
+                self._is_running = False
+
+    @contextlib.contextmanager
+    def update(self) -> Iterator[CommitMachine]:
+        """Pass events to the machine inside this block. Its actions are carried out at the end."""
+        self.machine.context.now = time.monotonic()
+        yield self.machine
+        if self._is_flushing:
+            return
+        self._is_flushing = True
+        try:
+            while self._is_running and (pending := self.machine.take_actions()):
+                for action in pending:
+                    self._perform(action)
+        finally:
+            self._is_flushing = False
+
+    async def read(self) -> Version:
+        """Return a version with every commit made before this call. Raises UnavailableError."""
+        request_id = next(self._request_ids)
+        error = UnavailableError("not applied: the commit log did not answer")
+        return await self._wait_for_answer(
+            request_id,
+            lambda machine: machine.add_request(Request(request_id)),
+            READ_TIMEOUT_SECONDS,
+            error,
+        )
+
+    async def submit(self, command: Command) -> Version:
+        """Commit `command`, and return a version that includes it.
+
+        Raises UnavailableError or OutcomeUnknownError.
+        """
+        request_id = next(self._request_ids)
+        error = OutcomeUnknownError("the outcome is unknown: the commit timed out")
+        return await self._wait_for_answer(
+            request_id,
+            lambda machine: machine.add_command(request_id, command),
+            COMMAND_TIMEOUT_SECONDS,
+            error,
+        )
+
+    async def _wait_for_answer(
+        self,
+        request_id: int,
+        start: Callable[[CommitMachine], None],
+        timeout: float,
+        timeout_error: CutlayerError,
+    ) -> Version:
+        future = self._futures[request_id] = asyncio.get_running_loop().create_future()
+        try:
+            with self.update() as machine:
+                start(machine)
+            async with asyncio.timeout(timeout):
+                return await future
+        except TimeoutError:
+            raise timeout_error from None
+        finally:
+            del self._futures[request_id]
+
+    def _receive(self, sender: int, message: Message) -> None:
+        with self.update() as machine:
+            machine.receive(sender, message)
+
+    def _perform(self, action: actions.Action) -> None:
+        match action:
+            case actions.Send():
+                self._peers.send(action.recipients, action.message)
+            case actions.WriteDelta() | actions.WriteSnapshot():
+                self._tasks.create_task(self._write(action))
+            case actions.Swap():
+                self._tasks.create_task(self._swap(action))
+            case actions.RunMerge():
+                self._tasks.create_task(self._merge(action))
+            case actions.ResetReplicas():
+                logger.warning("discarded the unmerged steps: %s", action.reason)
+            case actions.Publish():
+                self._publish(action)
+            case _ if action.request_id > 0:
+                self.on_answer(action)
+            case actions.Refuse():
+                self._resolve(action.request_id, action.error)
+            case _:
+                self._resolve(action.request_id, action.version)
+
+    def _publish(self, publish: actions.Publish) -> None:
+        previous, self.version = self.version, publish.version
+        self.on_answer(publish)
+        for listener in self.version_listeners:
+            listener(previous, publish.version)
+        for request_id in publish.request_ids:
+            self._resolve(request_id, publish.version)
+
+    def _resolve(self, request_id: int, result: Version | CutlayerError) -> None:
+        future = self._futures.get(request_id)
+        if future is None or future.done():
+            return
+        if isinstance(result, CutlayerError):
+            future.set_exception(result)
+        else:
+            future.set_result(result)
+
+    async def _write(self, write: actions.Write) -> None:
+        loop = asyncio.get_running_loop()
+        await loop.run_in_executor(self._disk_thread, self._store.write, write)
+        with self.update() as machine:
+            machine.finish_write(write)
+
+    async def _swap(self, swap: actions.Swap) -> None:
+        try:
+            result = await self._log.compare_and_swap(swap.expected, swap.new)
+        except OutcomeUnknownError:
+            result = None
+        with self.update() as machine:
+            machine.finish_swap(swap, result)
+
+    async def _merge(self, merge: actions.RunMerge) -> None:
+        loop = asyncio.get_running_loop()
+        result = await loop.run_in_executor(self._merge_thread, merge.compute)
+        with self.update() as machine:
+            machine.finish_merge(merge, result)

@@ -1,0 +1,166 @@
+"""Gives a worker's batches their turns on its replica, and keeps the replica up to date."""
+
+import asyncio
+import contextlib
+import heapq
+import itertools
+import time
+from collections.abc import AsyncIterator, Callable
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
+from typing import TypeVar
+
+from cutlayer.commit.ledger import Step
+from cutlayer.protocol.tensors import Batch
+from cutlayer.server.node_link import NodeLink, PendingRequest
+from cutlayer.server.shared_memory import WeightsRing
+from cutlayer.server.worker_messages import Computed, NewVersion, WeightsRef
+from cutlayer.tail.losses import LabelCounts
+from cutlayer.tail.model import FlatArray
+from cutlayer.tail.replay_loss import ReplayBatch
+from cutlayer.tail.replica import Replica, StepOutput
+
+MAX_INLINE_SECONDS = 0.1
+IO_ITERATIONS_PER_TURN = 6
+
+ResultT = TypeVar("ResultT")
+
+
+class ComputeQueue:
+    """Turns go by arrival time plus expected cost, so small batches pass large ones briefly.
+
+    Short computations run on the event loop, which is fastest. Long ones run in a thread, so
+    that the worker keeps sending progress frames.
+    """
+
+    def __init__(
+        self, replica: Replica, link: NodeLink, weights: WeightsRing, slots: FlatArray
+    ) -> None:
+        self.busy_since: float | None = None
+        self._replica = replica
+        self._link = link
+        self._weights = weights
+        self._slots = slots
+        self._free_slots = list(reversed(range(len(slots))))
+        self._slot_freed = asyncio.Event()
+        self._unmerged_slots: dict[int, int] = {}
+        self._base: NewVersion | None = None
+        self._committed: WeightsRef | None = None
+        self._waiting: list[tuple[float, int, asyncio.Future[None]]] = []
+        self._arrivals = itertools.count()
+        self._is_taken = False
+        self._seconds_per_row: float | None = None
+        self._thread = ThreadPoolExecutor(1, "compute")
+        link.on_step_end = self._release_slot
+
+    async def train(
+        self,
+        request: PendingRequest,
+        client: str,
+        step_id: int,
+        batch: Batch,
+        label_counts: LabelCounts,
+        draw_replay_batch: Callable[[int], ReplayBatch | None],
+    ) -> tuple[StepOutput, Step]:
+        """Take the local step, and hand its gradient to the node."""
+        row_count = len(batch.activations)
+        async with self._take_turn(row_count):
+            while not self._free_slots:
+                self._slot_freed.clear()
+                await self._slot_freed.wait()
+            await self._rebase()
+            request.raise_if_failed()
+            slot_index = self._free_slots.pop()
+            try:
+                slot, replay = self._slots[slot_index], draw_replay_batch(row_count)
+                train = partial(self._replica.train, batch, label_counts, slot, replay)
+                output = await self._run(row_count, train, is_training=True)
+                request.raise_if_failed()
+            except BaseException:
+                self._free_slots.append(slot_index)
+                self._base = None
+                raise
+            self._unmerged_slots[request.request_id] = slot_index
+            step = Step(
+                client=client,
+                step_id=step_id,
+                digest=batch.digest,
+                row_count=row_count,
+                label_counts=output.label_counts,
+                loss=output.loss,
+                clipped=output.clipped,
+                time=time.time(),
+            )
+            self._link.send(Computed(request.request_id, slot_index, step))
+            return output, step
+
+    async def run_committed(
+        self, row_count: int, compute: Callable[[Replica], ResultT]
+    ) -> tuple[ResultT, NewVersion]:
+        """Call `compute` with the latest committed weights loaded, and return their version."""
+        async with self._take_turn(row_count):
+            while (version := self._link.version).weights != self._committed:
+                self._committed = None
+                if self._weights.read(version.weights, self._replica.load_committed):
+                    self._committed = version.weights
+                else:
+                    await self._link.wait_for_version_after(version)
+            return await self._run(row_count, partial(compute, self._replica)), version
+
+    def _release_slot(self, request_id: int) -> None:
+        if request_id in self._unmerged_slots:
+            self._free_slots.append(self._unmerged_slots.pop(request_id))
+            self._slot_freed.set()
+            self._base = None
+
+    async def _rebase(self) -> None:
+        """Make the replica the latest version plus the local steps that are still unmerged."""
+        while (version := self._link.version) is not self._base:
+            rebase = partial(
+                self._replica.rebase,
+                unmerged_slots=[self._slots[index] for index in self._unmerged_slots.values()],
+                merged_sample_count=version.sample_count,
+            )
+            if self._weights.read(version.training_weights, rebase):
+                self._base = version
+            else:
+                await self._link.wait_for_version_after(version)
+
+    async def _run(
+        self, row_count: int, compute: Callable[[], ResultT], is_training: bool = False
+    ) -> ResultT:
+        started_at = self.busy_since = time.monotonic()
+        estimate = self._seconds_per_row
+        try:
+            if estimate is not None and estimate * row_count < MAX_INLINE_SECONDS:
+                result = compute()
+            else:
+                result = await asyncio.get_running_loop().run_in_executor(self._thread, compute)
+        finally:
+            self.busy_since = None
+        if is_training:
+            observed = (time.monotonic() - started_at) / row_count
+            self._seconds_per_row = observed if estimate is None else (3 * estimate + observed) / 4
+        return result
+
+    @contextlib.asynccontextmanager
+    async def _take_turn(self, row_count: int) -> AsyncIterator[None]:
+        if self._is_taken:
+            turn = asyncio.get_running_loop().create_future()
+            due_at = time.monotonic() + row_count * (self._seconds_per_row or 0.0)
+            heapq.heappush(self._waiting, (due_at, next(self._arrivals), turn))
+            await turn
+        self._is_taken = True
+        try:
+            yield
+        finally:
+            self._pass_turn(IO_ITERATIONS_PER_TURN)
+
+    def _pass_turn(self, iteration_count: int) -> None:
+        """Let the event loop run first: replies and uploads each need several iterations."""
+        if iteration_count:
+            asyncio.get_running_loop().call_soon(self._pass_turn, iteration_count - 1)
+        elif self._waiting:
+            heapq.heappop(self._waiting)[2].set_result(None)
+        else:
+            self._is_taken = False

@@ -1,0 +1,93 @@
+"""Invitations, joins and a client's session."""
+
+import time
+
+from cutlayer.commit.ledger import EMPTY_ENTRY, authenticate_client
+from cutlayer.commit.registry import Enroll, Invite
+from cutlayer.protocol import api
+from cutlayer.protocol.certificates import get_request_fingerprint
+from cutlayer.protocol.errors import AuthenticationError, InvalidRequestError
+from cutlayer.protocol.invitation import check_client_name, digest_secret
+from cutlayer.protocol.records import Identity, InvitationRecord
+from cutlayer.server.node import Node
+from cutlayer.server.receipts import create_receipt
+
+
+class Enrollment:
+    def __init__(self, node: Node) -> None:
+        self._node = node
+        node.api.add_route("GET", "/ca", "anonymous", self._get_ca)
+        node.api.add_route("POST", "/join", "anonymous", self._join, api.JoinRequest)
+        node.api.add_route("GET", "/session", "client", self._get_session)
+        node.api.add_route("POST", "/admin/invite", "admin", self._invite, api.InviteRequest)
+
+    async def _get_ca(self, identity: Identity, body: bytes) -> bytes:
+        return self._node.directory.server_ca_file.read_bytes()
+
+    async def _invite(self, identity: Identity, request: api.InviteRequest) -> api.InviteReply:
+        version = await self._node.driver.read()
+        for name in request.secret_digests:
+            check_client_name(name)
+            record = version.clients.get(name)
+            if record and record.state == "left":
+                raise InvalidRequestError(f"client {name!r} has left; invite it under a new name")
+            if record and not request.replaces_key:
+                raise InvalidRequestError(
+                    f"client {name!r} has already joined; choose another name, or re-invite it"
+                )
+            if request.replaces_key and not record:
+                raise InvalidRequestError(f"client {name!r} has not joined; invite it instead")
+        now = time.time()
+        invitations = {
+            digest: InvitationRecord(name, now + request.lifetime_seconds, request.replaces_key)
+            for name, digest in request.secret_digests.items()
+        }
+        version = await self._node.driver.submit(Invite(invitations, now))
+        return api.InviteReply(version.servers)
+
+    async def _join(self, identity: Identity, request: api.JoinRequest) -> api.CertificateReply:
+        """Redeem an invitation. Repeating it with the same key gives a certificate again."""
+        driver, directory = self._node.driver, self._node.directory
+        fingerprint = get_request_fingerprint(request.certificate_request)
+        digest = digest_secret(request.secret)
+        version = driver.version if digest in driver.version.invitations else await driver.read()
+        if invitation := version.invitations.get(digest):
+            if invitation.expires_at <= time.time():
+                raise AuthenticationError("the invitation has expired; ask for a new one")
+            name = invitation.name
+            certificate, expiry = directory.issue_client_certificate(
+                name, request.certificate_request
+            )
+            version = await driver.submit(Enroll(digest, fingerprint, expiry, time.time()))
+        else:
+            clients = version.clients.items()
+            name = next((name for name, each in clients if each.invitation_digest == digest), "")
+            certificate = ""
+        record = version.clients.get(name)
+        if not record or record.state == "left" or record.key_fingerprint != fingerprint:
+            raise AuthenticationError(
+                "the invitation was already used, has expired or was revoked; ask for a new one"
+            )
+        if not certificate:
+            certificate, _ = directory.issue_client_certificate(name, request.certificate_request)
+        return api.CertificateReply(name, certificate)
+
+    async def _get_session(self, identity: Identity, body: bytes) -> api.SessionReply:
+        node = self._node
+        version = await node.driver.read()
+        record = authenticate_client(version, identity)
+        entry = version.ledger.get(identity.name, EMPTY_ENTRY)
+        weights = node.get_routing_weights()
+        return api.SessionReply(
+            name=identity.name,
+            state=record.state,
+            last_step_id=entry.step_id,
+            label_counts=entry.label_counts,
+            sample_count=entry.sample_count,
+            version=version.number,
+            receipt=create_receipt(node.directory.receipt_key, version.number),
+            routes=tuple(map(api.Route, version.servers, weights)),
+            servers_revision=version.servers_revision,
+            task=node.directory.task.task,
+            clinic=node.directory.task.clinic,
+        )

@@ -1,0 +1,18 @@
+"""Structured logs: one JSON object a line, on standard error."""
+
+import logging
+
+from pythonjsonlogger.json import JsonFormatter
+
+
+def configure_logging(process_name: str) -> None:
+    handler = logging.StreamHandler()
+    handler.setFormatter(
+        JsonFormatter(
+            ["levelname", "name", "message"],
+            rename_fields={"levelname": "level", "name": "logger"},
+            static_fields={"process": process_name},
+            timestamp=True,
+        )
+    )
+    logging.basicConfig(level=logging.INFO, handlers=[handler], force=True)

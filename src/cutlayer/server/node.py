@@ -1,0 +1,203 @@
+"""One server's node process: its parts, and how they are connected."""
+
+import asyncio
+import contextlib
+import functools
+import secrets
+import socket
+import time
+from collections.abc import Callable
+from pathlib import Path
+
+import msgspec
+import safetensors.torch
+
+from cutlayer.commit.actions import Context
+from cutlayer.commit.embedded_log import EmbeddedLog
+from cutlayer.commit.etcd_log import EtcdLog
+from cutlayer.commit.log import CommitLog, CommitRecord
+from cutlayer.commit.machine import CommitMachine
+from cutlayer.commit.store import VersionStore
+from cutlayer.commit.version import Version, create_first_version
+from cutlayer.protocol.deployment import ServerDirectory
+from cutlayer.protocol.errors import CutlayerError
+from cutlayer.replay.quota import update_cache
+from cutlayer.server.commit_driver import CommitDriver
+from cutlayer.server.control_api import ControlApi
+from cutlayer.server.etcd_member import DiskReport, EtcdMember
+from cutlayer.server.peers import PeerNetwork
+from cutlayer.server.step_service import StepService
+from cutlayer.server.worker_messages import Alive, CacheMessage, ControlRequest, ToNode
+from cutlayer.server.worker_pool import WorkerHandle, WorkerPool
+from cutlayer.tail.merge import create_merge_rule
+from cutlayer.tail.model import Layout, build_tail
+
+GAUGE_SECONDS = 0.1
+LEADER_CHECK_SECONDS = 2.0
+DISK_REPORT_TIMEOUT_SECONDS = 0.5
+DRAIN_SECONDS = 5.0
+LISTEN_BACKLOG = 4096
+
+
+class Node:
+    """Features attach through `api`, `driver`, `peers`, `gauges` and the two worker callbacks."""
+
+    def __init__(
+        self, directory: ServerDirectory, data_directory: Path, listen_host: str, device: str
+    ) -> None:
+        config, task = directory.config, directory.task
+        self.directory = directory
+        self.data_directory = data_directory
+        self.index = config.index
+        self.layout = Layout(build_tail(task, directory.task_directory))
+        self.merge_rule = create_merge_rule(task, self.layout)
+        self.api = ControlApi()
+        self.on_worker_start: Callable[[WorkerHandle], None] = lambda worker: None
+        self.on_cache_message: Callable[[WorkerHandle, bytes], None] = lambda worker, payload: None
+        self._listen_host = listen_host
+        self._tasks = asyncio.TaskGroup()
+
+        weights = self.layout.flatten_state(
+            safetensors.torch.load_file(directory.initial_weights_file)
+        )
+        first = create_first_version(
+            config.cluster_id, self.merge_rule.create_state(weights), config.servers
+        )
+        initial = CommitRecord(epoch=0, number=0, digest=first.digest, coordinator=-1)
+        store = VersionStore(data_directory / "versions")
+        snapshot, candidates = store.load()
+        context = Context(
+            index=self.index,
+            server_count=len(config.servers),
+            merge_rule=self.merge_rule,
+            update_cache=functools.partial(update_cache, task.replay),
+            max_write_bytes_per_second=task.merge.max_write_mib_per_second * 2**20,
+            now=time.monotonic(),
+        )
+        machine = CommitMachine(
+            context, initial, snapshot or first, candidates, secrets.randbits(32)
+        )
+        self.gauges = machine.gauges
+
+        # A replaced server's directory has newer addresses than the first version.
+        version = machine.chain.version
+        self.servers = version.servers if version.servers_revision else config.servers
+        self.peers = PeerNetwork(directory, self.servers)
+        self._etcd: tuple[EtcdMember, EtcdLog] | None = None
+        self._log: CommitLog
+        if len(self.servers) == 1:
+            self._log = EmbeddedLog(data_directory / "log", initial)
+        else:
+            ssl_context = directory.create_peer_client_context()
+            self._log = log = EtcdLog(self.servers, self.index, ssl_context, initial)
+            member = EtcdMember(
+                directory, data_directory, listen_host, self.servers, self._query_disk_reports
+            )
+            self._etcd = (member, log)
+            self.peers.register("disk_report", functools.partial(_answer_disk_report, member))
+
+        self.driver = CommitDriver(machine, store, self._log, self.peers)
+        self.driver.version_listeners.append(self._update_servers)
+        self.pool = WorkerPool(directory.path, data_directory, device, self.layout)
+        self._steps = StepService(self.driver, self.pool, self.merge_rule, directory.receipt_key)
+        self.pool.on_message = self._handle_worker_message
+        self.pool.on_start = self._start_worker
+        self.pool.on_stall = self._steps.withdraw_steps
+
+    async def run(self, worker_count: int) -> None:
+        """Serve until cancelled. Any part's failure ends the node."""
+        listener = socket.create_server(
+            (self._listen_host, self.servers[self.index].port),
+            family=socket.AF_INET6 if ":" in self._listen_host else socket.AF_INET,
+            backlog=LISTEN_BACKLOG,
+        )
+        listener.setblocking(False)
+        choose_worker = functools.partial(self._steps.router.choose_worker, self.pool.responsive)
+        try:
+            async with self._tasks as tasks:
+                tasks.create_task(self.driver.run(lambda: not self._etcd or self._etcd[0].is_ready))
+                tasks.create_task(self.pool.run(worker_count, listener, choose_worker))
+                tasks.create_task(self._update_gauges())
+                if self._etcd:
+                    tasks.create_task(self.peers.run(self._listen_host))
+                    tasks.create_task(self._etcd[0].run())
+                    tasks.create_task(self._keep_etcd_leadership(self._etcd[1]))
+        finally:
+            listener.close()
+            await self._log.close()
+
+    async def drain(self) -> None:
+        """Refuse new batches, answer those in progress, and give up the coordinator's role."""
+        self._steps.is_draining = True
+        deadline = time.monotonic() + DRAIN_SECONDS
+        # A worker's request count is up to one report old.
+        await asyncio.sleep(0.25)
+        while time.monotonic() < deadline and any(
+            worker.request_count for worker in self.pool.responsive.values()
+        ):
+            await asyncio.sleep(0.05)
+        with self.driver.update() as machine:
+            machine.election.retire()
+        await asyncio.sleep(0.05)
+
+    def get_routing_weights(self) -> list[float]:
+        """Return each server's count of responsive workers, or 0 if it takes no batches."""
+        machine = self.driver.machine
+        heartbeats = machine.election.connected | {self.index: machine.create_heartbeat()}
+        weights = [0.0] * len(self.servers)
+        for index, heartbeat in heartbeats.items():
+            weights[index] = heartbeat.available * heartbeat.gauges.get("workers", 0.0)
+        return weights
+
+    def _start_worker(self, worker: WorkerHandle) -> None:
+        self._steps.send_version(worker)
+        self.on_worker_start(worker)
+
+    def _handle_worker_message(self, worker: WorkerHandle, message: ToNode) -> None:
+        if isinstance(message, ControlRequest):
+            self._tasks.create_task(self._answer_control_request(worker, message))
+        elif isinstance(message, CacheMessage):
+            self.on_cache_message(worker, message.payload)
+        elif not isinstance(message, Alive):
+            self._steps.handle_message(worker, message)
+
+    async def _answer_control_request(self, worker: WorkerHandle, request: ControlRequest) -> None:
+        worker.channel.send(await self.api.answer(request))
+
+    def _update_servers(self, previous: Version, version: Version) -> None:
+        if version.servers_revision != previous.servers_revision:
+            self.servers = version.servers
+            self.peers.set_servers(version.servers)
+            for part in self._etcd or ():
+                part.set_servers(version.servers)
+
+    async def _update_gauges(self) -> None:
+        router = self._steps.router
+        while True:
+            self.gauges["load"] = router.load
+            self.gauges["workers"] = 0 if self._steps.is_draining else len(self.pool.responsive)
+            started_at, sent_bytes = time.monotonic(), self.peers.sent_bytes
+            await asyncio.sleep(GAUGE_SECONDS)
+            router.decay(time.monotonic() - started_at, self.peers.sent_bytes - sent_bytes)
+
+    async def _keep_etcd_leadership(self, log: EtcdLog) -> None:
+        """A swap takes one round trip fewer when the coordinator's member leads etcd."""
+        while True:
+            await asyncio.sleep(LEADER_CHECK_SECONDS)
+            if self.driver.machine.election.coordinator == self.index:
+                await log.prefer_local_leader()
+
+    async def _query_disk_reports(self) -> dict[int, DiskReport]:
+        reports = {}
+
+        async def query(peer: int) -> None:
+            with contextlib.suppress(CutlayerError):
+                reply = await self.peers.call(peer, "disk_report", b"", DISK_REPORT_TIMEOUT_SECONDS)
+                reports[peer] = msgspec.msgpack.decode(reply, type=DiskReport)
+
+        await asyncio.gather(*map(query, self.driver.machine.context.peers))
+        return reports
+
+
+async def _answer_disk_report(member: EtcdMember, sender: int, payload: bytes) -> bytes:
+    return msgspec.msgpack.encode(member.get_report(sender))

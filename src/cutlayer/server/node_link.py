@@ -1,0 +1,91 @@
+"""A worker's connection to its node."""
+
+import asyncio
+import itertools
+from collections.abc import Callable
+from typing import TypeVar
+
+from cutlayer.server.channel import Channel
+from cutlayer.server.worker_messages import (
+    Admitted,
+    CacheMessage,
+    ControlReply,
+    Failed,
+    NewVersion,
+    ToNode,
+    ToWorker,
+)
+
+_Reply = Admitted | ControlReply | NewVersion
+ReplyT = TypeVar("ReplyT", bound=_Reply)
+
+
+class PendingRequest:
+    """The node's replies to one request. `error` is set as soon as the node has failed it."""
+
+    def __init__(self, request_id: int) -> None:
+        self.request_id = request_id
+        self.error: Failed | None = None
+        self.replies: asyncio.Queue[_Reply | Failed] = asyncio.Queue()
+
+    async def receive(self, reply_type: type[ReplyT]) -> ReplyT:
+        """Return the next reply. Raises the CutlayerError with which the node failed it."""
+        reply = await self.replies.get()
+        if isinstance(reply, Failed):
+            raise reply.error.to_error()
+        assert isinstance(reply, reply_type)
+        return reply
+
+    def raise_if_failed(self) -> None:
+        if self.error:
+            raise self.error.error.to_error()
+
+
+class NodeLink:
+    """`version` is the latest committed version. `on_step_end` gets merged and failed requests."""
+
+    def __init__(self, channel: Channel[ToWorker], first_request_id: int) -> None:
+        self.version: NewVersion
+        self.on_cache_message: Callable[[bytes], None] = lambda payload: None
+        self.on_step_end: Callable[[int], None] = lambda request_id: None
+        self._channel = channel
+        self._request_ids = itertools.count(first_request_id)
+        self._requests: dict[int, PendingRequest] = {}
+        self._version_changed = asyncio.Event()
+
+    def send(self, message: ToNode) -> None:
+        self._channel.send(message)
+
+    def open_request(self) -> PendingRequest:
+        request = PendingRequest(next(self._request_ids))
+        self._requests[request.request_id] = request
+        return request
+
+    def close_request(self, request: PendingRequest) -> None:
+        del self._requests[request.request_id]
+
+    async def wait_for_version_after(self, version: NewVersion | None) -> None:
+        while getattr(self, "version", None) is version:
+            self._version_changed.clear()
+            await self._version_changed.wait()
+
+    async def run(self) -> None:
+        """Dispatch the node's messages. Returns when the node has gone."""
+        while message := await self._channel.receive():
+            if isinstance(message, CacheMessage):
+                self.on_cache_message(message.payload)
+            elif isinstance(message, NewVersion):
+                self.version = message
+                self._version_changed.set()
+                for request_id in message.request_ids:
+                    self._deliver(request_id, message)
+            else:
+                self._deliver(message.request_id, message)
+
+    def _deliver(self, request_id: int, reply: _Reply | Failed) -> None:
+        if isinstance(reply, NewVersion | Failed):
+            self.on_step_end(request_id)
+        if request := self._requests.get(request_id):
+            request.replies.put_nowait(reply)
+            if isinstance(reply, Failed):
+                request.error = reply

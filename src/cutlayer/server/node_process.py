@@ -1,0 +1,96 @@
+"""Starts and stops a node with all its features."""
+
+import asyncio
+import gc
+import ipaddress
+import logging
+import resource
+import signal
+import sys
+from pathlib import Path
+
+import filelock
+import uvloop
+
+from cutlayer.protocol.deployment import ServerDirectory
+from cutlayer.protocol.errors import ConfigurationError, CutlayerError
+from cutlayer.protocol.files import sync_directory
+from cutlayer.protocol.runtime import tune_process
+from cutlayer.server.cache_node import NodeCache
+from cutlayer.server.enrollment import Enrollment
+from cutlayer.server.inspection import Inspection
+from cutlayer.server.logs import configure_logging
+from cutlayer.server.node import Node
+
+logger = logging.getLogger(__name__)
+
+
+def run_node(
+    directory: ServerDirectory,
+    data_directory: Path,
+    worker_count: int,
+    listen_host: str | None,
+    device: str,
+) -> None:
+    """Serve until SIGINT or SIGTERM. Raises CutlayerError or OSError if the node cannot go on."""
+    config = directory.config
+    configure_logging(f"server-{config.index}")
+    tune_process()
+    # The merge and disk threads would otherwise wait 5 ms for the GIL after each library call.
+    sys.setswitchinterval(0.0005)
+    # Workers inherit both limits. A core dump would put keys and activations on the disk.
+    resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
+    _, descriptor_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (descriptor_limit, descriptor_limit))
+
+    data_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+    sync_directory(data_directory.parent)
+    listen_host = listen_host or _choose_listen_host(config.servers[config.index].host)
+    try:
+        with filelock.FileLock(data_directory / "lock", timeout=2):
+            uvloop.run(_serve(directory, data_directory, worker_count, listen_host, device))
+    except filelock.Timeout:
+        raise ConfigurationError(f"another server is using {data_directory}") from None
+    except ExceptionGroup as group:
+        error: Exception = group
+        while isinstance(error, ExceptionGroup):
+            error = error.exceptions[0]
+        if isinstance(error, CutlayerError | OSError):
+            raise error from None
+        raise
+
+
+def _choose_listen_host(advertised_host: str) -> str:
+    """Listen on all interfaces, unless the advertised address is a loopback one."""
+    if advertised_host == "localhost":
+        return "127.0.0.1"
+    try:
+        address = ipaddress.ip_address(advertised_host)
+    except ValueError:
+        return "0.0.0.0"
+    return advertised_host if address.is_loopback else str(type(address)(0))
+
+
+async def _serve(
+    directory: ServerDirectory,
+    data_directory: Path,
+    worker_count: int,
+    listen_host: str,
+    device: str,
+) -> None:
+    stop_requested = asyncio.Event()
+    for number in (signal.SIGINT, signal.SIGTERM):
+        asyncio.get_running_loop().add_signal_handler(number, stop_requested.set)
+    node = Node(directory, data_directory, listen_host, device)
+    Enrollment(node)
+    Inspection(node)
+    cache = NodeCache(node)
+    gc.freeze()
+    logger.info("serving %s with %d workers", node.servers[node.index], worker_count)
+    async with asyncio.TaskGroup() as tasks:
+        running = [tasks.create_task(node.run(worker_count)), tasks.create_task(cache.run())]
+        await stop_requested.wait()
+        logger.info("draining")
+        await node.drain()
+        for task in running:
+            task.cancel()

@@ -1,0 +1,238 @@
+"""The connections between nodes, on mutual TLS. Delivery is best effort.
+
+Each node opens three connections to each peer, so that heartbeats and acknowledgements never
+queue behind weights, nor weights behind cache blocks.
+"""
+
+import asyncio
+import contextlib
+import itertools
+import logging
+import secrets
+from collections import deque
+from collections.abc import Awaitable, Callable, Iterable, Sequence
+from typing import Literal
+
+import msgspec
+
+from cutlayer.commit.messages import BulkMessage, Message
+from cutlayer.protocol.certificates import SERVER_NAME
+from cutlayer.protocol.deployment import ServerDirectory
+from cutlayer.protocol.errors import CutlayerError, ErrorReply, OutcomeUnknownError
+from cutlayer.protocol.records import ServerAddress
+from cutlayer.server.channel import STREAM_BUFFER_BYTES, Channel, encode_frame, set_stall_timeout
+
+PEER_PROTOCOL_VERSION = 1
+CONNECT_TIMEOUT_SECONDS = 1.0
+RECONNECT_SECONDS = 0.1
+STALL_TIMEOUT_SECONDS = 3.0
+
+Lane = Literal["control", "bulk", "call"]
+CallHandler = Callable[[int, bytes], Awaitable[bytes]]
+_QUEUE_LENGTHS: dict[Lane, int] = {"control": 20_000, "bulk": 4, "call": 1024}
+
+logger = logging.getLogger(__name__)
+
+
+class _Hello(msgspec.Struct, tag=True):
+    protocol_version: int
+    sender: int
+    recipient: int
+    lane: Lane
+
+
+class _Call(msgspec.Struct, tag=True):
+    call_id: int
+    method: str
+    payload: bytes
+
+
+class _Return(msgspec.Struct, tag=True):
+    call_id: int
+    payload: bytes
+    error: ErrorReply | None = None
+
+
+_Frame = Message | _Hello | _Call | _Return
+
+
+class _Outbox:
+    """Frames waiting for one connection. A full queue drops its oldest frame."""
+
+    def __init__(self, lane: Lane) -> None:
+        self.frames: deque[bytearray] = deque(maxlen=_QUEUE_LENGTHS[lane])
+        self.sending: bytearray | None = None
+        self.has_frames = asyncio.Event()
+        self.writer: asyncio.StreamWriter | None = None
+
+    def disconnect(self) -> None:
+        if self.writer:
+            self.writer.transport.abort()
+
+
+class PeerNetwork:
+    """Carries the commit protocol's messages to `on_message`, and calls between nodes."""
+
+    def __init__(self, directory: ServerDirectory, servers: Sequence[ServerAddress]) -> None:
+        self.on_message: Callable[[int, Message], None] = lambda sender, message: None
+        self.sent_bytes = 0
+        self._directory = directory
+        self._index = directory.config.index
+        self._servers = servers
+        self._client_context = directory.create_peer_client_context()
+        self._outboxes = {
+            (peer, lane): _Outbox(lane)
+            for peer in range(len(servers))
+            for lane in _QUEUE_LENGTHS
+            if peer != self._index
+        }
+        self._inbound: dict[tuple[int, Lane], Channel[_Frame]] = {}
+        self._handlers: dict[str, CallHandler] = {}
+        self._calls: dict[int, asyncio.Future[_Return]] = {}
+        self._call_ids = itertools.count(secrets.randbits(56))
+        self._tasks = asyncio.TaskGroup()
+
+    async def run(self, listen_host: str) -> None:
+        async with self._tasks:
+            server = await asyncio.start_server(
+                self._accept,
+                listen_host,
+                self._servers[self._index].peer_port,
+                ssl=self._directory.create_peer_server_context(),
+                ssl_handshake_timeout=STALL_TIMEOUT_SECONDS,
+                limit=STREAM_BUFFER_BYTES,
+            )
+            for peer, lane in self._outboxes:
+                self._tasks.create_task(self._keep_connected(peer, lane))
+            with contextlib.closing(server):
+                await asyncio.Future()
+
+    def set_servers(self, servers: Sequence[ServerAddress]) -> None:
+        for (peer, _), outbox in self._outboxes.items():
+            if servers[peer] != self._servers[peer]:
+                outbox.disconnect()
+        self._servers = servers
+
+    def send(self, recipients: Iterable[int], message: Message) -> None:
+        self._enqueue(
+            recipients, "bulk" if isinstance(message, BulkMessage) else "control", message
+        )
+
+    def register(self, method: str, handler: CallHandler) -> None:
+        """Answer calls of `method` with `handler(sender, payload)`. It may raise CutlayerError."""
+        self._handlers[method] = handler
+
+    async def call(self, peer: int, method: str, payload: bytes, timeout: float) -> bytes:
+        """Call a peer's handler once. Raises its error, or OutcomeUnknownError at `timeout`."""
+        call_id = next(self._call_ids)
+        future = self._calls[call_id] = asyncio.get_running_loop().create_future()
+        self._enqueue([peer], "call", _Call(call_id, method, payload))
+        try:
+            result = await asyncio.wait_for(future, timeout)
+        except TimeoutError:
+            raise OutcomeUnknownError(f"server {peer} did not answer {method!r}") from None
+        finally:
+            del self._calls[call_id]
+        if result.error:
+            raise result.error.to_error()
+        return result.payload
+
+    def _enqueue(self, recipients: Iterable[int], lane: Lane, message: _Frame) -> None:
+        frame = encode_frame(message)
+        for peer in recipients:
+            outbox = self._outboxes[peer, lane]
+            # A retransmission must not pile up behind its original on a slow link.
+            if lane != "bulk" or (frame != outbox.sending and frame not in outbox.frames):
+                outbox.frames.append(frame)
+                outbox.has_frames.set()
+
+    async def _keep_connected(self, peer: int, lane: Lane) -> None:
+        outbox = self._outboxes[peer, lane]
+        while True:
+            with contextlib.suppress(OSError):
+                await self._connect_and_send(peer, lane, outbox)
+            if outbox.writer and lane == "control":
+                # The idle lanes would find out only by losing their next message.
+                self._outboxes[peer, "bulk"].disconnect()
+                self._outboxes[peer, "call"].disconnect()
+            outbox.writer = outbox.sending = None
+            outbox.frames.clear()
+            await asyncio.sleep(RECONNECT_SECONDS)
+
+    async def _connect_and_send(self, peer: int, lane: Lane, outbox: _Outbox) -> None:
+        address = self._servers[peer]
+        async with asyncio.timeout(CONNECT_TIMEOUT_SECONDS):
+            reader, writer = await asyncio.open_connection(
+                address.host,
+                address.peer_port,
+                ssl=self._client_context,
+                server_hostname=SERVER_NAME,
+            )
+        outbox.writer = writer
+        sending = asyncio.create_task(self._send_frames(outbox, writer))
+        try:
+            set_stall_timeout(writer.get_extra_info("socket"), STALL_TIMEOUT_SECONDS)
+            writer.write(encode_frame(_Hello(PEER_PROTOCOL_VERSION, self._index, peer, lane)))
+            await reader.read()
+        finally:
+            sending.cancel()
+            outbox.disconnect()
+
+    async def _send_frames(self, outbox: _Outbox, writer: asyncio.StreamWriter) -> None:
+        with contextlib.suppress(OSError):
+            while not writer.is_closing():
+                if outbox.frames:
+                    frame = outbox.sending = outbox.frames.popleft()
+                    self.sent_bytes += len(frame)
+                    writer.write(frame)
+                    await writer.drain()
+                    outbox.sending = None
+                else:
+                    outbox.has_frames.clear()
+                    await outbox.has_frames.wait()
+
+    def _accept(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        self._tasks.create_task(self._receive(Channel(reader, writer, _Frame)))
+
+    async def _receive(self, channel: Channel[_Frame]) -> None:
+        with contextlib.closing(channel):
+            try:
+                hello = await channel.receive()
+                if isinstance(hello, _Hello) and self._register_inbound(hello, channel):
+                    while frame := await channel.receive():
+                        self._dispatch(hello.sender, frame)
+            except msgspec.DecodeError as error:
+                logger.error("closed a peer connection after a malformed message: %s", error)
+
+    def _register_inbound(self, hello: _Hello, channel: Channel[_Frame]) -> bool:
+        if hello.protocol_version != PEER_PROTOCOL_VERSION:
+            logger.error(
+                "server %d speaks peer protocol %d; this release speaks %d",
+                *(hello.sender, hello.protocol_version, PEER_PROTOCOL_VERSION),
+            )
+            return False
+        if hello.recipient != self._index or (hello.sender, hello.lane) not in self._outboxes:
+            return False
+        if previous := self._inbound.get((hello.sender, hello.lane)):
+            previous.close()
+        self._inbound[hello.sender, hello.lane] = channel
+        return True
+
+    def _dispatch(self, sender: int, frame: _Frame) -> None:
+        if isinstance(frame, _Call):
+            self._tasks.create_task(self._answer(sender, frame))
+        elif isinstance(frame, _Return):
+            future = self._calls.get(frame.call_id)
+            if future and not future.done():
+                future.set_result(frame)
+        elif not isinstance(frame, _Hello):
+            self.on_message(sender, frame)
+
+    async def _answer(self, sender: int, call: _Call) -> None:
+        try:
+            if call.method not in self._handlers:
+                raise CutlayerError(f"server {self._index} has no method {call.method!r}")
+            result = _Return(call.call_id, await self._handlers[call.method](sender, call.payload))
+        except CutlayerError as error:
+            result = _Return(call.call_id, b"", ErrorReply.from_error(error))
+        self._enqueue([sender], "call", result)

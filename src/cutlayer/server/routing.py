@@ -1,0 +1,98 @@
+"""Spreads the clients over the servers, and over each server's workers. No I/O.
+
+A load is a byte count that decays exponentially. A server's load includes what it sends to its
+peers, so the coordinator ends up with fewer clients.
+"""
+
+import math
+import random
+from collections import defaultdict
+from collections.abc import Collection, Mapping
+
+DECAY_SECONDS = 3.0
+SERVER_TOLERANCE = 0.04
+WORKER_TOLERANCE = 0.10
+MOVE_INTERVAL_SECONDS = 0.05
+
+
+class Router:
+    def __init__(self, server_index: int) -> None:
+        self._server_index = server_index
+        self._client_loads: dict[str, float] = defaultdict(float)
+        self._worker_loads: dict[int, float] = defaultdict(float)
+        self._peer_load = 0.0
+        self._client_load = 0.0
+        self._next_move_at = 0.0
+
+    @property
+    def load(self) -> float:
+        return self._client_load + self._peer_load
+
+    def decay(self, seconds: float, peer_bytes: int) -> None:
+        factor = math.exp(-seconds / DECAY_SECONDS)
+        self._peer_load = self._peer_load * factor + peer_bytes
+        self._client_load *= factor
+        for worker in self._worker_loads:
+            self._worker_loads[worker] *= factor
+        for client, load in list(self._client_loads.items()):
+            if load > 1:
+                self._client_loads[client] = load * factor
+            else:
+                del self._client_loads[client]
+
+    def choose_worker(self, workers: Collection[int]) -> int:
+        """Return the worker for a new connection, and charge it a typical client's load."""
+        worker = min(workers, key=self._worker_loads.__getitem__)
+        self._worker_loads[worker] += 1 + self._client_load / (1 + len(self._client_loads))
+        return worker
+
+    def record_batch(self, client: str, worker: int, byte_count: int) -> None:
+        self._client_loads[client] += byte_count
+        self._worker_loads[worker] += byte_count
+        self._client_load += byte_count
+
+    def choose_move(
+        self,
+        now: float,
+        client: str,
+        worker: int,
+        workers: Collection[int],
+        peers: Mapping[int, tuple[float, float]],
+    ) -> int | None:
+        """Return the server to which `client` should reconnect, or None if it should stay.
+
+        `peers` maps the healthy peers to their (load, worker count).
+        """
+        if now < self._next_move_at or worker not in workers:
+            return None
+        load = self._client_loads[client]
+        servers = {**peers, self._server_index: (self.load, len(workers))}
+        target = _choose_target(servers, self._server_index, load, SERVER_TOLERANCE)
+        if target is not None:
+            self._client_load = max(0.0, self._client_load - load)
+            del self._client_loads[client]
+        else:
+            worker_loads = {index: (self._worker_loads[index], 1.0) for index in workers}
+            if _choose_target(worker_loads, worker, load, WORKER_TOLERANCE) is None:
+                return None
+            target = self._server_index
+        self._worker_loads[worker] = max(0.0, self._worker_loads[worker] - load)
+        self._next_move_at = now + MOVE_INTERVAL_SECONDS
+        return target
+
+
+def _choose_target(
+    members: Mapping[int, tuple[float, float]], source: int, client_load: float, tolerance: float
+) -> int | None:
+    """Given each member's (load, capacity), pick one with room if `source` has too much."""
+    loads, capacities = zip(*members.values(), strict=True)
+    fair_load = sum(loads) / sum(capacities)
+    source_load, source_capacity = members[source]
+    if source_load - client_load / 2 <= fair_load * source_capacity * (1 + tolerance):
+        return None
+    room = {
+        member: fair_load * capacity - load
+        for member, (load, capacity) in members.items()
+        if fair_load * capacity - load > client_load / 2
+    }
+    return random.choices(list(room), list(room.values()))[0] if room else None

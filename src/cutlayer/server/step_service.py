@@ -1,0 +1,149 @@
+"""The node's side of a batch: it connects the workers to the commit state machine."""
+
+import time
+from collections import defaultdict
+
+from msgspec.structs import replace
+
+from cutlayer.commit import actions
+from cutlayer.commit.admission import Request
+from cutlayer.commit.ledger import EMPTY_ENTRY
+from cutlayer.commit.version import Tensors, Version
+from cutlayer.protocol.errors import CutlayerError, ErrorReply, UnavailableError
+from cutlayer.server.commit_driver import Answer, CommitDriver
+from cutlayer.server.receipts import create_receipt, read_receipt
+from cutlayer.server.routing import Router
+from cutlayer.server.worker_messages import (
+    Abandoned,
+    AdmissionRequest,
+    Admitted,
+    Computed,
+    Failed,
+    NewVersion,
+)
+from cutlayer.server.worker_pool import WorkerHandle, WorkerPool
+from cutlayer.tail.merge import MergeRule
+
+
+class StepService:
+    def __init__(
+        self, driver: CommitDriver, pool: WorkerPool, rule: MergeRule, receipt_key: bytes
+    ) -> None:
+        self.router = Router(driver.machine.context.index)
+        self.is_draining = False
+        self._driver = driver
+        self._pool = pool
+        self._rule = rule
+        self._receipt_key = receipt_key
+        self._waiting: dict[int, AdmissionRequest] = {}
+        self._shared_tensors: Tensors | None = None
+        self._latest: NewVersion
+        self._share_version(driver.version)
+        driver.on_answer = self._handle_answer
+
+    def send_version(self, worker: WorkerHandle) -> None:
+        worker.channel.send(self._latest)
+
+    def handle_message(
+        self, worker: WorkerHandle, message: AdmissionRequest | Computed | Abandoned
+    ) -> None:
+        request_id = message.request_id
+        worker.uncomputed_request_ids.discard(request_id)
+        with self._driver.update() as machine:
+            if isinstance(message, Computed):
+                slot = worker.slots[message.slot_index]
+                machine.add_step(request_id, message.step, slot, worker.serial)
+            elif isinstance(message, Abandoned):
+                machine.abandon_step(request_id)
+            elif self.is_draining:
+                _fail(worker, request_id, UnavailableError("not applied: this server is stopping"))
+            else:
+                self._waiting[request_id] = message
+                min_version = read_receipt(self._receipt_key, message.receipt)
+                machine.add_request(
+                    Request(
+                        request_id, message.identity, message.step_id, message.digest, min_version
+                    )
+                )
+
+    def withdraw_steps(self, worker: WorkerHandle) -> None:
+        """Free the clients of a stuck or dead worker to resend their steps elsewhere.
+
+        All are withdrawn at once, since each may have been computed on the local step before it.
+        """
+        request_ids, worker.uncomputed_request_ids = worker.uncomputed_request_ids, set()
+        with self._driver.update() as machine:
+            for request_id in request_ids:
+                machine.abandon_step(request_id)
+                _fail(worker, request_id, UnavailableError("not applied: the worker stalled"))
+
+    def _handle_answer(self, answer: Answer) -> None:
+        if isinstance(answer, actions.Publish):
+            self._publish(answer)
+            return
+        request_id = answer.request_id
+        request = self._waiting.pop(request_id, None)
+        worker = self._pool.find_worker(request_id)
+        if isinstance(answer, actions.Refuse):
+            if worker:
+                worker.uncomputed_request_ids.discard(request_id)
+                _fail(worker, request_id, answer.error)
+        elif request and worker and worker.index in self._pool.responsive:
+            self._admit(worker, request, answer)
+        else:
+            self._driver.machine.abandon_step(request_id)
+            if worker:
+                _fail(worker, request_id, UnavailableError("not applied: the worker stalled"))
+
+    def _admit(
+        self,
+        worker: WorkerHandle,
+        request: AdmissionRequest,
+        answer: actions.AllowTraining | actions.AllowRead,
+    ) -> None:
+        client = request.identity.name
+        is_new = isinstance(answer, actions.AllowTraining)
+        if is_new:
+            worker.uncomputed_request_ids.add(request.request_id)
+        self.router.record_batch(client, worker.index, request.byte_count)
+        peers = {
+            peer: (heartbeat.gauges["load"], heartbeat.gauges["workers"])
+            for peer, heartbeat in self._driver.machine.election.connected.items()
+            if heartbeat.available and heartbeat.gauges.get("workers")
+        }
+        move_to = self.router.choose_move(
+            time.monotonic(), client, worker.index, self._pool.responsive, peers
+        )
+        entry = answer.version.ledger.get(client, EMPTY_ENTRY)
+        worker.channel.send(Admitted(request.request_id, is_new, entry, move_to))
+
+    def _publish(self, publish: actions.Publish) -> None:
+        self._share_version(publish.version)
+        request_ids = defaultdict(list)
+        for request_id in publish.request_ids:
+            if worker := self._pool.find_worker(request_id):
+                request_ids[worker.serial].append(request_id)
+        for serial, worker in self._pool.workers.items():
+            worker.channel.send(replace(self._latest, request_ids=tuple(request_ids[serial])))
+
+    def _share_version(self, version: Version) -> None:
+        if version.tensors is self._shared_tensors:
+            weights, training_weights = self._latest.weights, self._latest.training_weights
+        else:
+            self._shared_tensors = version.tensors
+            ring = self._pool.weights
+            weights = ring.write(self._rule.get_weights(version.tensors))
+            training_weights = ring.write(self._rule.get_training_weights(version.tensors))
+        self._latest = NewVersion(
+            number=version.number,
+            receipt=create_receipt(self._receipt_key, version.number),
+            servers_revision=version.servers_revision,
+            batch_count=version.batch_count,
+            sample_count=version.sample_count,
+            weights=weights,
+            training_weights=training_weights,
+        )
+
+
+def _fail(worker: WorkerHandle, request_id: int, error: CutlayerError) -> None:
+    worker.channel.send(Failed(request_id, ErrorReply.from_error(error)))

@@ -1,0 +1,142 @@
+"""A worker process: one replica of the tail behind an HTTPS server, on one core."""
+
+import asyncio
+import gc
+import logging
+import os
+import signal
+import socket
+import sys
+import time
+from pathlib import Path
+
+import msgspec
+import uvloop
+from aiohttp import web
+
+from cutlayer.protocol.deployment import ServerDirectory
+from cutlayer.protocol.errors import CutlayerError
+from cutlayer.protocol.runtime import tune_process
+from cutlayer.server.cache_worker import WorkerCache
+from cutlayer.server.channel import Channel, set_stall_timeout
+from cutlayer.server.compute_queue import ComputeQueue
+from cutlayer.server.http_api import HttpApi
+from cutlayer.server.logs import configure_logging
+from cutlayer.server.node_link import NodeLink
+from cutlayer.server.shared_memory import WeightsRing, map_arrays
+from cutlayer.server.worker_messages import Alive, ToWorker, WorkerOptions
+from cutlayer.tail.replica import Replica
+
+ALIVE_SECONDS = 0.2
+MAX_COMPUTE_SECONDS = 300.0
+FIRST_REQUEST_SECONDS = 30.0
+IDLE_SECONDS = 300.0
+SEND_STALL_SECONDS = 30.0
+READ_BUFFER_BYTES = 1 << 20
+
+logger = logging.getLogger("cutlayer.server.worker")
+
+
+class Worker:
+    def __init__(self, options: WorkerOptions, channel: Channel[ToWorker]) -> None:
+        directory = ServerDirectory(options.server_directory)
+        replica = Replica(directory.task, directory.task_directory, options.device)
+        self._link = NodeLink(channel, options.first_request_id)
+        self._queue = ComputeQueue(
+            replica,
+            self._link,
+            WeightsRing(options.weights_descriptor, replica.layout.size),
+            map_arrays(options.slots_descriptor, replica.layout.slot_size),
+        )
+        self._cache = WorkerCache(
+            directory.task, Path(options.data_directory), self._link, self._queue
+        )
+        self._api = HttpApi(directory, self._link, self._queue, self._cache)
+        self._ssl_context = directory.create_client_port_context()
+        self._http_server = web.Server(
+            self._handle_request,
+            access_log=None,
+            auto_decompress=False,
+            keepalive_timeout=IDLE_SECONDS,
+            read_bufsize=READ_BUFFER_BYTES,
+        )
+        self._connections = socket.socket(fileno=options.connections_descriptor)
+        self._unused_connections: set[web.RequestHandler] = set()
+        self._tasks = asyncio.TaskGroup()
+
+    async def run(self) -> None:
+        async with self._tasks as tasks:
+            tasks.create_task(self._report_alive())
+            tasks.create_task(self._start_serving())
+            await self._link.run()
+            # The node has gone, and a worker holds nothing durable.
+            os._exit(0)
+
+    async def _start_serving(self) -> None:
+        await self._link.wait_for_version_after(None)
+        asyncio.get_running_loop().add_reader(self._connections, self._take_connection)
+        await self._cache.run()
+
+    async def _report_alive(self) -> None:
+        while True:
+            busy_since = self._queue.busy_since
+            if busy_since is not None and time.monotonic() - busy_since > MAX_COMPUTE_SECONDS:
+                logger.error("one batch took more than %d s; exiting", MAX_COMPUTE_SECONDS)
+                os._exit(1)
+            self._link.send(Alive(self._api.request_count))
+            await asyncio.sleep(ALIVE_SECONDS)
+
+    def _take_connection(self) -> None:
+        for descriptor in socket.recv_fds(self._connections, 1, 1)[1]:
+            self._tasks.create_task(self._serve_connection(socket.socket(fileno=descriptor)))
+
+    async def _serve_connection(self, connection: socket.socket) -> None:
+        loop, handler = asyncio.get_running_loop(), self._http_server()
+        self._unused_connections.add(handler)
+        try:
+            set_stall_timeout(connection, SEND_STALL_SECONDS)
+            await loop.connect_accepted_socket(
+                lambda: handler,
+                connection,
+                ssl=self._ssl_context,
+                ssl_handshake_timeout=FIRST_REQUEST_SECONDS,
+            )
+        except OSError:
+            connection.close()
+            self._unused_connections.discard(handler)
+        else:
+            loop.call_later(FIRST_REQUEST_SECONDS, self._close_if_unused, handler)
+
+    def _close_if_unused(self, handler: web.RequestHandler) -> None:
+        if handler in self._unused_connections:
+            self._unused_connections.remove(handler)
+            handler.force_close()
+
+    async def _handle_request(self, request: web.BaseRequest) -> web.StreamResponse:
+        self._unused_connections.discard(request.protocol)
+        return await self._api.handle(request)
+
+
+async def _run_worker(options: WorkerOptions) -> None:
+    connection = socket.socket(fileno=options.channel_descriptor)
+    try:
+        worker = Worker(options, await Channel.open(connection, ToWorker))
+    except CutlayerError as error:
+        logger.error("%s", error)
+        os._exit(1)
+    # A full collection of torch's objects would pause every request for tens of milliseconds.
+    gc.freeze()
+    await worker.run()
+
+
+def main() -> None:
+    # Ctrl-C reaches the whole process group. The node drains first, and then ends its workers.
+    signal.signal(signal.SIGINT, signal.SIG_IGN)
+    signal.signal(signal.SIGTERM, signal.SIG_IGN)
+    configure_logging(f"worker-{os.getpid()}")
+    tune_process()
+    uvloop.run(_run_worker(msgspec.json.decode(sys.argv[1], type=WorkerOptions)))
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,109 @@
+"""Messages between a node and its workers. They arrive in order, and a request has one ID."""
+
+import msgspec
+
+from cutlayer.commit.ledger import Step
+from cutlayer.protocol.errors import ErrorReply
+from cutlayer.protocol.records import Identity, LedgerEntry
+
+
+class _Message(msgspec.Struct, frozen=True, tag=True):
+    pass
+
+
+class WorkerOptions(msgspec.Struct, frozen=True):
+    """A worker's command line. The descriptors are inherited from the node."""
+
+    server_directory: str
+    data_directory: str
+    device: str
+    first_request_id: int
+    channel_descriptor: int
+    connections_descriptor: int
+    weights_descriptor: int
+    slots_descriptor: int
+
+
+class Alive(_Message, frozen=True):
+    """Sent five times a second by a worker that is ready."""
+
+    request_count: int
+
+
+class AdmissionRequest(_Message, frozen=True):
+    request_id: int
+    identity: Identity
+    step_id: int
+    digest: bytes
+    receipt: str
+    byte_count: int
+
+
+class Computed(_Message, frozen=True):
+    """The step's gradient is in the worker's slot `slot_index`, until the step is answered."""
+
+    request_id: int
+    slot_index: int
+    step: Step
+
+
+class Abandoned(_Message, frozen=True):
+    request_id: int
+
+
+class ControlRequest(_Message, frozen=True):
+    request_id: int
+    identity: Identity
+    method: str
+    path: str
+    body: bytes
+
+
+class CacheMessage(_Message, frozen=True):
+    """Passed between NodeCache and WorkerCache."""
+
+    payload: bytes
+
+
+class Admitted(_Message, frozen=True):
+    """The batch trains if `is_new`; otherwise it is answered from committed weights."""
+
+    request_id: int
+    is_new: bool
+    entry: LedgerEntry
+    move_to: int | None
+
+
+class Failed(_Message, frozen=True):
+    request_id: int
+    error: ErrorReply
+
+
+class WeightsRef(msgspec.Struct, frozen=True):
+    """An array in the shared ring of weights."""
+
+    index: int
+    checksum: int
+
+
+class NewVersion(_Message, frozen=True):
+    """A committed version. It is the first to include the steps `request_ids`."""
+
+    number: int
+    receipt: str
+    servers_revision: int
+    batch_count: int
+    sample_count: int
+    weights: WeightsRef
+    training_weights: WeightsRef
+    request_ids: tuple[int, ...] = ()
+
+
+class ControlReply(_Message, frozen=True):
+    request_id: int
+    content_type: str
+    body: bytes
+
+
+ToNode = Alive | AdmissionRequest | Computed | Abandoned | ControlRequest | CacheMessage
+ToWorker = Admitted | Failed | NewVersion | ControlReply | CacheMessage

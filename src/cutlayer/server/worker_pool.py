@@ -1,0 +1,169 @@
+"""The node's worker processes: it starts and restarts them, and hands them connections."""
+
+import asyncio
+import contextlib
+import itertools
+import logging
+import os
+import socket
+import sys
+import time
+from collections.abc import Callable
+from dataclasses import dataclass, field
+from pathlib import Path
+
+import msgspec
+
+from cutlayer.protocol.errors import ConfigurationError
+from cutlayer.server import shared_memory
+from cutlayer.server.channel import Channel
+from cutlayer.server.processes import start_child
+from cutlayer.server.worker_messages import Alive, ToNode, WorkerOptions
+from cutlayer.tail.model import FlatArray, Layout
+
+STALL_SECONDS = 1.0
+KILL_SECONDS = 20.0
+RESTART_SECONDS = 0.2
+REQUEST_ID_BITS = 40
+
+logger = logging.getLogger(__name__)
+
+
+@dataclass
+class WorkerHandle:
+    """`serial` is new for each process, and is the high bits of its request IDs."""
+
+    index: int
+    serial: int
+    process: asyncio.subprocess.Process
+    channel: Channel[ToNode]
+    connections: socket.socket
+    slots: FlatArray
+    heard_at: float | None = None
+    request_count: int = 0
+    uncomputed_request_ids: set[int] = field(default_factory=set)
+
+
+class WorkerPool:
+    """`on_start` is called when a worker is ready, and `on_stall` when it is stuck or dead."""
+
+    def __init__(
+        self, server_directory: Path, data_directory: Path, device: str, layout: Layout
+    ) -> None:
+        self.workers: dict[int, WorkerHandle] = {}
+        self.responsive: dict[int, WorkerHandle] = {}
+        self.on_message: Callable[[WorkerHandle, ToNode], None] = lambda worker, message: None
+        self.on_start: Callable[[WorkerHandle], None] = lambda worker: None
+        self.on_stall: Callable[[WorkerHandle], None] = lambda worker: None
+        self._paths = (str(server_directory), str(data_directory))
+        self._device = device
+        self._slot_size = layout.slot_size
+        self._serials = itertools.count(1)
+        self._has_started = False
+        self._weights_descriptor = shared_memory.create_arrays(
+            shared_memory.RING_LENGTH, layout.size
+        )
+        self.weights = shared_memory.WeightsRing(self._weights_descriptor, layout.size)
+
+    async def run(
+        self, worker_count: int, listener: socket.socket, choose_worker: Callable[[], int]
+    ) -> None:
+        """`choose_worker` returns a key of `responsive`."""
+        async with asyncio.TaskGroup() as tasks:
+            for index in range(worker_count):
+                tasks.create_task(self._supervise(index))
+            tasks.create_task(self._detect_stalls())
+            await self._accept_connections(listener, choose_worker)
+
+    def find_worker(self, request_id: int) -> WorkerHandle | None:
+        return self.workers.get(request_id >> REQUEST_ID_BITS)
+
+    async def _accept_connections(
+        self, listener: socket.socket, choose_worker: Callable[[], int]
+    ) -> None:
+        loop = asyncio.get_running_loop()
+        while True:
+            try:
+                connection, _ = await loop.sock_accept(listener)
+                # Without a worker the connection is closed, and the client fails over at once.
+                with connection:
+                    if self.responsive:
+                        worker = self.responsive[choose_worker()]
+                        socket.send_fds(worker.connections, [b"c"], [connection.fileno()])
+            except OSError as error:
+                logger.warning("dropped a connection: %s", error)
+                await asyncio.sleep(0.01)
+
+    async def _supervise(self, index: int) -> None:
+        while True:
+            worker = await self._start_worker(index)
+            try:
+                while message := await worker.channel.receive():
+                    self._handle_message(worker, message)
+            finally:
+                self.workers.pop(worker.serial, None)
+                self.responsive.pop(index, None)
+                worker.channel.close()
+                worker.connections.close()
+                with contextlib.suppress(ProcessLookupError):
+                    worker.process.kill()
+                await worker.process.wait()
+            if not self._has_started:
+                raise ConfigurationError(f"worker {index} failed to start; its error is above")
+            logger.error("worker %d ended with code %s", index, worker.process.returncode)
+            self.on_stall(worker)
+            await asyncio.sleep(RESTART_SECONDS)
+
+    async def _start_worker(self, index: int) -> WorkerHandle:
+        serial = next(self._serials)
+        channel, worker_channel = socket.socketpair()
+        connections, worker_connections = socket.socketpair(type=socket.SOCK_SEQPACKET)
+        connections.setblocking(False)
+        slot_count = shared_memory.get_slot_count(self._slot_size)
+        slots_descriptor = shared_memory.create_arrays(slot_count, self._slot_size)
+        descriptors = (
+            worker_channel.fileno(),
+            worker_connections.fileno(),
+            self._weights_descriptor,
+            slots_descriptor,
+        )
+        options = WorkerOptions(*self._paths, self._device, serial << REQUEST_ID_BITS, *descriptors)
+        command = [sys.executable, "-P", "-m", "cutlayer.server.worker"]
+        with worker_channel, worker_connections:
+            process = await start_child(
+                [*command, msgspec.json.encode(options).decode()], pass_fds=descriptors
+            )
+        slots = shared_memory.map_arrays(slots_descriptor, self._slot_size)
+        os.close(slots_descriptor)
+        return WorkerHandle(
+            index, serial, process, await Channel.open(channel, ToNode), connections, slots
+        )
+
+    def _handle_message(self, worker: WorkerHandle, message: ToNode) -> None:
+        is_first = worker.heard_at is None
+        worker.heard_at = time.monotonic()
+        self.responsive[worker.index] = worker
+        if is_first:
+            self._has_started = True
+            self.workers[worker.serial] = worker
+            self.on_start(worker)
+        if isinstance(message, Alive):
+            worker.request_count = message.request_count
+        else:
+            self.on_message(worker, message)
+
+    async def _detect_stalls(self) -> None:
+        interval = STALL_SECONDS / 10
+        while True:
+            checked_at = time.monotonic()
+            await asyncio.sleep(interval)
+            now = time.monotonic()
+            for worker in list(self.workers.values()):
+                # Time in which this process did not run is not held against the worker.
+                worker.heard_at = min(now, (worker.heard_at or now) + now - checked_at - interval)
+                silence = now - worker.heard_at
+                if silence > STALL_SECONDS and self.responsive.pop(worker.index, None):
+                    logger.warning("worker %d has stalled", worker.index)
+                    self.on_stall(worker)
+                if silence > KILL_SECONDS:
+                    worker.channel.close()
