@@ -12,9 +12,11 @@ import click
 import msgspec
 
 from cutlayer.client.admin import EXPORT_TIMEOUT_SECONDS, Admin
+from cutlayer.client.scans.table import read_table
 from cutlayer.protocol.api import ServerStatus, StatusReply
-from cutlayer.protocol.errors import InvalidRequestError, UnavailableError
+from cutlayer.protocol.errors import ConfigurationError, InvalidRequestError, UnavailableError
 from cutlayer.protocol.files import write_atomically
+from cutlayer.protocol.invitation import check_client_name
 
 _SECONDS_BY_UNIT = {"s": 1, "m": 60, "h": 3600, "d": 86400}
 
@@ -39,11 +41,31 @@ def parse_duration(text: str) -> float:
 
 
 def read_names(path: Path) -> list[str]:
-    with path.open(encoding="utf-8-sig", newline="") as file:
-        rows = list(csv.DictReader(file))
-    if not rows or "name" not in rows[0]:
-        raise InvalidRequestError(f"{path} needs a column `name`")
-    return [row["name"] for row in rows]
+    """Return the column `name` of a CSV file or a workbook. Raises ConfigurationError."""
+
+    def find_name_columns(cells: list[str]) -> list[int]:
+        return [index for index, cell in enumerate(cells) if cell.casefold() == "name"]
+
+    try:
+        table = read_table(path, None, lambda cells: bool(find_name_columns(cells)))
+    except ConfigurationError as error:
+        raise ConfigurationError(f"{path}: {error}") from error
+    if len(columns := find_name_columns(table.header)) != 1:
+        raise ConfigurationError(f"{path} has the header {table.header}; it needs one column name")
+    row_numbers_by_name: dict[str, int] = {}
+    for row_number, cells in table.rows.items():
+        name = cells[columns[0]] if columns[0] < len(cells) else ""
+        try:
+            if any(cells[len(table.header) :]):
+                raise InvalidRequestError(f"{cells} has more cells than the header; quote the name")
+            check_client_name(name)
+            if find_name_columns([name]):
+                raise InvalidRequestError("the header is repeated; remove this row")
+            if row_numbers_by_name.setdefault(name, row_number) != row_number:
+                raise InvalidRequestError(f"{name!r} is also in row {row_numbers_by_name[name]}")
+        except InvalidRequestError as error:
+            raise ConfigurationError(f"{path}, row {row_number}: {error}") from error
+    return list(row_numbers_by_name)
 
 
 def format_invitation_table(invitations: dict[str, str]) -> str:

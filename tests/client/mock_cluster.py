@@ -1,0 +1,252 @@
+"""In-process servers with real TLS and one shared ledger, whose faults a test scripts."""
+
+import asyncio
+import collections
+import contextlib
+import socket
+import time
+
+import msgspec
+from aiohttp import web
+
+from cutlayer import AsyncAdmin, AsyncClient
+from cutlayer.protocol import api, errors
+from cutlayer.protocol.certificates import get_request_fingerprint
+from cutlayer.protocol.deployment import ServerDirectory
+from cutlayer.protocol.invitation import digest_secret
+from cutlayer.protocol.records import ServerAddress
+from cutlayer.protocol.tensors import decode_batch, encode_tensor
+from cutlayer.server.initialize import create_cluster_directory
+
+
+def encode_frame(kind, payload=b""):
+    return api.FRAME_HEADER.pack(kind, len(payload)) + payload
+
+
+def create_json_response(message, status=200):
+    return web.Response(body=msgspec.json.encode(message), status=status)
+
+
+async def hang():
+    await asyncio.Event().wait()
+
+
+class Attempt:
+    """One step request. A fault is an async function of an Attempt."""
+
+    def __init__(self, cluster, index, request):
+        self.cluster, self.index, self.request = cluster, index, request
+        self.step_id = int(request.match_info["step_id"])
+        self.response = web.StreamResponse()
+        self.batch = None
+
+    async def write(self, content):
+        await self.response.prepare(self.request)
+        await self.response.write(content)
+
+    async def read(self):
+        chunks, reported_at = [], time.monotonic()
+        async for chunk in self.request.content.iter_any():
+            chunks.append(chunk)
+            if time.monotonic() > reported_at + api.PROGRESS_INTERVAL_SECONDS:
+                reported_at = time.monotonic()
+                await self.write(encode_frame(api.FrameKind.PROGRESS))
+        self.batch = decode_batch(b"".join(chunks), self.cluster.task.task, labeled=True)
+
+    async def apply(self):
+        """Check the ledger, and return whether the step is a duplicate."""
+        if self.batch is None:
+            await self.read()
+        ledger = self.cluster.ledger
+        if self.step_id > len(ledger) + 1:
+            raise errors.StepGapError("gap")
+        if self.step_id == len(ledger) and ledger[-1] != self.batch.digest:
+            raise errors.StepConflictError("conflict")
+        if self.step_id <= len(ledger):
+            return True
+        ledger.append(self.batch.digest)
+        self.cluster.version += 1
+        return False
+
+    async def answer(self, gradient=None, **overrides):
+        """Apply the step, and reply with the gradient 2 * activations."""
+        is_duplicate = await self.apply()
+        fields = {
+            "step_id": self.step_id,
+            "version": self.cluster.version,
+            "receipt": f"receipt-{self.cluster.version}",
+            "duplicate": is_duplicate,
+            "last_step_id": len(self.cluster.ledger),
+            "servers_revision": self.cluster.servers_revision,
+        }
+        gradient = 2 * self.batch.activations if gradient is None else gradient
+        tensors = encode_tensor("gradient", gradient, "float32")
+        await self.write(encode_frame(api.FrameKind.TENSORS, tensors))
+        result = msgspec.json.encode(fields | overrides)
+        await self.write(encode_frame(api.FrameKind.RESULT, result))
+
+    def disconnect(self):
+        self.request.transport.abort()
+
+
+class MockCluster:
+    """Each step request takes the next of `faults`, or is answered correctly."""
+
+    def __init__(self, directory, server_count):
+        self.directory = directory
+        self.sockets = [socket.create_server(("127.0.0.1", 0)) for _ in range(server_count)]
+        self.addresses = [ServerAddress(*each.getsockname()) for each in self.sockets]
+        # The configured ports are only spaced to pass validation; `addresses` are advertised.
+        spaced = [ServerAddress("127.0.0.1", 1 + 4 * index) for index in range(server_count)]
+        create_cluster_directory(directory / "cluster", spaced)
+        self.server_directory = ServerDirectory(directory / "cluster" / "server-0")
+        self.task = self.server_directory.task
+        self.weights = [1.0] * server_count
+        self.version = 1
+        self.servers_revision = 0
+        self.ledger = []
+        self.attempts = []
+        self.faults = collections.deque()
+        self.paused_indexes = set()
+        self.unavailable_indexes = set()
+        self.lost_join_reply_count = 0
+        self.names_by_secret = {}
+        self.keys_by_secret = {}
+        self.peer_ports = set()
+        self._cleanup = contextlib.AsyncExitStack()
+
+    async def __aenter__(self):
+        for index, listener in enumerate(self.sockets):
+            application = web.Application(middlewares=[self._create_middleware(index)])
+            application.router.add_get("/v1/health", self._handle_health)
+            application.router.add_get("/v1/ca", self._handle_ca)
+            application.router.add_get("/v1/session", self._handle_session)
+            application.router.add_post("/v1/join", self._handle_join)
+            application.router.add_post("/v1/admin/invite", self._handle_invite)
+            application.router.add_post("/v1/steps/{step_id}", self._handle_step)
+            runner = web.AppRunner(application, handler_cancellation=True, shutdown_timeout=0.01)
+            await runner.setup()
+            self._cleanup.push_async_callback(runner.cleanup)
+            context = self.server_directory.create_client_port_context()
+            await web.SockSite(runner, listener, ssl_context=context).start()
+        return self
+
+    async def __aexit__(self, *exception_info):
+        await self._cleanup.aclose()
+
+    async def invite(self, name="clinic"):
+        admin = AsyncAdmin(self.directory / "cluster" / "admin")
+        admin.router.routes = [api.Route(address, 1.0) for address in self.addresses]
+        self._cleanup.push_async_callback(admin.close)
+        return (await admin.invite([name]))[name]
+
+    async def join(self, **options):
+        client = await AsyncClient.join(await self.invite(), self.directory / "state", **options)
+        self._cleanup.push_async_callback(client.close)
+        return client
+
+    def open_client(self, **options):
+        client = AsyncClient(self.directory / "state", **options)
+        self._cleanup.push_async_callback(client.close)
+        return client
+
+    def _create_middleware(self, index):
+        @web.middleware
+        async def run_handler(request, handler):
+            request.match_info["index"] = index
+            self.peer_ports.add(request.transport.get_extra_info("peername")[1])
+            if index in self.paused_indexes:
+                await hang()
+            try:
+                return await handler(request)
+            except errors.CutlayerError as error:
+                return create_json_response(errors.ErrorReply.from_error(error), error.http_status)
+
+        return run_handler
+
+    async def _handle_health(self, request):
+        is_available = request.match_info["index"] not in self.unavailable_indexes
+        return create_json_response(api.HealthReply(is_available, time.time()))
+
+    async def _handle_ca(self, request):
+        return web.Response(body=self.server_directory.server_ca_file.read_bytes())
+
+    async def _handle_invite(self, request):
+        digests = (await request.json())["secret_digests"]
+        self.names_by_secret |= {digest: name for name, digest in digests.items()}
+        return create_json_response(api.InviteReply(tuple(self.addresses)))
+
+    async def _handle_join(self, request):
+        message = msgspec.json.decode(await request.read(), type=api.JoinRequest)
+        secret = digest_secret(message.secret)
+        fingerprint = get_request_fingerprint(message.certificate_request)
+        if self.keys_by_secret.setdefault(secret, fingerprint) != fingerprint:
+            raise errors.AuthenticationError("the invitation was used")
+        if self.lost_join_reply_count:
+            self.lost_join_reply_count -= 1
+            request.transport.abort()
+        name = self.names_by_secret[secret]
+        pem, _ = self.server_directory.issue_client_certificate(name, message.certificate_request)
+        return create_json_response(api.CertificateReply(name, pem))
+
+    async def _handle_session(self, request):
+        session = api.SessionReply(
+            name="clinic",
+            state="active",
+            last_step_id=len(self.ledger),
+            label_counts=(),
+            sample_count=0,
+            version=self.version,
+            receipt=f"receipt-{self.version}",
+            routes=tuple(map(api.Route, self.addresses, self.weights)),
+            servers_revision=self.servers_revision,
+            task=self.task.task,
+            clinic=self.task.clinic,
+        )
+        return create_json_response(session)
+
+    async def _handle_step(self, request):
+        attempt = Attempt(self, request.match_info["index"], request)
+        self.attempts.append(attempt)
+        try:
+            await (self.faults.popleft() if self.faults else Attempt.answer)(attempt)
+        except errors.CutlayerError as error:
+            if not attempt.response.prepared:
+                raise
+            content = msgspec.json.encode(errors.ErrorReply.from_error(error))
+            await attempt.write(encode_frame(api.FrameKind.ERROR, content))
+        return attempt.response
+
+
+async def apply_then_disconnect(attempt):
+    await attempt.apply()
+    attempt.disconnect()
+
+
+async def read_then_disconnect(attempt):
+    await attempt.read()
+    attempt.disconnect()
+
+
+async def send_progress_forever(attempt):
+    while True:
+        await attempt.write(encode_frame(api.FrameKind.PROGRESS))
+        await asyncio.sleep(0.05)
+
+
+async def apply_then_hold(attempt):
+    await attempt.apply()
+    await send_progress_forever(attempt)
+
+
+async def read_then_hold(attempt):
+    await attempt.read()
+    await send_progress_forever(attempt)
+
+
+def create_refusal(error):
+    async def refuse(attempt):
+        await attempt.read()
+        raise error
+
+    return refuse

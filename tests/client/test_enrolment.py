@@ -1,0 +1,71 @@
+"""Joining, against scripted servers."""
+
+import asyncio
+import datetime
+
+import pytest
+
+from cutlayer import AsyncClient, AuthenticationError, ConfigurationError, OutcomeUnknownError
+from cutlayer.client.enrolment import write_identity
+from cutlayer.client.state import StateDirectory
+from cutlayer.protocol import certificates
+from tests.client.mock_cluster import MockCluster
+
+
+async def test_join_survives_lost_replies_and_a_restart(mock, tmp_path):
+    invitation, state = await mock.invite(), tmp_path / "state"
+    mock.lost_join_reply_count = 1000
+    with pytest.raises(OutcomeUnknownError):
+        await AsyncClient.join(invitation, state, timeout=1.5)
+    mock.lost_join_reply_count = 1
+    assert (await AsyncClient.join(invitation, state)).name == "clinic"
+    assert not list(state.glob("pending*"))
+    assert {path.stat().st_mode & 0o077 for path in (state, *state.iterdir())} == {0}
+
+
+async def test_join_survives_a_crash_before_its_last_write(mock, tmp_path, monkeypatch):
+    invitation = await mock.invite()
+    with monkeypatch.context() as patch, pytest.raises(ZeroDivisionError):
+        patch.setattr(StateDirectory, "write_config", lambda *arguments: 1 / 0)
+        await AsyncClient.join(invitation, tmp_path / "state")
+    with pytest.raises(ConfigurationError, match="already holds"):
+        await AsyncClient.join(await mock.invite("other"), tmp_path / "state")
+    assert (await AsyncClient.join(invitation, tmp_path / "state")).name == "clinic"
+
+
+async def test_repeated_join_needs_no_server(mock, tmp_path):
+    invitation = await mock.invite()
+    await AsyncClient.join(invitation, tmp_path / "state")
+    mock.paused_indexes = {0, 1, 2}
+    assert (await AsyncClient.join(invitation, tmp_path / "state", timeout=5)).name == "clinic"
+
+
+async def test_racing_joins_never_overwrite_an_identity(mock, tmp_path):
+    invitations = [await mock.invite(name) for name in ("first", "second")]
+    joins = [AsyncClient.join(invitation, tmp_path / "state") for invitation in invitations]
+    first, second = await asyncio.gather(*joins, return_exceptions=True)
+    assert isinstance(second, ConfigurationError)
+    assert mock.open_client().name == first.name == "first"
+    assert len(mock.keys_by_secret) == 1
+
+
+async def test_secret_is_not_sent_to_another_cluster(mock, tmp_path):
+    invitation = await mock.invite()
+    async with MockCluster(tmp_path / "other", 1) as other:
+        with pytest.raises(AuthenticationError, match="another cluster"):
+            await AsyncClient.join(invitation, tmp_path / "state", addresses=other.addresses * 3)
+        assert not other.keys_by_secret
+
+
+async def test_expired_certificate_is_a_final_error(mock, make_batch):
+    state, key = (await mock.join()).state, certificates.generate_key()
+    authority = mock.server_directory.load_authority("client")
+    expired = authority.issue_certificate("clinic", key.public_key(), datetime.timedelta(hours=-1))
+    write_identity(state, key, certificates.encode_certificate(expired))
+    with pytest.raises(AuthenticationError, match="expired"):
+        await mock.open_client().train_step(*make_batch(), timeout=20)
+
+
+def test_directory_that_never_joined_is_named(tmp_path):
+    with pytest.raises(ConfigurationError, match="cutlayer join"):
+        AsyncClient(tmp_path)
