@@ -87,9 +87,12 @@ class BoundModule:
             if layer.running_mean is not None and layer.running_var is not None:
                 mean = get_previous_value(layer.running_mean)
                 variance = get_previous_value(layer.running_var) + layer.eps
-                max_shift = variance.sqrt() * MAX_MEAN_SHIFT_IN_DEVIATIONS
+                max_variance = variance * MAX_VARIANCE_GROWTH
+                # The further a batch exceeds the variance bound, the less its mean counts.
+                confidence = (max_variance / layer.running_var).clamp_(max=1.0)
+                max_shift = (variance * confidence).sqrt() * MAX_MEAN_SHIFT_IN_DEVIATIONS
                 layer.running_mean.clamp_(mean - max_shift, mean + max_shift)
-                layer.running_var.clamp_(max=variance * MAX_VARIANCE_GROWTH)
+                layer.running_var.clamp_(max=max_variance)
 
     def _find_owner(self, name: str) -> tuple[nn.Module, str]:
         path, _, attribute = name.rpartition(".")

@@ -1,0 +1,81 @@
+import pytest
+import torch
+from torch.nn import functional
+
+from cutlayer.tail.losses import create_loss
+from cutlayer.tail.replay_loss import compute_replay_loss
+from tests.tail.harness import (
+    TASK_DIRECTORY,
+    Harness,
+    create_batch,
+    create_replay_batch,
+    create_task,
+)
+
+
+def create_balanced_loss(name):
+    return create_loss(create_task(loss=name, balance_labels=True), TASK_DIRECTORY)
+
+
+def test_cross_entropy_adds_the_clients_log_label_frequencies():
+    harness = Harness(create_task(balance_labels=True))
+    batch = create_batch(2, labels=torch.tensor([0, 2]))
+    output, _ = harness.train(batch, label_counts=(88, 0, 7))
+    logits = harness.module(batch.activations) + torch.tensor([0.9, 0.01, 0.09]).log()
+    assert output.label_counts == (89, 0, 8)
+    assert output.loss == pytest.approx(functional.cross_entropy(logits, batch.labels).item())
+
+
+def test_multilabel_counts_positives_then_negatives():
+    labels = torch.tensor([[1.0, 0, -1], [1, -1, -1]])
+    assert create_balanced_loss("multilabel").add_label_counts((), labels) == (2, 0, 0, 0, 1, 0)
+
+
+def test_multilabel_masks_unknown_labels_and_favors_rare_positives():
+    outputs = torch.zeros(3, 3, requires_grad=True)
+    labels = torch.tensor([[1.0, 1, 1], [0, 0, 0], [-1, -1, -1]])
+    counts = torch.tensor([500.0, 99, 500, 500, 899, 500])
+    create_balanced_loss("multilabel").compute(outputs, labels, counts).backward()
+    positive, negative, unknown = outputs.grad
+    assert not unknown.any()
+    assert positive[0] == pytest.approx(-negative[0])
+    assert positive[1] < -2 * negative[1] < 0
+
+
+def test_multilabel_batch_without_known_labels_has_zero_loss():
+    harness = Harness(create_task(loss="multilabel", balance_labels=True))
+    output, _ = harness.train(create_batch(labels=torch.full((8, 3), -1.0)))
+    assert output.loss == 0
+    assert not output.gradient.any()
+
+
+def test_custom_loss_is_used_as_it_is():
+    harness = Harness(create_task(loss="sample_tails:compute_squared_error", balance_labels=True))
+    batch = create_batch(labels=torch.ones(8, 3))
+    expected_loss = (harness.module(batch.activations) - 1).square().sum().item()
+    assert harness.train(batch)[0].loss == pytest.approx(expected_loss)
+
+
+@pytest.mark.parametrize("name", ["cross_entropy", "multilabel", "torch:dist"])
+def test_distillation_is_minimal_at_the_teachers_outputs(name):
+    loss, teacher = create_balanced_loss(name), create_replay_batch().teacher_outputs
+    outputs = teacher.clone().requires_grad_()
+    minimum = loss.compute_distillation(outputs, teacher)
+    minimum.sum().backward()
+    assert outputs.grad.abs().max() < 1e-5
+    assert (loss.compute_distillation(-teacher, teacher) > minimum).all()
+
+
+@pytest.mark.parametrize(
+    ("name", "count_length"), [("cross_entropy", 3), ("multilabel", 6), ("torch:dist", 0)]
+)
+def test_replay_weights_multiply_each_rows_loss(name, count_length):
+    replay = create_replay_batch(2, count_length=count_length)
+    gradients = []
+    for weights in ([1.0, 1.0], [3.0, 0.0]):
+        replay.weights.copy_(torch.tensor(weights))
+        outputs = torch.zeros(2, 3, requires_grad=True)
+        compute_replay_loss(create_balanced_loss(name), outputs, replay).backward()
+        gradients.append(outputs.grad)
+    assert gradients[0].all()
+    torch.testing.assert_close(gradients[1], gradients[0] * replay.weights[:, None])

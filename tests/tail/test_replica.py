@@ -1,0 +1,173 @@
+import math
+
+import numpy as np
+import pytest
+import torch
+from torch.nn import functional
+
+from cutlayer.protocol.errors import ConfigurationError, InvalidBatchError
+from tests.tail.harness import Harness, create_batch, create_replay_batch, create_task
+
+DEVICES = ["cpu", "cuda"] if torch.cuda.is_available() else ["cpu"]
+DETERMINISTIC_TAILS = [
+    "build_plain",
+    "build_batch_norm",
+    "build_in_place",
+    "build_lazy",
+    "build_without_parameters",
+    "IrregularTail",
+]
+EXACT_SGD = {
+    "rule": "sum",
+    "learning_rate": 0.1,
+    "local_learning_rate": 0.1,
+    "max_gradient_norm": math.inf,
+}
+
+
+@pytest.mark.parametrize("device", DEVICES)
+@pytest.mark.parametrize("tail", DETERMINISTIC_TAILS)
+def test_local_steps_and_merge_match_sequential_sgd(tail, device):
+    harness = Harness(create_task(tail, **EXACT_SGD), device)
+    module, slots = harness.module, []
+    tolerance = {"atol": 1e-5, "rtol": 1e-3} if device == "cpu" else {"atol": 1e-3, "rtol": 1e-2}
+    for seed in range(3):
+        batch = create_batch(seed=seed)
+        activations = batch.activations.clone().requires_grad_()
+        module.zero_grad()
+        loss = functional.cross_entropy(module(activations.clone()), batch.labels)
+        loss.backward()
+        for parameter in module.parameters():
+            if parameter.grad is not None:
+                parameter.data -= 0.1 * parameter.grad
+        output, slot = harness.train(batch)
+        slots.append(slot)
+        assert torch.equal(batch.activations, activations)
+        assert output.loss == pytest.approx(loss.item(), rel=tolerance["rtol"])
+        torch.testing.assert_close(output.gradient, activations.grad, **tolerance)
+    harness.merge(slots)
+    exported = harness.export()
+    for name, parameter in module.named_parameters(remove_duplicate=False):
+        torch.testing.assert_close(exported[name], parameter.data, **tolerance)
+    module.load_state_dict(exported)
+    outputs = harness.replica.predict(batch.activations)
+    torch.testing.assert_close(outputs, module.eval()(batch.activations.clone()), **tolerance)
+
+
+@pytest.mark.parametrize("device", DEVICES)
+@pytest.mark.parametrize("rule", ["muon", "mean", "sum"])
+@pytest.mark.parametrize("tail", [*DETERMINISTIC_TAILS, "build_dropout", "ConstantTail"])
+def test_every_tail_trains_on_batches_of_one_with_replay(tail, rule, device):
+    harness = Harness(create_task(tail, rule=rule), device)
+    for seed in range(2):
+        output, slot = harness.train(create_batch(1, seed), create_replay_batch(1))
+        assert output.gradient.shape == (1, 4, 6, 6)
+        assert np.isfinite(slot).all()
+        harness.merge([slot])
+    harness.module.load_state_dict(harness.export())
+
+
+def test_rebase_repeats_the_unmerged_local_steps():
+    harness = Harness(create_task())
+    slots = [harness.train(create_batch(5 + 30 * seed, seed))[1] for seed in range(3)]
+    expected_output, _ = harness.train(create_batch(seed=9))
+    harness.rebase(slots)
+    assert torch.equal(harness.train(create_batch(seed=9))[0].gradient, expected_output.gradient)
+
+
+@pytest.mark.parametrize("tail", ["build_batch_norm", "IrregularTail"])
+def test_duplicates_and_predictions_use_committed_weights_and_change_nothing(tail):
+    harness, batch = Harness(create_task(tail, balance_labels=True)), create_batch()
+    outputs = harness.replica.predict(batch.activations)
+    first_output, _ = harness.train(batch)
+    duplicate = harness.replica.recompute(batch, first_output.label_counts)
+    torch.testing.assert_close(duplicate.gradient, first_output.gradient)
+    assert duplicate.label_counts == first_output.label_counts
+    assert torch.equal(harness.replica.predict(batch.activations), outputs)
+
+
+def test_dropout_is_active_in_training_only():
+    harness, batch = Harness(create_task("build_dropout")), create_batch()
+    harness.train(batch, create_replay_batch())
+    assert 0.4 < (harness.train(batch)[0].gradient == 0).float().mean() < 0.6
+    outputs = harness.replica.predict(batch.activations)
+    assert torch.equal(harness.replica.predict(batch.activations), outputs)
+
+
+def test_batch_of_one_does_not_leave_batch_norm_in_evaluation_mode():
+    harness = Harness(create_task("build_batch_norm"))
+    expected_output, _ = harness.train(create_batch())
+    harness.train(create_batch(1))
+    harness.rebase()
+    assert torch.equal(harness.train(create_batch())[0].gradient, expected_output.gradient)
+
+
+def test_clipping_bounds_the_slot_but_not_the_clients_gradient():
+    batch = create_batch(32)
+    output, slot = Harness(create_task(max_gradient_norm=0.01)).train(batch)
+    unclipped_output, _ = Harness(create_task(max_gradient_norm=math.inf)).train(batch)
+    assert output.clipped
+    assert not unclipped_output.clipped
+    assert torch.equal(output.gradient, unclipped_output.gradient)
+    assert np.linalg.norm(slot[:-1]) == pytest.approx(0.01, rel=1e-4)
+
+
+@pytest.mark.parametrize("device", DEVICES)
+def test_replay_changes_only_the_parameter_gradient(device):
+    task, batch = create_task("build_batch_norm"), create_batch(32)
+    harness = Harness(task, device)
+    expected_output, expected_slot = Harness(task, device).train(batch)
+    output, slot = harness.train(batch, create_replay_batch(32, weight=1e4))
+    count = harness.layout.parameter_count
+    assert torch.equal(output.gradient, expected_output.gradient)
+    assert output.loss == expected_output.loss
+    assert np.array_equal(slot[count:], expected_slot[count:])
+    # 32 rows stand for four batches, so their limit is sqrt(4) times max_gradient_norm.
+    assert np.linalg.norm(slot - expected_slot) == pytest.approx(4.0, rel=1e-3)
+
+
+def test_overflowing_replay_does_not_fail_the_live_batch():
+    task, batch = create_task("build_lazy"), create_batch()
+    _, slot = Harness(task).train(batch, create_replay_batch(scale=1e38))
+    assert np.array_equal(slot, Harness(task).train(batch)[1])
+
+
+@pytest.mark.parametrize(
+    ("tail", "bad_batch"),
+    [
+        ("IrregularTail", create_batch(scale=1e30, labels=torch.zeros(8, 3))),
+        ("build_batch_norm", create_batch(labels=torch.full((8, 3), 3e38))),
+        ("build_batch_norm", create_batch(labels=torch.zeros(8, 7))),
+    ],
+    ids=["buffer_overflow", "loss_overflow", "loss_raises"],
+)
+def test_rejected_batch_leaves_the_replica_unchanged(tail, bad_batch):
+    task = create_task(tail, "sample_tails:compute_squared_error")
+    harness, batch = Harness(task), create_batch(labels=torch.zeros(8, 3))
+    with pytest.raises(InvalidBatchError):
+        harness.train(bad_batch)
+    assert np.array_equal(harness.train(batch)[1], Harness(task).train(batch)[1])
+
+
+def test_huge_finite_batch_does_not_ruin_running_statistics():
+    harness = Harness(create_task("build_batch_norm"))
+    for seed in range(30):
+        harness.run_round(create_batch(32, seed))
+    test_batch = create_batch(256, seed=100)
+    classes = harness.replica.predict(test_batch.activations).argmax(dim=1)
+    harness.run_round(create_batch(512, scale=1e5))
+    assert harness.export()["0.running_var"].max() < 2
+    new_classes = harness.replica.predict(test_batch.activations).argmax(dim=1)
+    assert (new_classes == classes).float().mean() > 0.7
+
+
+def test_running_statistics_reach_a_distant_scale():
+    harness = Harness(create_task("build_batch_norm"))
+    for seed in range(60):
+        harness.run_round(create_batch(32, seed, scale=100))
+    assert harness.export()["0.running_var"].mean() == pytest.approx(1e4, rel=0.15)
+
+
+def test_unavailable_device_is_a_configuration_error():
+    with pytest.raises(ConfigurationError, match="device is 'cuda:99'"):
+        Harness(create_task(), "cuda:99")
