@@ -9,7 +9,7 @@ from pathlib import Path
 import click
 
 from cutlayer.protocol.deployment import AdminDirectory, ServerDirectory, parse_address
-from cutlayer.server.processes import start_child, stop_child
+from cutlayer.server.processes import start_child
 
 _DIRECTORY = click.Path(file_okay=False, path_type=Path)
 _device_option = click.option(
@@ -82,11 +82,16 @@ async def _run_servers(commands: list[list[str]]) -> bool:
     for number in (signal.SIGINT, signal.SIGTERM):
         asyncio.get_running_loop().add_signal_handler(number, stop_requested.set)
     processes = [await start_child(command) for command in commands]
-    all_exited = asyncio.gather(*(process.wait() for process in processes))
-    signalled = asyncio.ensure_future(stop_requested.wait())
-    await asyncio.wait([all_exited, signalled], return_when=asyncio.FIRST_COMPLETED)
-    await asyncio.gather(*map(stop_child, processes))
-    return stop_requested.is_set()
+
+    async def stop_servers() -> None:
+        await stop_requested.wait()
+        for process in processes:
+            if process.returncode is None:
+                process.terminate()
+
+    stopping = asyncio.create_task(stop_servers())
+    await asyncio.gather(*(process.wait() for process in processes))
+    return stopping.done()
 
 
 def _count_cores() -> int:

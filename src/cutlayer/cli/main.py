@@ -8,6 +8,7 @@ from cutlayer.protocol.errors import CutlayerError
 
 _COMMANDS_BY_MODULE = {
     "cluster": ("init", "server", "up"),
+    "trust_disk": ("trust-disk",),
     "admin": ("invite", "status", "export"),
     "join": ("join",),
     "clinic": ("train", "evaluate", "predict", "finetune"),

@@ -119,7 +119,7 @@ class CommitDriver:
         timeout: float,
         timeout_error: CutlayerError,
     ) -> Version:
-        future = self._futures[request_id] = asyncio.get_running_loop().create_future()
+        future = self._futures[request_id] = asyncio.Future[Version]()
         try:
             with self.update() as machine:
                 start(machine)

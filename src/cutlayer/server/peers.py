@@ -125,7 +125,7 @@ class PeerNetwork:
     async def call(self, peer: int, method: str, payload: bytes, timeout: float) -> bytes:
         """Call a peer's handler once. Raises its error, or OutcomeUnknownError at `timeout`."""
         call_id = next(self._call_ids)
-        future = self._calls[call_id] = asyncio.get_running_loop().create_future()
+        future = self._calls[call_id] = asyncio.Future[_Return]()
         self._enqueue([peer], "call", _Call(call_id, method, payload))
         try:
             result = await asyncio.wait_for(future, timeout)

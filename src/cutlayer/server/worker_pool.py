@@ -1,7 +1,6 @@
 """The node's worker processes: it starts and restarts them, and hands them connections."""
 
 import asyncio
-import contextlib
 import itertools
 import logging
 import os
@@ -17,7 +16,7 @@ import msgspec
 from cutlayer.protocol.errors import ConfigurationError
 from cutlayer.server import shared_memory
 from cutlayer.server.channel import Channel
-from cutlayer.server.processes import start_child
+from cutlayer.server.processes import start_child, stop_child
 from cutlayer.server.worker_messages import Alive, ToNode, WorkerOptions
 from cutlayer.tail.model import FlatArray, Layout
 
@@ -105,9 +104,7 @@ class WorkerPool:
                 self.responsive.pop(index, None)
                 worker.channel.close()
                 worker.connections.close()
-                with contextlib.suppress(ProcessLookupError):
-                    worker.process.kill()
-                await worker.process.wait()
+                await stop_child(worker.process)
             if not self._has_started:
                 raise ConfigurationError(f"worker {index} failed to start; its error is above")
             logger.error("worker %d ended with code %s", index, worker.process.returncode)
@@ -162,7 +159,8 @@ class WorkerPool:
                 # Time in which this process did not run is not held against the worker.
                 worker.heard_at = min(now, (worker.heard_at or now) + now - checked_at - interval)
                 silence = now - worker.heard_at
-                if silence > STALL_SECONDS and self.responsive.pop(worker.index, None):
+                if silence > STALL_SECONDS and worker.index in self.responsive:
+                    del self.responsive[worker.index]
                     logger.warning("worker %d has stalled", worker.index)
                     self.on_stall(worker)
                 if silence > KILL_SECONDS:
