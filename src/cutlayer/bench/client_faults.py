@@ -1,0 +1,94 @@
+"""A client that suffers link faults and crashes, and sends duplicates on purpose."""
+
+import asyncio
+import random
+from collections import deque
+from collections.abc import Sequence
+
+from cutlayer.bench.history import ACKNOWLEDGED, Call
+from cutlayer.bench.link import DIRECTIONS, Link, LinkFault
+from cutlayer.bench.recorded_client import RecordedClient
+from cutlayer.bench.workload import NumberedBatch
+from cutlayer.protocol.errors import UnavailableError
+from cutlayer.protocol.records import ServerAddress
+
+_FAULT_PROBABILITY = 0.15
+_RESENDABLE_BATCH_COUNT = 3
+
+
+class FaultyClient:
+    """Injects one of `kinds` into some of its steps. `client` must connect through `link`."""
+
+    def __init__(
+        self,
+        client: RecordedClient,
+        link: Link,
+        servers: Sequence[ServerAddress],
+        kinds: Sequence[str],
+        seed: int,
+    ) -> None:
+        self._client = client
+        self._link = link
+        self._kinds = kinds
+        self._random = random.Random(seed)
+        self._acknowledged: deque[tuple[int, NumberedBatch]] = deque(maxlen=_RESENDABLE_BATCH_COUNT)
+        self._copies = [client.open_copy([server] * len(servers)) for server in servers]
+
+    async def close(self) -> None:
+        for copy in self._copies:
+            await copy.close()
+
+    async def train_batch(self, batch: NumberedBatch) -> Call:
+        """Acknowledge one step: `batch`, or a replacement if it is refused or abandoned."""
+        is_faulty = self._acknowledged and self._random.random() < _FAULT_PROBABILITY
+        return await self.train_with_fault(
+            batch, self._random.choice(self._kinds) if is_faulty else None
+        )
+
+    async def train_with_fault(self, batch: NumberedBatch, kind: str | None) -> Call:
+        """Like `train_batch`. A fault needs an earlier step that was acknowledged."""
+        client, sample_count = self._client, len(batch.labels)
+        offset = self._random.randrange(batch.activations.nbytes)
+        seconds = self._random.uniform(0, 2)
+        step_id = None
+        match kind:
+            case "cut-upload":
+                self._link.pending_fault = LinkFault("cut", "upload", offset)
+            case "cut-download":
+                self._link.pending_fault = LinkFault("cut", "download", offset)
+            case "silent-link":
+                direction = self._random.choice(DIRECTIONS)
+                self._link.pending_fault = LinkFault("black-hole", direction, offset, 30.0)
+            case "late-original":
+                self._link.pending_fault = LinkFault("late-original", "upload", 0, seconds**3 / 4)
+            case "resend":
+                old_step_id, old_batch = self._random.choice(self._acknowledged)
+                await client.send_batch(old_batch, old_step_id, "resend")
+            case "conflict":
+                await client.send_batch(batch, self._acknowledged[-1][0], "conflict")
+                batch = client.make_batch(sample_count)
+            case "client-crash":
+                await self._crash_during_step(batch)
+                batch = client.make_batch(sample_count)
+            case "every-server":
+                step_id = self._acknowledged[-1][0] + 1
+
+        copies = self._copies if step_id else ()
+        call, *_ = await asyncio.gather(
+            client.send_batch(batch, step_id), *(c.send_batch(batch, step_id) for c in copies)
+        )
+        if call.outcome == UnavailableError.code and not copies:
+            # Dropping a refused batch lets the checker see whether it was applied after all.
+            batch = client.make_batch(sample_count)
+        if call.outcome != ACKNOWLEDGED:
+            call = await client.train_batch(batch, step_id)
+        if call.outcome == ACKNOWLEDGED:
+            self._acknowledged.append((call.step_id, batch))
+        return call
+
+    async def _crash_during_step(self, batch: NumberedBatch) -> None:
+        step = asyncio.create_task(self._client.send_batch(batch))
+        await asyncio.wait([step], timeout=self._random.uniform(0.001, 0.05))
+        step.cancel()
+        await asyncio.wait([step])
+        await self._client.reopen()

@@ -1,0 +1,37 @@
+"""The names of the faults. docs/benchmarking.md describes them."""
+
+from collections.abc import Sequence
+
+from cutlayer.protocol.errors import ConfigurationError
+
+NETWORK_FAULTS = ("partition", "partition-one-way", "partition-pair", "partition-all", "black-hole")
+SINGLE_SERVER_FAULTS = ("kill-all", "pause-majority", "kill-child", "pause-child", "crash-in-merge")
+SERVER_FAULTS = (
+    *("kill", "kill-majority", "pause", "wipe", "restore", "corrupt", "stale-majority"),
+    *("crash-in-recovery", "clock-jump"),
+    *SINGLE_SERVER_FAULTS,
+    *NETWORK_FAULTS,
+)
+CLIENT_FAULTS = (
+    *("cut-upload", "cut-download", "silent-link", "late-original"),
+    *("client-crash", "resend", "conflict", "every-server"),
+)
+
+
+def select_faults(
+    kinds: Sequence[str], local_server_count: int
+) -> tuple[tuple[str, ...], tuple[str, ...]]:
+    """Return the server and the client faults among `kinds`; if it is empty, all that can apply."""
+    server_faults: tuple[str, ...] = SERVER_FAULTS
+    if local_server_count < 3:
+        server_faults = SINGLE_SERVER_FAULTS if local_server_count else ()
+    possible = server_faults + CLIENT_FAULTS
+    if impossible := [kind for kind in kinds if kind not in possible]:
+        raise ConfigurationError(
+            f"the faults {impossible} need a local cluster with --servers 3 or more"
+        )
+    kinds = kinds or possible
+    return (
+        tuple(kind for kind in kinds if kind in server_faults),
+        tuple(kind for kind in kinds if kind in CLIENT_FAULTS),
+    )

@@ -1,0 +1,187 @@
+"""Starts the load processes, and reads the final ledger and weights."""
+
+import contextlib
+import os
+import secrets
+import subprocess
+import sys
+import time
+from collections.abc import Sequence
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import Any, Self
+
+import msgspec
+
+from cutlayer.bench.counting.tail import ROW_COUNT
+from cutlayer.bench.cpus import build_pinning_prefix
+from cutlayer.bench.history import Event, FinalEntry, Participant, Phase, read_events
+from cutlayer.bench.load_process import LoadPlan
+from cutlayer.bench.monitor import export_counts
+from cutlayer.bench.processes import start_process
+from cutlayer.bench.workload import is_counting_task
+from cutlayer.client.admin import Admin
+from cutlayer.protocol.errors import ConfigurationError, CutlayerError, UnavailableError
+from cutlayer.protocol.task import TaskSettings
+from cutlayer.protocol.tensors import WireFormat
+
+_MIN_CLIENTS_PER_PROCESS = 4
+_FINAL_STATUS_SECONDS = 60.0
+
+
+@dataclass(frozen=True)
+class LoadSettings:
+    """The options of `cutlayer bench` that shape the load. See docs/benchmarking.md."""
+
+    client_count: int
+    duration: float
+    warmup: float = 0.0
+    rates: Sequence[float | None] = (None,)
+    wire_format: WireFormat = "float32"
+    name_prefix: str = field(default_factory=lambda: f"bench-{secrets.token_hex(3)}-")
+    first_client: int = 0
+    start_at: float | None = None
+    process_count: int | None = None
+    cpus: Sequence[int] = ()
+    client_faults: tuple[str, ...] = ()
+    timeout: float | None = None
+    seed: int = 0
+
+
+class LoadGenerator:
+    """Entering the context joins and connects the clients. Then call `start`."""
+
+    def __init__(self, admin: Admin, settings: LoadSettings, directory: Path) -> None:
+        self._admin = admin
+        self._settings = settings
+        self._directory = directory
+        rows = range(settings.first_client, settings.first_client + settings.client_count)
+        self._participants = [
+            Participant(f"{settings.name_prefix}{row}", row, settings.timeout) for row in rows
+        ]
+        self._processes: list[subprocess.Popen[bytes]] = []
+
+    def __enter__(self) -> Self:
+        with contextlib.ExitStack() as stack:
+            self._plans = self._create_plans()
+            command = [sys.executable, "-m", "cutlayer.bench.load_process"]
+            for _ in self._plans:
+                process = start_process(
+                    [*build_pinning_prefix(self._settings.cpus), *command],
+                    stdin=subprocess.PIPE,
+                    stdout=subprocess.PIPE,
+                )
+                self._processes.append(stack.enter_context(process))
+                stack.callback(process.kill)
+            for process, plan in zip(self._processes, self._plans, strict=True):
+                _send_line(process, plan)
+            tasks = [_read_task(process) for process in self._processes]
+            self.is_counting = is_counting_task(tasks[0])
+            if self.is_counting:
+                self._check_counting_rows()
+            self._exit_stack = stack.pop_all()
+        return self
+
+    def __exit__(self, *exception_info: object) -> None:
+        self._exit_stack.close()
+
+    def start(self) -> list[Phase]:
+        """Start the load, and return its phases, each of which follows a warm-up."""
+        settings = self._settings
+        start = settings.start_at or time.time()
+        if (lateness := time.time() - start) > settings.warmup + 0.5:
+            raise ConfigurationError(
+                f"the clients were ready {lateness:.1f} s after --start-at; choose a later time"
+            )
+        period = settings.warmup + settings.duration
+        phases = [
+            Phase(index, start + index * period + settings.warmup, start + (index + 1) * period, r)
+            for index, r in enumerate(settings.rates)
+        ]
+        for process in self._processes:
+            _send_line(process, (start, phases))
+        return phases
+
+    def wait(self) -> None:
+        """Wait until the last phase has ended and every step is resolved."""
+        for process in self._processes:
+            if process.wait():
+                raise CutlayerError(f"a load process exited with code {process.returncode}")
+
+    def collect_events(self) -> list[Event]:
+        """Return what the clients recorded, and their final ledger entries. Call `wait` first."""
+        events = list(read_events(plan.history_file for plan in self._plans))
+        # If the cluster stays unavailable, the checker reports the missing entries.
+        with contextlib.suppress(UnavailableError):
+            events += read_final_entries(self._admin, self._participants, self.is_counting)
+        return events
+
+    def _create_plans(self) -> list[LoadPlan]:
+        settings, participants = self._settings, self._participants
+        invitations = self._admin.invite([participant.name for participant in participants])
+        default_count = min(
+            len(settings.cpus or os.sched_getaffinity(0)),
+            len(participants) // _MIN_CLIENTS_PER_PROCESS,
+        )
+        count = max(1, min(settings.process_count or default_count, len(participants)))
+        plans = []
+        for index in range(count):
+            part = participants[
+                index * len(participants) // count : (index + 1) * len(participants) // count
+            ]
+            directory = self._directory / f"load-{index}"
+            directory.mkdir(parents=True)
+            plans.append(
+                LoadPlan(
+                    participants=part,
+                    invitations=[invitations[participant.name] for participant in part],
+                    directory=str(directory),
+                    share=len(part) / len(participants),
+                    wire_format=settings.wire_format,
+                    client_faults=settings.client_faults,
+                    seed=settings.seed * 1_000_003 + part[0].row,
+                )
+            )
+        return plans
+
+    def _check_counting_rows(self) -> None:
+        if self._settings.wire_format != "float32":
+            raise ConfigurationError("the counting tail is exact only with --wire-format float32")
+        first_row, last_row = self._participants[0].row, self._participants[-1].row
+        counts, _ = export_counts(self._admin)
+        if last_row >= ROW_COUNT or counts[first_row : last_row + 1].any():
+            raise ConfigurationError(
+                f"the clients need rows {first_row} to {last_row} of the counting tail; choose "
+                f"--first-client and --clients so that these are unused and below {ROW_COUNT}"
+            )
+
+
+def read_final_entries(
+    admin: Admin, participants: Sequence[Participant], is_counting: bool
+) -> list[Event]:
+    """Return the ledger entries of `participants`, and the export of the counting tail."""
+    deadline = time.monotonic() + _FINAL_STATUS_SECONDS
+    while not (status := admin.get_status(timeout=_FINAL_STATUS_SECONDS)).can_commit:
+        if time.monotonic() > deadline:
+            raise UnavailableError(status.problem)
+        time.sleep(0.2)
+    counts, events = export_counts(admin) if is_counting else (None, [])
+    rows = {participant.name: participant.row for participant in participants}
+    for client in status.clients:
+        if client.name in rows:
+            cells = () if counts is None else tuple(counts[rows[client.name]].tolist())
+            events.append(FinalEntry(client.name, client.last_step_id, client.sample_count, cells))
+    return events
+
+
+def _send_line(process: subprocess.Popen[bytes], message: Any) -> None:
+    assert process.stdin
+    process.stdin.write(msgspec.json.encode(message) + b"\n")
+    process.stdin.flush()
+
+
+def _read_task(process: subprocess.Popen[bytes]) -> TaskSettings:
+    assert process.stdout
+    if not (line := process.stdout.readline()):
+        raise CutlayerError(f"a load process exited with code {process.wait()} before it was ready")
+    return msgspec.json.decode(line, type=TaskSettings)

@@ -1,0 +1,170 @@
+"""One load process: many clients on one event loop.
+
+It reads a LoadPlan from stdin, joins its clients, prints its task, reads the phases, and trains
+until the last phase ends.
+"""
+
+import asyncio
+import contextlib
+import functools
+import gc
+import logging
+import random
+import sys
+import time
+from collections.abc import Awaitable, Callable, Sequence
+from pathlib import Path
+
+import msgspec
+import uvloop
+
+from cutlayer.bench.client_faults import FaultyClient
+from cutlayer.bench.history import (
+    ACKNOWLEDGED,
+    STALLED,
+    Call,
+    GeneratorUsage,
+    Participant,
+    Phase,
+    Recorder,
+    open_recorder,
+)
+from cutlayer.bench.link import Link
+from cutlayer.bench.pacer import Pacer
+from cutlayer.bench.recorded_client import RecordedClient
+from cutlayer.bench.workload import (
+    BUSY_BATCH_SIZES,
+    REGULAR_BATCH_SIZES,
+    BatchSource,
+    NumberedBatch,
+)
+from cutlayer.client.async_client import AsyncClient
+from cutlayer.protocol.errors import CutlayerError
+from cutlayer.protocol.runtime import tune_process
+from cutlayer.protocol.tensors import WireFormat
+
+_BUSY_CLIENT_INTERVAL = 50
+_JOIN_TIMEOUT_SECONDS = 120.0
+_DRAIN_SECONDS = 180.0
+_LAG_SAMPLE_COUNT = 10
+
+TrainBatch = Callable[[NumberedBatch], Awaitable[Call]]
+
+
+class LoadPlan(msgspec.Struct, frozen=True):
+    """`share` is this process's part of each phase's rate. Odd rows suffer `client_faults`."""
+
+    participants: list[Participant]
+    invitations: list[str]
+    directory: str
+    share: float
+    wire_format: WireFormat
+    client_faults: tuple[str, ...]
+    seed: int
+
+    @property
+    def history_file(self) -> Path:
+        return Path(self.directory, "history.gz")
+
+
+def _is_busy(participant: Participant) -> bool:
+    return participant.row % _BUSY_CLIENT_INTERVAL == 0
+
+
+async def _run_client(
+    client: RecordedClient, train_batch: TrainBatch, pacer: Pacer, end: float, plan: LoadPlan
+) -> None:
+    is_busy = _is_busy(client.participant)
+    generator = random.Random(f"{plan.seed}-{client.participant.row}")
+    while time.time() < end:
+        sample_count = generator.choice(BUSY_BATCH_SIZES if is_busy else REGULAR_BATCH_SIZES)
+        batch = client.make_batch(sample_count)
+        send_at = pacer.reserve_slot(time.time(), len(batch.labels), is_busy)
+        if send_at >= end:
+            return
+        await asyncio.sleep(send_at - time.time())
+        if (await train_batch(batch)).outcome != ACKNOWLEDGED:
+            return
+
+
+async def _record_usage(process_name: str, record: Recorder) -> None:
+    while True:
+        started_at, cpu_seconds = time.time(), time.process_time()
+        for _ in range(_LAG_SAMPLE_COUNT):
+            await asyncio.sleep(1 / _LAG_SAMPLE_COUNT)
+        now = time.time()
+        cpu_share = (time.process_time() - cpu_seconds) / (now - started_at)
+        lag_seconds = max(0, now - started_at - 1) / _LAG_SAMPLE_COUNT
+        record(GeneratorUsage(process_name, now, cpu_share, lag_seconds))
+
+
+async def _generate_load(
+    plan: LoadPlan, trainers: Sequence[tuple[RecordedClient, TrainBatch]], record: Recorder
+) -> None:
+    line = await asyncio.to_thread(sys.stdin.buffer.readline)
+    start, phases = msgspec.json.decode(line, type=tuple[float, list[Phase]])
+    end = phases[-1].finished_at
+    busy_share = 1.0 if all(map(_is_busy, plan.participants)) else 0.5
+    pacer = Pacer(phases, plan.share, busy_share, plan.seed)
+    await asyncio.sleep(start - time.time())
+    usage = asyncio.create_task(_record_usage(plan.participants[0].name, record))
+    tasks = [asyncio.create_task(_run_client(*trainer, pacer, end, plan)) for trainer in trainers]
+    await asyncio.wait(tasks, timeout=max(0, end - time.time()) + _DRAIN_SECONDS)
+    usage.cancel()
+    for participant, task in zip(plan.participants, tasks, strict=True):
+        if task.cancel():
+            record(Call(participant.name, -1, 0, end, time.time(), 0, outcome=STALLED))
+        with contextlib.suppress(asyncio.CancelledError):
+            await task
+
+
+async def _join_client(invitation: str, state_directory: Path) -> None:
+    client = await AsyncClient.join(invitation, state_directory, timeout=_JOIN_TIMEOUT_SECONDS)
+    await client.close()
+
+
+async def _run_plan(plan: LoadPlan, record: Recorder) -> None:
+    directories = [Path(plan.directory, str(participant.row)) for participant in plan.participants]
+    await asyncio.gather(*map(_join_client, plan.invitations, directories))
+    async with AsyncClient(directories[0]) as first_client:
+        session = await first_client.get_session()
+    servers = [route.address for route in session.routes]
+    source = BatchSource(session.task, plan.seed)
+
+    async with contextlib.AsyncExitStack() as stack:
+        trainers: list[tuple[RecordedClient, TrainBatch]] = []
+        for participant, directory in zip(plan.participants, directories, strict=True):
+            record(participant)
+            open_client = functools.partial(AsyncClient, directory, wire_format=plan.wire_format)
+            if plan.client_faults and participant.row % 2:
+                link = stack.enter_context(contextlib.closing(Link()))
+                addresses = await link.open(servers)
+                client = RecordedClient(participant, open_client, source, record, addresses)
+                seed = plan.seed + participant.row
+                faulty = FaultyClient(client, link, servers, plan.client_faults, seed)
+                stack.push_async_callback(faulty.close)
+                trainers.append((client, faulty.train_batch))
+            else:
+                client = RecordedClient(participant, open_client, source, record)
+                trainers.append((client, client.train_batch))
+            stack.push_async_callback(client.close)
+        await asyncio.gather(*(client.client.get_session() for client, _ in trainers))
+        # Full collections would traverse torch's objects and stall every client.
+        gc.freeze()
+        print(msgspec.json.encode(session.task).decode(), flush=True)
+        await _generate_load(plan, trainers, record)
+
+
+def main() -> None:
+    tune_process()
+    logging.getLogger("cutlayer.client").setLevel(logging.ERROR)
+    plan = msgspec.json.decode(sys.stdin.buffer.readline(), type=LoadPlan)
+    try:
+        with open_recorder(plan.history_file) as record:
+            uvloop.run(_run_plan(plan, record))
+    except CutlayerError as error:
+        sys.exit(f"load process: {error}")
+
+
+if __name__ == "__main__":
+    main()
