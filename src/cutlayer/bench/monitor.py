@@ -59,7 +59,8 @@ def export_counts(admin: Admin, timeout: float = 60.0) -> tuple[np.ndarray, list
 
 def observe_usage(cluster: LocalCluster) -> list[Event]:
     now = time.time()
-    events: list[Event] = [NetworkUsage(now, psutil.net_io_counters().bytes_sent)]
+    interfaces = psutil.net_io_counters(pernic=True).values()
+    events: list[Event] = [NetworkUsage(now, sum(nic.bytes_sent for nic in interfaces))]
     for index in range(cluster.server_count):
         # A sample is dropped if a process or file of it disappears meanwhile.
         with contextlib.suppress(psutil.Error, OSError):

@@ -93,7 +93,7 @@ class PrivateNetwork:
 
     def drop_packets(self, pairs: Iterable[tuple[Endpoints, Endpoints]]) -> None:
         """Silently drop the packets from the first to the second endpoints of each pair."""
-        hosts = {None: _ROUTER_HOST, **dict(enumerate(self.hosts))}
+        hosts = dict([(None, _ROUTER_HOST), *enumerate(self.hosts)])
         rules = [
             f"ip saddr {hosts[source]} ip daddr {hosts[target]} drop"
             for sources, targets in pairs
