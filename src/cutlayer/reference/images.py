@@ -32,8 +32,6 @@ FINDING_NAMES = (
 CLASS_NAMES = ("normal", *FINDING_NAMES[: CLASS_COUNT - 1])
 """The classes of single-label targets."""
 
-UNKNOWN_LABEL = -1.0
-
 _PREVALENCES = np.array([0.25, 0.2, 0.15, 0.12, 0.1, 0.08, 0.05, 0.03, 0.02, 0.005])
 _UNKNOWN_FRACTION = 0.1
 _TEST_PREVALENCE = 0.2
@@ -103,8 +101,8 @@ class Samples(NamedTuple):
 class SyntheticClinic:
     """An unlimited, reproducible set of scans with one scanner and one label mix.
 
-    `classes` limits the clinic to those classes. With `multilabel`, it limits the findings that the
-    clinic reports: the others still occur, and their labels are `UNKNOWN_LABEL`.
+    `classes` are the only classes, or with `multilabel` the only findings, that occur there.
+    A tenth of the multi-label training labels are unknown (-1).
     """
 
     def __init__(
@@ -151,8 +149,8 @@ class SyntheticClinic:
     def _render_findings(
         self, indices: NDArray[np.uint64], findings: NDArray[np.bool_], known: NDArray[np.bool_]
     ) -> Samples:
-        reported = known & np.isin(np.arange(CLASS_COUNT), self._classes)
-        labels = np.where(reported, findings, UNKNOWN_LABEL).astype(np.float32)
+        findings = findings & np.isin(np.arange(CLASS_COUNT), self._classes)
+        labels = np.where(known, findings, -1).astype(np.float32)
         return Samples(self._render_images(indices, findings), torch.from_numpy(labels))
 
     def _render_images(

@@ -1,0 +1,112 @@
+"""The six-client Fashion-MNIST experiments of the P-SL paper (arXiv 2212.00250), on its model."""
+
+from dataclasses import dataclass
+from itertools import pairwise
+from statistics import fmean
+
+import numpy as np
+import torch
+from torch import nn
+from torch.nn import functional
+
+from benchmarks.learning.datasets import ALL_CLASSES, ClientData, Indices, find_class, load_fashion
+from benchmarks.learning.harness import Overrides, start_harness
+from benchmarks.learning.learner import Learner
+from benchmarks.learning.results import Result, create_command
+from cutlayer.reference.images import Samples
+
+EPOCH_COUNT = 40
+STEPS_PER_EPOCH = 100
+SHARES = (0.01, 0.03, 0.09, 0.19, 0.30, 0.38)
+HELD_CLASSES = (
+    (0, 4, 5, 6, 9),
+    (0, 1, 5, 6, 7),
+    (0, 1, 2, 6, 7),
+    (1, 2, 3, 7, 8),
+    (2, 3, 4, 8, 9),
+    (3, 4, 5, 8, 9),
+)
+
+_TASK: Overrides = {
+    "task.tail": "benchmarks.learning.paper:build_tail",
+    "task.activation_shape": (32, 14, 14),
+}
+
+
+def build_head() -> nn.Module:
+    return nn.Sequential(*_build_block(1, 16, 1, 0.2), *_build_block(16, 32, 2, 0.2))
+
+
+def build_tail() -> nn.Module:
+    blocks = [_build_block(*widths, 2, 0.3) for widths in pairwise((32, 64, 128, 256, 512))]
+    return nn.Sequential(*blocks, nn.Flatten(), nn.Linear(512, len(ALL_CLASSES)))
+
+
+def _build_block(
+    input_channels: int, output_channels: int, stride: int, dropout: float
+) -> nn.Sequential:
+    return nn.Sequential(
+        nn.Conv2d(input_channels, output_channels, 3, stride, padding=1),
+        nn.BatchNorm2d(output_channels),
+        nn.ReLU(),
+        nn.Dropout(dropout),
+    )
+
+
+@dataclass(frozen=True)
+class PaperFashion:
+    """Fashion-MNIST scaled to [0, 1]. `augment` mirrors half the images and shifts by one pixel."""
+
+    augment: bool
+
+    def generate_samples(self, indices: Indices) -> Samples:
+        images, labels = (tensor[indices] for tensor in load_fashion("train"))
+        if self.augment:
+            top, left = torch.randint(3, (2,))
+            images = functional.pad(images, (1, 1, 1, 1))[..., top : top + 28, left : left + 28]
+            images[::2] = images[::2].flip(-1)
+        return Samples(images / 255, labels)
+
+    def generate_test_samples(self, count: int) -> Samples:
+        images, labels = load_fashion("t10k")
+        return Samples(images[:count] / 255, labels[:count])
+
+
+def create_paper_learners(variant: str, seed: int) -> list[Learner]:
+    """Partition the training set. Batch sizes and pauses make all clients' epochs equally long."""
+    generator = np.random.default_rng(seed)
+    if variant.startswith("imbalanced"):
+        boundaries = (60_000 * np.cumsum(SHARES[:-1])).round().astype(int)
+        partitions = np.split(generator.permutation(60_000), boundaries)
+    else:
+        thirds = [np.split(generator.permutation(find_class("train", c)), 3) for c in ALL_CLASSES]
+        partitions = [np.concatenate([thirds[c].pop() for c in held]) for held in HELD_CLASSES]
+    torch.manual_seed(seed)
+    source = PaperFashion(augment=variant.endswith("augmented"))
+    learners = []
+    for index, indices in enumerate(partitions):
+        batch_size = max(32, len(indices) // STEPS_PER_EPOCH)
+        step_period = max(1.0, STEPS_PER_EPOCH * batch_size / len(indices))
+        data = ClientData(source, indices)
+        learners.append(Learner(10 * seed + index, data, build_head(), batch_size, step_period))
+    return learners
+
+
+def run_experiment(variant: str, seed: int, scale: float, settings: Overrides) -> Result:
+    """Train six clients, and test each head on all 10,000 test images and all ten classes."""
+    learners = create_paper_learners(variant, seed)
+    epoch_count = max(1, round(EPOCH_COUNT * scale))
+    curve = []
+    with start_harness({**_TASK, **settings}, server_count=1, worker_count=6) as harness:
+        for start, stop in pairwise([*range(0, epoch_count, 5), epoch_count]):
+            snapshots = harness.train(learners, (stop - start) * STEPS_PER_EPOCH)
+            [scores] = harness.score(learners, snapshots, 10_000)
+            curve.append((stop, scores))
+            print(variant, stop, np.round(scores, 1), f"{fmean(scores):.2f}", flush=True)
+    summary = {f"client_{index + 1}": score for index, score in enumerate(scores)}
+    return {"summary": summary | {"mean": fmean(scores), "epochs": epoch_count}, "curve": curve}
+
+
+command = create_command(
+    "paper", ["imbalanced", "imbalanced_augmented", "five_classes"], run_experiment
+)
