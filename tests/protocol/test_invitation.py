@@ -21,7 +21,7 @@ def test_damaged_invitation_is_refused():
         Invitation.decode(text.replace("cutlayer1", "cutlayer2"))
 
 
-@pytest.mark.parametrize("name", ["a", "診" * 64, "../<b>=1,\"'", "می\u200cخانه", "a\u3000b"])
+@pytest.mark.parametrize("name", ["a", "診" * 64, "../<b>=1,\"'", "می\u200cشد", "a\u3000b"])
 def test_printable_name_is_accepted(name):
     assert check_client_name(name) is None
 
