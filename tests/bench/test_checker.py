@@ -92,7 +92,7 @@ PLANTED_DEFECTS = {
     "call outlasts its timeout": ("crash", {"finished_at": 20}, "P8"),
     "client stalls": ("crash", {"outcome": "stalled"}, "P8"),
     "valid batch is rejected": ("crash", {"outcome": "invalid_batch"}, "P8"),
-    "gradient shows an uncommitted step": ("b1", {"view": View(0, 2, 0, 2)}, "P9"),
+    "gradient shows an uncommitted step": ("a1", {"view": View(0, 2, 1, 2)}, "P9"),
     "two digests for one version": ("digest_2", {"digest": "y"}, "P9"),
     "ledger has a step that the weights lack": ("final_a", {"last_step_id": 3}, "P9"),
     "servers never recover": ("outage", {"recovery_seconds": None}, "P9"),

@@ -66,15 +66,15 @@ def test_older_weights_are_reported():
 @pytest.mark.parametrize(("rate", "busy_rate"), [(200, 100), (4000, 640)])
 def test_pacer_meets_the_rate_with_a_busy_client(rate, busy_rate):
     """Every step takes 0.1 s, so without pauses the busy client sends 640 samples/s."""
-    pacer = Pacer([Phase(0, 1, 101, rate)], share=1.0, busy_share=0.5, seed=0)
+    pacer = Pacer([Phase(0, 30, 130, rate)], share=1.0, busy_share=0.5, seed=0)
     ready_clients = [(1.0, index) for index in range(50)]
     totals = {True: 0, False: 0}
-    while ready_clients[0][0] < 101:
+    while ready_clients[0][0] < 130:
         now, index = heapq.heappop(ready_clients)
         is_busy = index == 0
         sample_count = 64 if is_busy else 30
         send_at = max(now, pacer.reserve_slot(now, sample_count, is_busy))
-        totals[is_busy] += sample_count * (send_at < 101)
+        totals[is_busy] += sample_count * (30 <= send_at < 130)
         heapq.heappush(ready_clients, (send_at + 0.1, index))
     assert sum(totals.values()) / 100 == pytest.approx(rate, rel=0.03)
     assert totals[True] / 100 == pytest.approx(busy_rate, rel=0.03)
