@@ -24,7 +24,6 @@ class Attempt:
     min_version: int = 0
     command: object = None
     arrival_number: int = 0
-    arrived_at: float = 0.0
     earlier_local_steps: tuple = ()
 
 
@@ -46,7 +45,6 @@ class Client:
         self.name = name
         self.is_refused = False
         self.step_started_at = 0.0
-        self.completed_step_started_at = -1.0
         self._world = world
         self._step_id = 1
         self._version = 0
@@ -96,7 +94,7 @@ class Client:
             return
         self._step_id += 1
         self._server = server
-        self.completed_step_started_at, self.step_started_at = self.step_started_at, world.now
+        self.step_started_at = world.now
         self._set_timer(world.random.expovariate(1 / self._pause_seconds) * world.has_faults)
 
 

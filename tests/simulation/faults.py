@@ -76,6 +76,27 @@ class FaultInjector:
         if self._world.has_faults:
             callback(*arguments)
 
+    def disable(self, server):
+        """Give `server` a fault that never ends."""
+        world = self._world
+        outgoing_links = {(server.index, other.index) for other in world.servers}
+        incoming_links = {link[::-1] for link in outgoing_links}
+        cut_links = world.network.cut_links.update
+        one_link = {self._random.choice(sorted(outgoing_links | incoming_links))}
+        faults = {
+            "killed": lambda: world.kill_server(server),
+            "paused": server.process.pause,
+            "cut off": lambda: cut_links(outgoing_links | incoming_links),
+            "cannot send": lambda: cut_links(outgoing_links),
+            "cannot receive": lambda: cut_links(incoming_links),
+            "has one cut link": lambda: cut_links(one_link),
+            "cannot reach the log": lambda: world.log.isolated_nodes.add(server.index),
+            "has a stuck disk": lambda: setattr(server, "write_seconds", 1e6),
+        }
+        name = self._random.choice(list(faults))
+        world.trace("permanent fault", f"node {server.index} {name}")
+        faults[name]()
+
     def crash(self, server):
         self._world.kill_server(server)
         if self._random.random() < 0.5:

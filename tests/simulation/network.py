@@ -52,7 +52,7 @@ class Log:
         world.schedule(world.draw_delay(0.003), self._apply_and_answer, process, swap)
 
     def _apply_late(self, process, swap):
-        if process.index in self.isolated_nodes and self._world.has_faults:
+        if process.index in self.isolated_nodes:
             self._world.schedule(0.1, self._apply_late, process, swap)
         else:
             self._apply(swap)

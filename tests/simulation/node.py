@@ -77,6 +77,10 @@ class Process:
         if self.is_alive:
             world.checker.check_process(self._server, self)
 
+    @property
+    def is_paused(self):
+        return self._deferred is not None
+
     def pause(self):
         if self._deferred is None:
             self._deferred = []
@@ -99,7 +103,6 @@ class Process:
     def accept_attempt(self, attempt):
         self.attempts[attempt.request_id] = attempt
         attempt.arrival_number = self._world.log.record.number
-        attempt.arrived_at = self._world.now
         if attempt.command:
             self.machine.add_command(attempt.request_id, attempt.command)
             return

@@ -14,8 +14,9 @@ from tests.simulation.model import CLIENT_NAMES, CountingRule, create_first_stat
 from tests.simulation.network import Log, Network
 from tests.simulation.node import Process, Server
 
-RECOVERY_TIMEOUT_SECONDS = 12.0
+RECOVERY_TIMEOUT_SECONDS = 10.0
 DRAIN_TIMEOUT_SECONDS = 12.0
+REFUSAL_TIMEOUT_SECONDS = 3.0
 
 
 class World:
@@ -53,10 +54,13 @@ class World:
         with mock.patch.multiple(chain, **limits):
             for server in self.servers:
                 self.schedule(self.random.uniform(0, 0.1), self.start_server, server)
-            FaultInjector(self)
+            injector = FaultInjector(self)
             self._run_until(lambda: False, self.random.choice((2, 3, 4, 8)))
-            self._stop_faults()
-            self._check_liveness()
+            healthy_processes = self._stop_faults(injector)
+            if len(self.servers) > 1 and self.random.random() < 0.15:
+                self._check_refusal()
+            else:
+                self._check_liveness(healthy_processes)
         self.statistics["commits"] = self.log.record.number
         self.statistics["epochs"] = self.log.record.epoch
         self.statistics["steps"] = self.checker.history[-1].batch_count
@@ -89,56 +93,81 @@ class World:
             server.process.kill()
             server.process = None
 
-    def _stop_faults(self):
-        """Repair everything, except a minority that may stay down."""
+    def _stop_faults(self, injector):
+        """Repair everything, except a minority that may stay faulty. Returns the other nodes."""
+        self.trace("world", "faults stop")
         self.has_faults, self.trigger = False, None
         self.network.cut_links.clear()
         self.log.isolated_nodes.clear()
         spare_count = (len(self.servers) - 1) // 2
         intact_servers = [server for server in self.servers if not server.has_lost_disk]
         spare_count -= len(self.servers) - len(intact_servers)
-        down_servers = self.random.sample(intact_servers, self.random.randint(0, spare_count))
-        down_servers += [
+        faulty_servers = self.random.sample(intact_servers, self.random.randint(0, spare_count))
+        faulty_servers += [
             server for server in self.servers if server.has_lost_disk and self.random.random() < 0.3
         ]
-        self.trace("faults stop", f"nodes {[server.index for server in down_servers]} stay down")
         for server in self.servers:
             server.write_seconds = 0.005
-            if server in down_servers:
-                self.kill_server(server)
-            else:
-                self.start_server(server)
-                server.process.resume()
+            self.start_server(server)
+            server.process.resume()
+        for server in faulty_servers:
+            injector.disable(server)
+        return [server.process for server in self.servers if server not in faulty_servers]
 
-    def _check_liveness(self):
+    def _check_liveness(self, processes):
         stopped_at = self.now
-        processes = [server.process for server in self.servers if server.process]
 
         def has_trained():
             return all(
                 client.is_refused or client.step_started_at > stopped_at for client in self.clients
             )
 
-        def is_settled():
-            return all(
-                not process.attempts
-                and not process.machine.problem
-                and process.machine.chain.version.digest == self.log.record.digest
-                for process in processes
+        def is_current(process):
+            # One bad link deposes no coordinator, so the node at its other end refuses requests.
+            link = (process.index, self.log.record.coordinator)
+            machine = process.machine
+            return bool({link, link[::-1]} & self.network.cut_links) or (
+                not machine.problem and machine.chain.version.digest == self.log.record.digest
             )
 
-        def describe_processes():
-            return [
-                (process.index, process.machine.problem, list(process.attempts))
-                for process in processes
-            ]
-
         has_recovered = self._run_until(has_trained, RECOVERY_TIMEOUT_SECONDS)
-        require(has_recovered, "training resumes", describe_processes())
+        require(has_recovered, "training resumes", self._describe_processes())
         self.recovery_seconds = self.now - stopped_at
         self.is_draining = True
-        has_settled = self._run_until(is_settled, DRAIN_TIMEOUT_SECONDS)
-        require(has_settled, "every request is answered", describe_processes())
+        has_converged = self._run_until(lambda: all(map(is_current, processes)), 3.0)
+        require(has_converged, "nodes converge", self._describe_processes())
+        self._check_answers(DRAIN_TIMEOUT_SECONDS)
+
+    def _check_refusal(self):
+        """P8 and T6: cut a majority off under load. Nothing new commits, and no request hangs."""
+        self._run_until(lambda: False, self.random.uniform(0, 2))
+        survivor_count = self.random.randint(1, len(self.servers) // 2)
+        for server in self.random.sample(self.servers, len(self.servers) - survivor_count):
+            self.trace("permanent fault", f"node {server.index} is unreachable")
+            if server.process and self.random.random() < 0.5:
+                server.process.pause()
+            else:
+                self.kill_server(server)
+        last_number = self.log.record.number + 1  # One version may be in flight.
+        self._run_until(lambda: False, 1.0)
+        self.is_draining = True
+        self._check_answers(REFUSAL_TIMEOUT_SECONDS - 1.0)
+        require(
+            self.log.record.number <= last_number, "no commit without a majority", self.log.record
+        )
+
+    def _check_answers(self, timeout):
+        processes = [server.process for server in self.servers if server.process]
+        running = [process for process in processes if not process.is_paused]
+        is_done = self._run_until(lambda: not any(process.attempts for process in running), timeout)
+        require(is_done, "every request is answered", self._describe_processes())
+
+    def _describe_processes(self):
+        return [
+            (server.index, server.process.machine.problem, list(server.process.attempts))
+            for server in self.servers
+            if server.process
+        ]
 
     def _run_until(self, condition, timeout):
         deadline = self.now + timeout

@@ -30,6 +30,7 @@ class Chain:
         self.version = version
         self.record = CommitRecord(0, 0, b"", -1)
         self.alarm = ""
+        self.synced_number = -1
         self._context = context
         self._candidates: dict[bytes, Candidate] = {}
         self._results: dict[bytes, Version] = {}
@@ -86,6 +87,11 @@ class Chain:
         self._pending_write_count -= 1
         if isinstance(write, WriteDelta) and write.candidate.digest in self._candidates:
             self._synced.add(write.candidate.digest)
+        if isinstance(write, WriteSnapshot):
+            number = write.version.number
+        else:
+            number = write.candidate.delta.number - (write.candidate.digest != self.version.digest)
+        self.synced_number = max(self.synced_number, number)
         self._advance()
 
     def answer_fetch(self, sender: int, fetch: Fetch) -> None:
@@ -159,6 +165,8 @@ class Chain:
             self._write(candidate)
             self._has_gap_on_disk |= candidate.digest not in self._written
             self._set_version(self._compute_result(candidate))
+            if candidate.digest in self._synced:
+                self.synced_number = self.version.number
             self._history.append(candidate)
         while sum(len(candidate.encoded) for candidate in self._history) > MAX_HISTORY_BYTES:
             self._history.popleft()

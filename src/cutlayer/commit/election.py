@@ -17,7 +17,7 @@ class Election:
     """Tracks the peers, and raises the epoch at start-up and when no coordinator is alive.
 
     A starting node may have lost its disk, and with it candidates that it acknowledged. It votes
-    only after the epoch has risen, which voids those acknowledgements, and after it has the
+    only after the epoch has risen, which voids those acknowledgements, and after it has fsynced the
     version that the record then names.
     """
 
@@ -100,7 +100,7 @@ class Election:
         if self._start_epoch is not None and record.epoch > self._start_epoch:
             if self._start_number is None:
                 self._start_number = record.number
-            self.is_voting = self._chain.version.number >= self._start_number
+            self.is_voting = self._chain.synced_number >= self._start_number
         elif may_swap:
             is_read = self._start_epoch is None
             self._swap(record if is_read else replace(record, epoch=record.epoch + 1))
