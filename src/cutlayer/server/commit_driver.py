@@ -17,6 +17,7 @@ from cutlayer.commit.store import VersionStore
 from cutlayer.commit.version import Version
 from cutlayer.protocol.errors import CutlayerError, OutcomeUnknownError, UnavailableError
 from cutlayer.server.peers import PeerNetwork
+from cutlayer.server.stage_times import StageTimes
 
 TICK_SECONDS = 0.01
 READ_TIMEOUT_SECONDS = 2.0
@@ -41,6 +42,8 @@ class CommitDriver:
         self.version = machine.chain.version
         self.on_answer: Callable[[Answer], None] = lambda answer: None
         self.version_listeners: list[Callable[[Version, Version], None]] = []
+        self.stage_times = StageTimes()
+        self._proposed_at = 0.0
         self._store = store
         self._log = log
         self._peers = peers
@@ -174,13 +177,17 @@ class CommitDriver:
 
     async def _write(self, write: actions.Write) -> None:
         loop = asyncio.get_running_loop()
-        await loop.run_in_executor(self._disk_thread, self._store.write, write)
+        with self.stage_times.measure("fsync"):
+            await loop.run_in_executor(self._disk_thread, self._store.write, write)
         with self.update() as machine:
             machine.finish_write(write)
 
     async def _swap(self, swap: actions.Swap) -> None:
+        if swap.new.number > swap.expected.number:
+            self.stage_times.seconds["replicate"].append(time.monotonic() - self._proposed_at)
         try:
-            result = await self._log.compare_and_swap(swap.expected, swap.new)
+            with self.stage_times.measure("swap"):
+                result = await self._log.compare_and_swap(swap.expected, swap.new)
         except OutcomeUnknownError:
             result = None
         with self.update() as machine:
@@ -188,6 +195,8 @@ class CommitDriver:
 
     async def _merge(self, merge: actions.RunMerge) -> None:
         loop = asyncio.get_running_loop()
-        result = await loop.run_in_executor(self._merge_thread, merge.compute)
+        with self.stage_times.measure("merge"):
+            result = await loop.run_in_executor(self._merge_thread, merge.compute)
+        self._proposed_at = time.monotonic()
         with self.update() as machine:
             machine.finish_merge(merge, result)

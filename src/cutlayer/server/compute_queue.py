@@ -74,7 +74,8 @@ class ComputeQueue:
             try:
                 slot, replay = self._slots[slot_index], draw_replay_batch(row_count)
                 train = partial(self._replica.train, batch, label_counts, slot, replay)
-                output = await self._run(row_count, train, is_training=True)
+                with self._link.stage_times.measure("compute"):
+                    output = await self._run(row_count, train, is_training=True)
                 request.raise_if_failed()
             except BaseException:
                 self._free_slots.append(slot_index)
@@ -145,11 +146,12 @@ class ComputeQueue:
 
     @contextlib.asynccontextmanager
     async def _take_turn(self, row_count: int) -> AsyncIterator[None]:
-        if self._is_taken:
-            turn = asyncio.get_running_loop().create_future()
-            due_at = time.monotonic() + row_count * (self._seconds_per_row or 0.0)
-            heapq.heappush(self._waiting, (due_at, next(self._arrivals), turn))
-            await turn
+        with self._link.stage_times.measure("queue"):
+            if self._is_taken:
+                turn = asyncio.get_running_loop().create_future()
+                due_at = time.monotonic() + row_count * (self._seconds_per_row or 0.0)
+                heapq.heappush(self._waiting, (due_at, next(self._arrivals), turn))
+                await turn
         self._is_taken = True
         try:
             yield

@@ -87,9 +87,10 @@ class HttpApi:
         with self._reserve_upload(identity.name) as upload, self._open_request() as pending:
             progress = asyncio.create_task(_report_progress(reply, upload))
             try:
-                batch = decode_batch(
-                    await self._read_body(request, upload), self._settings, labeled=step_id > 0
-                )
+                with self._link.stage_times.measure("upload"):
+                    batch = decode_batch(
+                        await self._read_body(request, upload), self._settings, labeled=step_id > 0
+                    )
                 receipt = request.headers.get(api.RECEIPT_HEADER, "")
                 self._link.send(
                     messages.AdmissionRequest(
@@ -111,7 +112,9 @@ class HttpApi:
     async def _answer_batch(
         self, pending: PendingRequest, client: str, step_id: int, batch: Batch, reply: PlainReply
     ) -> api.BatchResult:
-        admitted = await pending.receive(messages.Admitted)
+        measure = self._link.stage_times.measure
+        with measure("admission"):
+            admitted = await pending.receive(messages.Admitted)
         entry, row_count, loss = admitted.entry, len(batch.activations), 0.0
         if admitted.is_new:
             try:
@@ -124,9 +127,12 @@ class HttpApi:
                 self._link.send(messages.Abandoned(pending.request_id))
                 raise
             loss = output.loss
-            await reply.send_tensors(encode_tensor("gradient", output.gradient, batch.wire_format))
-            del output
-            version = await pending.receive(messages.NewVersion)
+            with measure("commit"):
+                with measure("download"):
+                    gradient = encode_tensor("gradient", output.gradient, batch.wire_format)
+                    await reply.send_tensors(gradient)
+                del output, gradient
+                version = await pending.receive(messages.NewVersion)
             entry = record_step(entry, step, version.batch_count)
             self._cache.add_committed_step(client, batch, entry)
         elif step_id:

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import functools
+import itertools
 import secrets
 import socket
 import time
@@ -158,7 +159,10 @@ class Node:
             self._tasks.create_task(self._answer_control_request(worker, message))
         elif isinstance(message, CacheMessage):
             self.on_cache_message(worker, message.payload)
-        elif not isinstance(message, Alive):
+        elif isinstance(message, Alive):
+            worker.request_count = message.request_count
+            self.driver.stage_times.add_all(message.stage_seconds)
+        else:
             self._steps.handle_message(worker, message)
 
     async def _answer_control_request(self, worker: WorkerHandle, request: ControlRequest) -> None:
@@ -173,7 +177,9 @@ class Node:
 
     async def _update_gauges(self) -> None:
         router = self._steps.router
-        while True:
+        for iteration in itertools.count():
+            if iteration % 10 == 0:
+                self.gauges.update(self.driver.stage_times.summarize())
             self.gauges["load"] = router.load
             self.gauges["workers"] = 0 if self._steps.is_draining else len(self.pool.responsive)
             started_at, sent_bytes = time.monotonic(), self.peers.sent_bytes

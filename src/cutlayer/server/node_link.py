@@ -6,6 +6,7 @@ from collections.abc import Callable
 from typing import TypeVar
 
 from cutlayer.server.channel import Channel
+from cutlayer.server.stage_times import StageTimes
 from cutlayer.server.worker_messages import (
     Admitted,
     CacheMessage,
@@ -48,6 +49,7 @@ class NodeLink:
         self.version: NewVersion
         self.on_cache_message: Callable[[bytes], None] = lambda payload: None
         self.on_step_end: Callable[[int], None] = lambda request_id: None
+        self.stage_times = StageTimes()
         self._channel = channel
         self._request_ids = itertools.count(first_request_id)
         self._requests: dict[int, PendingRequest] = {}

@@ -83,7 +83,7 @@ class Worker:
             if busy_since is not None and time.monotonic() - busy_since > MAX_COMPUTE_SECONDS:
                 logger.error("one batch took more than %d s; exiting", MAX_COMPUTE_SECONDS)
                 os._exit(1)
-            self._link.send(Alive(self._api.request_count))
+            self._link.send(Alive(self._api.request_count, self._link.stage_times.take_all()))
             await asyncio.sleep(ALIVE_SECONDS)
 
     def _take_connection(self) -> None:

@@ -28,6 +28,7 @@ class Alive(_Message, frozen=True):
     """Sent five times a second by a worker that is ready."""
 
     request_count: int
+    stage_seconds: dict[str, list[float]]
 
 
 class AdmissionRequest(_Message, frozen=True):

@@ -17,7 +17,7 @@ from cutlayer.protocol.errors import ConfigurationError
 from cutlayer.server import shared_memory
 from cutlayer.server.channel import Channel
 from cutlayer.server.processes import start_child, stop_child
-from cutlayer.server.worker_messages import Alive, ToNode, WorkerOptions
+from cutlayer.server.worker_messages import ToNode, WorkerOptions
 from cutlayer.tail.model import FlatArray, Layout
 
 STALL_SECONDS = 1.0
@@ -144,10 +144,7 @@ class WorkerPool:
             self._has_started = True
             self.workers[worker.serial] = worker
             self.on_start(worker)
-        if isinstance(message, Alive):
-            worker.request_count = message.request_count
-        else:
-            self.on_message(worker, message)
+        self.on_message(worker, message)
 
     async def _detect_stalls(self) -> None:
         interval = STALL_SECONDS / 10
