@@ -66,8 +66,8 @@ def run_experiment(variant: str, seed: int, scale: float, settings: Overrides) -
                 curve.append(
                     {
                         "samples": snapshot.sample_count,
-                        "mean": losses.mean(),
-                        "worst": losses.max(),
+                        "mean": float(losses.mean()),
+                        "worst": float(losses.max()),
                         "norm": torch.nn.utils.get_total_norm(weights).item(),
                     }
                 )

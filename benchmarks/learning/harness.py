@@ -4,6 +4,7 @@ import asyncio
 import json
 import os
 import pickle
+import shutil
 import tempfile
 import time
 import tomllib
@@ -29,6 +30,7 @@ Overrides = Mapping[str, object]
 PEAK_MERGE_RATE: Overrides = {"merge.max_write_mib_per_second": 1.5}
 """Slows the merges of a small machine until each holds as many batches as at the peak load."""
 
+_MODEL_DIRECTORY = Path(__file__).parent
 _SNAPSHOT_GROWTH = 0.2
 
 
@@ -124,6 +126,7 @@ def start_harness(
         settings = {f"task.{key}": value for key, value in tables["task"].items()} | {**overrides}
         task_file = Path(directory) / "task.toml"
         task_file.write_text("".join(f"{k} = {json.dumps(v)}\n" for k, v in settings.items()))
+        shutil.copy(_MODEL_DIRECTORY / "paper_model.py", directory)
         with (
             LocalCluster(Path(directory), server_count, task_file, worker_count) as cluster,
             create_process_pool(_count_cores()) as pool,
@@ -160,7 +163,7 @@ def _train_group(
 def _score_group(
     content: bytes, task: Task, snapshots: Sequence[Snapshot], test_count: int
 ) -> dict[int, list[float]]:
-    build_tail = import_function("tail", task.task.tail, Path())
+    build_tail = import_function("tail", task.task.tail, _MODEL_DIRECTORY)
     tails: list[nn.Module] = [build_tail() for _ in snapshots]
     for tail, snapshot in zip(tails, snapshots, strict=True):
         tail.load_state_dict(safetensors.torch.load(snapshot.content))

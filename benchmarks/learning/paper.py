@@ -6,12 +6,12 @@ from statistics import fmean
 
 import numpy as np
 import torch
-from torch import nn
 from torch.nn import functional
 
 from benchmarks.learning.datasets import ALL_CLASSES, ClientData, Indices, find_class, load_fashion
 from benchmarks.learning.harness import Overrides, start_harness
 from benchmarks.learning.learner import Learner
+from benchmarks.learning.paper_model import build_head
 from benchmarks.learning.results import Result, create_command
 from cutlayer.reference.images import Samples
 
@@ -28,29 +28,9 @@ HELD_CLASSES = (
 )
 
 _TASK: Overrides = {
-    "task.tail": "benchmarks.learning.paper:build_tail",
+    "task.tail": "paper_model:build_tail",
     "task.activation_shape": (32, 14, 14),
 }
-
-
-def build_head() -> nn.Module:
-    return nn.Sequential(*_build_block(1, 16, 1, 0.2), *_build_block(16, 32, 2, 0.2))
-
-
-def build_tail() -> nn.Module:
-    blocks = [_build_block(*widths, 2, 0.3) for widths in pairwise((32, 64, 128, 256, 512))]
-    return nn.Sequential(*blocks, nn.Flatten(), nn.Linear(512, len(ALL_CLASSES)))
-
-
-def _build_block(
-    input_channels: int, output_channels: int, stride: int, dropout: float
-) -> nn.Sequential:
-    return nn.Sequential(
-        nn.Conv2d(input_channels, output_channels, 3, stride, padding=1),
-        nn.BatchNorm2d(output_channels),
-        nn.ReLU(),
-        nn.Dropout(dropout),
-    )
 
 
 @dataclass(frozen=True)
