@@ -6,7 +6,7 @@ from pathlib import Path
 
 import click
 
-from cutlayer.client.enrolment import redeem_invitation
+from cutlayer.client.enrollment import redeem_invitation
 from cutlayer.client.state import StateDirectory
 from cutlayer.protocol.invitation import Invitation
 

@@ -18,7 +18,7 @@ from cutlayer.client.connection import (
     Request,
     decode_message,
 )
-from cutlayer.client.enrolment import redeem_invitation
+from cutlayer.client.enrollment import redeem_invitation
 from cutlayer.client.session import Session
 from cutlayer.client.state import StateDirectory
 from cutlayer.client.unresolved_steps import UnresolvedSteps
@@ -35,7 +35,7 @@ from cutlayer.protocol.tensors import (
     get_max_body_size,
 )
 
-_MAX_STEP_ID = 2**63 - 1
+_MAX_STEP_ID = 10**18 - 1
 _MAX_OUTPUTS_SIZE = 1 << 28
 
 Addresses = Mapping[int, ServerAddress | str] | Sequence[ServerAddress | str]

@@ -6,7 +6,7 @@ import datetime
 import pytest
 
 from cutlayer import AsyncClient, AuthenticationError, ConfigurationError, OutcomeUnknownError
-from cutlayer.client.enrolment import write_identity
+from cutlayer.client.enrollment import write_identity
 from cutlayer.client.state import StateDirectory
 from cutlayer.protocol import certificates
 from tests.client.mock_cluster import MockCluster
