@@ -25,10 +25,10 @@ def create_head_optimizer(head: nn.Module) -> torch.optim.Optimizer:
     return torch.optim.Adam(head.parameters(), lr=_INITIAL_LEARNING_RATE)
 
 
-def step_head_optimizer(optimizer: torch.optim.Optimizer, step: int) -> None:
-    """Apply the accumulated gradients at the learning rate of `step`, then clear them."""
+def step_head_optimizer(optimizer: torch.optim.Optimizer, step: int, scale: float = 1.0) -> None:
+    """Apply the gradients at `scale` times the learning rate of `step`, then clear them."""
     for group in optimizer.param_groups:
-        group["lr"] = compute_learning_rate(step)
+        group["lr"] = scale * compute_learning_rate(step)
     optimizer.step()
     optimizer.zero_grad()
 

@@ -1,0 +1,89 @@
+"""A head with a tail, on the servers or in a file: probabilities, accuracy and AUROC."""
+
+import statistics
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass
+from typing import Any
+
+import msgspec
+import torch
+from torch import Tensor, nn
+from torch.utils.data import DataLoader, Dataset
+from tqdm import tqdm
+
+from cutlayer.client.head_rules import adjust_logits
+from cutlayer.client.task_description import TaskDescription
+from cutlayer.protocol.errors import ConfigurationError
+
+
+class Evaluation(msgspec.Struct, frozen=True, omit_defaults=True):
+    """Accuracy for a single-label task, or AUROC for a multilabel one.
+
+    `auroc` is None for a finding that lacks a positive or a negative sample.
+    """
+
+    sample_count: int
+    accuracy: float | None = None
+    balanced_accuracy: float | None = None
+    auroc: dict[str, float | None] | None = None
+    mean_auroc: float | None = None
+
+
+@dataclass(frozen=True)
+class Classifier:
+    """Prediction changes neither the head nor the tail. `run_tail` returns raw logits."""
+
+    description: TaskDescription
+    head: nn.Module
+    run_tail: Callable[[Tensor], Tensor]
+    label_counts: Sequence[int]
+
+    def predict(self, images: Tensor) -> Tensor:
+        """Return each image's probability of each class or finding, as (N, class_count)."""
+        self.head.eval()
+        with torch.no_grad():
+            batches = images.split(self.description.default_batch_size)
+            logits = torch.cat([self.run_tail(run_head(self.head, batch)) for batch in batches])
+        if self.description.is_multilabel:
+            return logits.sigmoid()
+        balanced = not self.description.task.balance_labels
+        return adjust_logits(logits, self.label_counts, balanced=balanced).softmax(dim=1)
+
+    def predict_dataset(self, dataset: Dataset[Any]) -> tuple[Tensor, Tensor]:
+        """Return the probabilities and the labels of a dataset of (image, label) pairs."""
+        loader = DataLoader(dataset, batch_size=self.description.default_batch_size)
+        batches = tqdm(loader, "predicting", unit="batch", disable=None, delay=1)
+        results = [(self.predict(images), labels) for images, labels in batches]
+        if not results:
+            raise ConfigurationError("dataset is empty; there is nothing to predict")
+        probabilities, labels = zip(*results, strict=True)
+        return torch.cat(probabilities), torch.cat(labels)
+
+    def score(self, probabilities: Tensor, labels: Tensor) -> Evaluation:
+        """Compare `probabilities` with `labels`. Unknown findings (-1) are left out."""
+        if not self.description.is_multilabel:
+            is_correct = (probabilities.argmax(dim=1) == labels).double()
+            recalls = [is_correct[labels == label].mean().item() for label in labels.unique()]
+            return Evaluation(len(labels), is_correct.mean().item(), statistics.fmean(recalls))
+        auroc = {
+            name: _compute_auroc(probabilities[:, index], labels[:, index])
+            for index, name in enumerate(self.description.class_names)
+        }
+        defined = [value for value in auroc.values() if value is not None]
+        mean_auroc = statistics.fmean(defined) if defined else None
+        return Evaluation(len(labels), auroc=auroc, mean_auroc=mean_auroc)
+
+
+def run_head(head: nn.Module, images: Tensor) -> Tensor:
+    """Run `head` on the device that holds it, and return the activations on the CPU."""
+    activations: Tensor = head(images.to(next(head.parameters()).device))
+    return activations.cpu()
+
+
+def _compute_auroc(probabilities: Tensor, labels: Tensor) -> float | None:
+    from sklearn.metrics import roc_auc_score  # Importing scikit-learn takes a second.
+
+    is_known = labels >= 0
+    if len(labels[is_known].unique()) < 2:
+        return None
+    return float(roc_auc_score(labels[is_known], probabilities[is_known]))

@@ -1,0 +1,100 @@
+"""A model to keep: a head fine-tuned against an exported tail, stored with it in one file."""
+
+import logging
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+import msgspec
+import torch
+from torch import nn
+from torch.utils.data import DataLoader, Dataset
+from tqdm import tqdm
+
+from cutlayer.client.classifier import Classifier, run_head
+from cutlayer.client.head_rules import create_head_optimizer, step_head_optimizer
+from cutlayer.client.models import build_head, build_tail, load_weights
+from cutlayer.client.task_description import TaskDescription
+from cutlayer.client.tensor_file import read_tensor_file, write_tensor_file
+from cutlayer.protocol.errors import ConfigurationError
+from cutlayer.tail.losses import CrossEntropyLoss, MultilabelLoss
+
+_logger = logging.getLogger(__name__)
+
+
+class ModelHeader(msgspec.Struct, frozen=True):
+    """The header of a model file. `trained_ids` keeps trained samples out of evaluations."""
+
+    description: TaskDescription
+    label_counts: tuple[int, ...]
+    trained_ids: frozenset[int]
+
+
+@dataclass(frozen=True)
+class OfflineModel:
+    """A head and a frozen tail that predict without any server."""
+
+    header: ModelHeader
+    head: nn.Module
+    tail: nn.Module
+
+    @classmethod
+    def load(
+        cls, path: Path, head_function: str | None = None, tail_function: str | None = None
+    ) -> "OfflineModel":
+        """Read a model file. It holds no code: name the functions of models not built in."""
+        header, sections = read_tensor_file(path, ModelHeader)
+        head = build_head(header.description, head_function)
+        tail = build_tail(header.description, tail_function)
+        load_weights(head, sections.get("head", {}), "head", path)
+        load_weights(tail, sections.get("tail", {}), "tail", path)
+        return cls(header, head, tail)
+
+    def save(self, path: Path) -> None:
+        sections = {"head": self.head.state_dict(), "tail": self.tail.state_dict()}
+        write_tensor_file(path, self.header, sections)
+
+    def create_classifier(self) -> Classifier:
+        return Classifier(self.header.description, self.head, self.tail, self.header.label_counts)
+
+
+def finetune_head(
+    description: TaskDescription,
+    head: nn.Module,
+    tail: nn.Module,
+    dataset: Dataset[Any],
+    *,
+    epochs: int,
+    update_count: int = 0,
+) -> tuple[int, ...]:
+    """Train `head` against the frozen `tail` with the task's loss, and return the label counts.
+
+    `update_count` is how many updates the head has had; its learning rate continues from there.
+    """
+    task = description.task
+    loss = (
+        MultilabelLoss(task.balance_labels)
+        if description.is_multilabel
+        else CrossEntropyLoss(task.class_count, task.balance_labels)
+    )
+    loader = DataLoader(dataset, batch_size=description.default_batch_size, shuffle=True)
+    label_counts: tuple[int, ...] = ()
+    for _, labels in loader:
+        label_counts = loss.add_label_counts(label_counts, labels)
+    counts = torch.tensor(label_counts, dtype=torch.float32)
+    optimizer = create_head_optimizer(head.train())
+    tail.eval()
+    for epoch in range(1, epochs + 1):
+        loss_sum = 0.0
+        for images, labels in tqdm(loader, f"epoch {epoch}/{epochs}", unit="batch", disable=None):
+            batch_loss = loss.compute(tail(run_head(head, images)), labels, counts)
+            if not batch_loss.isfinite():
+                raise ConfigurationError(f"the loss is {batch_loss.item()}; export the tail again")
+            torch.autograd.backward(batch_loss)
+            update_count += 1
+            step_head_optimizer(
+                optimizer, update_count, description.clinic.head_learning_rate_scale
+            )
+            loss_sum += batch_loss.item()
+        _logger.info("epoch %d/%d: loss %.4f", epoch, epochs, loss_sum / len(loader))
+    return label_counts

@@ -1,0 +1,42 @@
+"""The CSV file of predictions."""
+
+import csv
+import io
+from collections.abc import Sequence
+from pathlib import Path
+
+from torch import Tensor
+
+from cutlayer.client.task_description import TaskDescription
+from cutlayer.protocol.files import write_atomically
+
+_FORMULA_PREFIXES = ("=", "+", "-", "@")
+_FINDING_THRESHOLD = 0.5
+
+
+def write_predictions(
+    path: Path, description: TaskDescription, image_names: Sequence[str], probabilities: Tensor
+) -> None:
+    """Write the columns `image`, `prediction`, and one probability per class or finding."""
+    class_names = description.class_names
+    output = io.StringIO()
+    writer = csv.writer(output, quoting=csv.QUOTE_NONNUMERIC)
+    writer.writerow(map(_escape_formula, ["image", "prediction", *class_names]))
+    for image_name, row in zip(image_names, probabilities.tolist(), strict=True):
+        if description.is_multilabel:
+            findings = zip(class_names, row, strict=True)
+            positives = [name for name, value in findings if value >= _FINDING_THRESHOLD]
+            prediction = "|".join(positives) or "No Finding"
+        else:
+            prediction = class_names[row.index(max(row))]
+        text_cells = map(_escape_formula, [image_name, prediction])
+        writer.writerow([*text_cells, *(round(value, 6) for value in row)])
+    text = output.getvalue()
+    # Excel reads UTF-8 only after a byte-order mark, which some other readers trip over.
+    encoding = "ascii" if text.isascii() else "utf-8-sig"
+    write_atomically(path, text.encode(encoding, errors="backslashreplace"))
+
+
+def _escape_formula(text: str) -> str:
+    """Prefix an apostrophe to text that a spreadsheet would evaluate."""
+    return f"'{text}" if text.lstrip().startswith(_FORMULA_PREFIXES) else text

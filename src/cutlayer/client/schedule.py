@@ -1,0 +1,85 @@
+"""Which samples come next: a pure function of the ledger's count of this client's samples.
+
+The ledger commits that count together with the last step ID, so the data position survives any
+crash of the clinic and any change of the batch size. See journal/resume.md.
+"""
+
+from collections import Counter
+from collections.abc import Iterable, Sequence
+
+import msgspec
+import xxhash
+
+
+
+class Position(msgspec.Struct, frozen=True):
+    """`epoch` epochs are complete, and `offset` samples of the next one's order are trained."""
+
+    epoch: int
+    offset: int
+
+
+class Schedule(msgspec.Struct, frozen=True):
+    """The order of training from the ledger's `first_sample_count` on, for one set of samples.
+
+    `skipped_ids` were trained in `first_epoch` under an earlier schedule. `retired_ids` were in
+    an earlier schedule and are not in this one.
+    """
+
+    sample_ids: frozenset[int]
+    first_sample_count: int = 0
+    first_epoch: int = 0
+    skipped_ids: frozenset[int] = frozenset()
+    retired_ids: frozenset[int] = frozenset()
+
+    def locate(self, sample_count: int) -> Position:
+        """Return the position when the ledger has counted `sample_count` samples."""
+        offset = max(0, sample_count - self.first_sample_count)
+        first_epoch_size = len(self.sample_ids - self.skipped_ids)
+        if offset < first_epoch_size:
+            return Position(self.first_epoch, offset)
+        epoch_count, offset = divmod(offset - first_epoch_size, len(self.sample_ids))
+        return Position(self.first_epoch + 1 + epoch_count, offset)
+
+    def compute_order(self, epoch: int) -> list[int]:
+        """Shuffle the IDs by a hash, which no library's random number generator can change."""
+        return sorted(
+            self.sample_ids - self._get_skipped_ids(epoch),
+            key=lambda sample_id: xxhash.xxh3_64_intdigest(sample_id.to_bytes(8), seed=epoch),
+        )
+
+    def continue_with(self, sample_ids: frozenset[int], sample_count: int) -> "Schedule":
+        """Return the schedule for `sample_ids` from `sample_count` on; itself if it still fits.
+
+        The current epoch goes on with the samples that it has not trained, new ones included.
+        """
+        if sample_ids == self.sample_ids and sample_count >= self.first_sample_count:
+            return self
+        position = self.locate(sample_count)
+        trained_ids = self.compute_order(position.epoch)[: position.offset]
+        return Schedule(
+            sample_ids,
+            sample_count,
+            position.epoch,
+            self._get_skipped_ids(position.epoch).union(trained_ids),
+            (self.retired_ids | self.sample_ids) - sample_ids,
+        )
+
+    def _get_skipped_ids(self, epoch: int) -> frozenset[int]:
+        return self.skipped_ids if epoch == self.first_epoch else frozenset()
+
+
+def compute_sample_ids(sample_keys: Iterable[str]) -> list[int]:
+    """Hash each key to a 63-bit ID. Equal keys get distinct IDs, by their order of appearance."""
+    occurrences: Counter[str] = Counter()
+    sample_ids = []
+    for key in sample_keys:
+        content = key.encode(errors="surrogatepass")
+        sample_ids.append(xxhash.xxh3_64_intdigest(content, seed=occurrences[key]) >> 1)
+        occurrences[key] += 1
+    return sample_ids
+
+
+def split_into_batches(indices: Sequence[int], batch_size: int) -> list[list[int]]:
+    """Cut `indices` into batches, of which only the last may be smaller."""
+    return [list(indices[i : i + batch_size]) for i in range(0, len(indices), batch_size)]

@@ -1,0 +1,39 @@
+"""What a clinic knows of the task. It is data from the servers, and never names code to import."""
+
+import msgspec
+
+from cutlayer.protocol.api import SessionReply
+from cutlayer.protocol.errors import ConfigurationError
+from cutlayer.protocol.task import ClinicSettings, TaskSettings
+
+_BATCH_SIZE = 32
+
+
+class TaskDescription(msgspec.Struct, frozen=True):
+    """The `[task]` and `[clinic]` tables of the task file."""
+
+    task: TaskSettings
+    clinic: ClinicSettings
+
+    @classmethod
+    def from_session(cls, session: SessionReply) -> "TaskDescription":
+        return cls(session.task, session.clinic)
+
+    @property
+    def class_names(self) -> tuple[str, ...]:
+        """The task's class names, or the indices as text if it has none."""
+        return self.task.class_names or tuple(map(str, range(self.task.class_count)))
+
+    @property
+    def default_batch_size(self) -> int:
+        return min(_BATCH_SIZE, self.task.max_batch_size)
+
+    @property
+    def is_multilabel(self) -> bool:
+        """Raises ConfigurationError for a custom loss, whose labels could mean anything."""
+        if self.task.loss not in ("cross_entropy", "multilabel"):
+            raise ConfigurationError(
+                f"the task has the custom loss {self.task.loss!r}, so the meaning of its labels "
+                "and outputs is unknown; use Trainer.train and Client.predict from Python"
+            )
+        return self.task.loss == "multilabel"

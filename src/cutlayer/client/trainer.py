@@ -1,0 +1,175 @@
+"""Resumable training of a clinic's head on any PyTorch dataset."""
+
+import logging
+import time
+from collections.abc import Sequence, Sized
+from typing import Any, cast
+
+import msgspec
+from torch import Tensor, nn
+from torch.utils.data import DataLoader, Dataset
+from tqdm import tqdm
+
+from cutlayer.client.checkpoint import Checkpoint, CheckpointStore
+from cutlayer.client.classifier import Classifier, Evaluation, run_head
+from cutlayer.client.client import Client
+from cutlayer.client.head_rules import create_head_optimizer, step_head_optimizer
+from cutlayer.client.models import build_head
+from cutlayer.client.schedule import Schedule, compute_sample_ids, split_into_batches
+from cutlayer.client.task_description import TaskDescription
+from cutlayer.protocol.errors import ConfigurationError, StepConflictError
+
+CHECKPOINT_INTERVAL_SECONDS = 2.0
+
+_logger = logging.getLogger(__name__)
+
+
+class TrainingSummary(msgspec.Struct):
+    """What one call trained. `loss` is the mean over its part of the last epoch."""
+
+    completed_epochs: int = 0
+    last_step_id: int = 0
+    trained_steps: int = 0
+    trained_samples: int = 0
+    loss: float | None = None
+
+
+class Trainer:
+    """Trains `head` (default: the task's built-in head) through `client`.
+
+    If the client's state directory has a checkpoint, it replaces the weights of `head`.
+    """
+
+    def __init__(self, client: Client, head: nn.Module | None = None) -> None:
+        self._client = client
+        self._store = CheckpointStore(client.state_directory)
+        self._description = TaskDescription.from_session(client.get_session())
+        self.head = build_head(self._description) if head is None else head
+        self._optimizer = create_head_optimizer(self.head)
+        self._checkpoint = Checkpoint(self._description, step_id=0, update_count=0)
+        self._saved_at = 0.0
+        self._load_checkpoint()
+
+    def train(
+        self,
+        dataset: Dataset[Any],
+        epochs: int,
+        *,
+        batch_size: int | None = None,
+        sample_keys: Sequence[str] | None = None,
+        worker_count: int = 0,
+    ) -> TrainingSummary:
+        """Train on (image, label) pairs until `epochs` epochs are complete, earlier runs included.
+
+        It waits out any outage. After a crash, the next call continues where the servers' ledger
+        says, so no sample is trained twice in an epoch. `sample_keys` name the samples (default:
+        their indices); pass them if rows can be inserted, removed or reordered between runs.
+        `worker_count` is the DataLoader's number of processes.
+        """
+        size = len(cast(Sized, dataset))
+        if batch_size is None:
+            batch_size = self._description.default_batch_size
+        self._check_arguments(size, batch_size, sample_keys)
+        sample_ids = compute_sample_ids(sample_keys or map(str, range(size)))
+        summary = TrainingSummary()
+        with self._store.lock():
+            if self._store.read_checkpoint() != self._checkpoint:
+                self._load_checkpoint()
+            # A schedule is confirmed by its first acknowledged step. Until then, a step that a
+            # crashed run left in flight can still commit, and it followed the previous schedule.
+            confirmed = self._store.read_schedule() or Schedule(frozenset(sample_ids))
+            try:
+                while True:
+                    step_count = summary.trained_steps
+                    schedule, batches = self._plan_epoch(confirmed, sample_ids, batch_size, summary)
+                    if summary.completed_epochs >= epochs:
+                        return summary
+                    self._store.save_schedule(schedule)
+                    loader = DataLoader(dataset, batch_sampler=batches, num_workers=worker_count)
+                    self._train_epoch(loader, f"{summary.completed_epochs + 1}/{epochs}", summary)
+                    if summary.trained_steps > step_count:
+                        confirmed = schedule
+            finally:
+                if summary.trained_steps:
+                    self._save_checkpoint()
+
+    def predict(self, images: Tensor) -> Tensor:
+        """Return class or finding probabilities, as (N, class_count). It trains nothing."""
+        return self.create_classifier().predict(images)
+
+    def evaluate(self, dataset: Dataset[Any]) -> Evaluation:
+        """Score the head with the latest tail on (image, label) pairs. It trains nothing."""
+        classifier = self.create_classifier()
+        return classifier.score(*classifier.predict_dataset(dataset))
+
+    def create_classifier(self) -> Classifier:
+        """Pair the head with the servers' tail, for many predictions."""
+        label_counts = self._client.get_session().label_counts
+        return Classifier(self._description, self.head, self._client.predict, label_counts)
+
+    def _check_arguments(self, size: int, batch_size: int, keys: Sequence[str] | None) -> None:
+        if size == 0:
+            raise ConfigurationError("dataset is empty; there is nothing to train on")
+        if keys is not None and len(keys) != size:
+            raise ConfigurationError(f"sample_keys has {len(keys)} keys; dataset has {size} rows")
+        if not 1 <= batch_size <= (limit := self._description.task.max_batch_size):
+            raise ConfigurationError(f"batch_size is {batch_size}; the task allows 1 to {limit}")
+
+    def _plan_epoch(
+        self, previous: Schedule, sample_ids: list[int], batch_size: int, summary: TrainingSummary
+    ) -> tuple[Schedule, list[list[int]]]:
+        """Read the ledger into `summary`, and return the batches that the current epoch lacks."""
+        session = self._client.get_session()
+        if not summary.trained_steps and session.last_step_id > self._checkpoint.step_id:
+            _logger.warning(
+                "the head's checkpoint is from step %d, and the servers have applied step %d; "
+                "the batches in between are not sent again",
+                self._checkpoint.step_id,
+                session.last_step_id,
+            )
+        schedule = previous.continue_with(frozenset(sample_ids), session.sample_count)
+        position = schedule.locate(session.sample_count)
+        summary.completed_epochs, summary.last_step_id = position.epoch, session.last_step_id
+        index_by_id = {sample_id: index for index, sample_id in enumerate(sample_ids)}
+        remaining_ids = schedule.compute_order(position.epoch)[position.offset :]
+        indices = [index_by_id[sample_id] for sample_id in remaining_ids]
+        return schedule, split_into_batches(indices, batch_size)
+
+    def _train_epoch(self, loader: DataLoader[Any], title: str, summary: TrainingSummary) -> None:
+        """Train `loader`'s batches. Return early if the ledger may have moved in another way."""
+        self.head.train()
+        loss_sum, row_count = 0.0, 0
+        with tqdm(loader, f"epoch {title}", unit="batch", disable=None) as progress:
+            for images, labels in progress:
+                activations = run_head(self.head, images)
+                try:
+                    result = self._client.train_step(
+                        activations, labels, step_id=summary.last_step_id + 1
+                    )
+                except StepConflictError:
+                    return
+                activations.backward(result.gradient)
+                self._update_head(result.step_id)
+                loss_sum, row_count = loss_sum + result.loss * len(labels), row_count + len(labels)
+                summary.last_step_id, summary.loss = result.step_id, loss_sum / row_count
+                summary.trained_steps += 1
+                summary.trained_samples += len(labels)
+                progress.set_postfix(loss=summary.loss, refresh=False)
+                if result.duplicate:
+                    return
+        _logger.info("epoch %s: loss %.4f on %d samples", title, summary.loss, row_count)
+
+    def _update_head(self, step_id: int) -> None:
+        update_count = self._checkpoint.update_count + 1
+        scale = self._description.clinic.head_learning_rate_scale
+        step_head_optimizer(self._optimizer, update_count, scale)
+        self._checkpoint = Checkpoint(self._description, step_id, update_count)
+        if time.monotonic() - self._saved_at >= CHECKPOINT_INTERVAL_SECONDS:
+            self._save_checkpoint()
+
+    def _load_checkpoint(self) -> None:
+        self._checkpoint = self._store.load_head(self.head, self._optimizer) or self._checkpoint
+
+    def _save_checkpoint(self) -> None:
+        self._store.save_head(self._checkpoint, self.head, self._optimizer)
+        self._saved_at = time.monotonic()
