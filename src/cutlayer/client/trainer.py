@@ -137,7 +137,7 @@ class Trainer:
 
     def _train_epoch(self, loader: DataLoader[Any], title: str, summary: TrainingSummary) -> None:
         """Train `loader`'s batches. Return early if the ledger may have moved in another way."""
-        self.head.train()
+        self.head.train().zero_grad()
         loss_sum, row_count = 0.0, 0
         with tqdm(loader, f"epoch {title}", unit="batch", disable=None) as progress:
             for images, labels in progress:

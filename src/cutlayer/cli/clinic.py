@@ -1,0 +1,159 @@
+"""The commands that train a clinic's head: `train` and `finetune`."""
+
+from pathlib import Path
+
+import click
+import msgspec
+
+from cutlayer.cli import clinic_input
+from cutlayer.cli.clinic_input import EXISTING_FILE, DatasetSource
+from cutlayer.client.checkpoint import CheckpointStore
+from cutlayer.client.client import Client
+from cutlayer.client.models import build_head, build_tail, load_weights
+from cutlayer.client.offline_model import ModelHeader, OfflineModel, finetune_head
+from cutlayer.client.scans.dataset import ScanDataset
+from cutlayer.client.scans.preview import render_preview
+from cutlayer.client.scans.samples import split_by_patient
+from cutlayer.client.schedule import compute_sample_ids
+from cutlayer.client.task_description import TaskDescription
+from cutlayer.client.tensor_file import read_safetensors
+from cutlayer.client.trainer import Trainer
+from cutlayer.protocol.files import write_atomically
+
+_BYTES_PER_MEGABIT = 125_000
+
+
+@click.command("train")
+@clinic_input.state_option(required=True)
+@clinic_input.dataset_options
+@click.option(
+    "--epochs",
+    type=click.IntRange(1),
+    default=10,
+    show_default=True,
+    help="Passes over the images in total, earlier runs included.",
+)
+@click.option("--batch-size", type=click.IntRange(1), help="[default: 32]")
+@clinic_input.holdout_option
+@click.option("--max-mbit", type=click.FloatRange(0.01, 1e6), help="A bandwidth cap in Mbit/s.")
+@clinic_input.head_option
+@click.option("--head-weights", type=EXISTING_FILE, help="A new head's weights, as safetensors.")
+@click.option("--check", is_flag=True, help="Train nothing: count the samples, write a preview.")
+@clinic_input.json_option
+@clinic_input.show_log()
+def train_command(
+    state: Path,
+    source: DatasetSource,
+    epochs: int,
+    batch_size: int | None,
+    holdout: float,
+    max_mbit: float | None,
+    head: str | None,
+    head_weights: Path | None,
+    check: bool,
+    as_json: bool,
+) -> None:
+    """Train on a directory of scans and a label file. Run it again to resume."""
+    if check:
+        _check_dataset(state, source, holdout, as_json)
+        return
+    with Client(state, max_bytes_per_second=max_mbit and max_mbit * _BYTES_PER_MEGABIT) as client:
+        description = TaskDescription.from_session(client.get_session())
+        head_module = build_head(description, head)
+        if head_weights:
+            load_weights(head_module, read_safetensors(head_weights)[1], "head", head_weights)
+        trainer = Trainer(client, head_module)
+        with source.open(state, description) as (inventory, cache):
+            source.require_samples(inventory)
+            samples, held_out = split_by_patient(inventory.samples, holdout)
+            click.echo(f"{len(samples)} training images, {len(held_out)} held out", err=True)
+            summary = trainer.train(
+                ScanDataset(samples, cache, description.clinic),
+                epochs,
+                batch_size=batch_size,
+                sample_keys=[sample.key for sample in samples],
+            )
+    if as_json:
+        clinic_input.print_report(msgspec.to_builtins(summary), as_json)
+    else:
+        click.echo(
+            f"Trained {summary.trained_samples} samples in {summary.trained_steps} steps. "
+            f"Epoch {summary.completed_epochs} is complete; to train more, pass "
+            f"--epochs {summary.completed_epochs + 1} or higher."
+        )
+
+
+@click.command("finetune")
+@clinic_input.state_option(required=True)
+@clinic_input.dataset_options
+@click.option(
+    "--tail-weights", type=EXISTING_FILE, required=True, help="The file from `cutlayer export`."
+)
+@clinic_input.output_option("--output", required=True, help="The model file to write.")
+@click.option("--epochs", type=click.IntRange(0), default=2, show_default=True)
+@clinic_input.holdout_option
+@clinic_input.head_option
+@clinic_input.tail_option
+@clinic_input.show_log()
+def finetune_command(
+    state: Path,
+    source: DatasetSource,
+    tail_weights: Path,
+    output: Path,
+    epochs: int,
+    holdout: float,
+    head: str | None,
+    tail: str | None,
+) -> None:
+    """Fit a copy of the head to an exported tail, and save both for offline use."""
+    clinic_input.refuse_overwrite(output, source.labels, tail_weights)
+    description = _load_description(state)
+    head_module, tail_module = build_head(description, head), build_tail(description, tail)
+    load_weights(tail_module, read_safetensors(tail_weights)[1], "tail", tail_weights)
+    store = CheckpointStore(state)
+    checkpoint = store.load_head(head_module)
+    with source.open(state, description) as (inventory, cache):
+        source.require_samples(inventory)
+        samples, _ = split_by_patient(inventory.samples, holdout)
+        label_counts = finetune_head(
+            description,
+            head_module,
+            tail_module,
+            ScanDataset(samples, cache, description.clinic),
+            epochs=epochs,
+            update_count=checkpoint.update_count if checkpoint else 0,
+        )
+    trained_ids = store.read_trained_ids().union(compute_sample_ids(s.key for s in samples))
+    header = ModelHeader(description, label_counts, trained_ids)
+    OfflineModel(header, head_module, tail_module).save(output)
+    click.echo(f"Wrote {output}. Pass it to `evaluate` or `predict` as --model.")
+
+
+def _load_description(state: Path) -> TaskDescription:
+    """Return the task as the checkpoint has it; only a clinic that never trained needs a server."""
+    if checkpoint := CheckpointStore(state).read_checkpoint():
+        return checkpoint.description
+    with clinic_input.connect(state) as (_, session):
+        return TaskDescription.from_session(session)
+
+
+def _check_dataset(state: Path, source: DatasetSource, holdout: float, as_json: bool) -> None:
+    description = _load_description(state)
+    preview_path = state / "preview.png"
+    with source.open(state, description) as (inventory, cache):
+        if inventory.samples:
+            preview = render_preview(inventory.samples, cache, description.class_names)
+            write_atomically(preview_path, preview)
+    training, held_out = split_by_patient(inventory.samples, holdout)
+    report = {
+        "usable_samples": len(inventory.samples),
+        "training_samples": len(training),
+        "holdout_samples": len(held_out),
+        "patients": len({sample.group for sample in inventory.samples}),
+        "class_counts": inventory.count_classes(description.class_names),
+        "skipped": inventory.count_skipped(),
+        "preview": str(preview_path) if inventory.samples else None,
+    }
+    details = {"problems": inventory.problems, "notes": inventory.notes}
+    clinic_input.print_report(report | details if as_json else report, as_json)
+    source.require_samples(inventory)

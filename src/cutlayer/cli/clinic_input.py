@@ -1,0 +1,199 @@
+"""The options and the input report that the clinic's commands share."""
+
+import contextlib
+import functools
+import json
+import logging
+from collections import Counter
+from collections.abc import Callable, Iterator, Mapping
+from dataclasses import dataclass, fields
+from pathlib import Path
+from typing import Any
+
+import click
+import msgspec
+from tqdm.contrib.logging import logging_redirect_tqdm
+
+from cutlayer.client.client import Client
+from cutlayer.client.scans.image_cache import ImageCache
+from cutlayer.client.scans.image_directory import ImageDirectory
+from cutlayer.client.scans.labels import POLICIES, LabelOptions, read_labels
+from cutlayer.client.scans.samples import Inventory, collect_samples
+from cutlayer.client.task_description import TaskDescription
+from cutlayer.protocol.api import SessionReply
+from cutlayer.protocol.errors import OutcomeUnknownError, UnavailableError
+
+Command = Callable[..., None]
+
+EXISTING_DIRECTORY = click.Path(exists=True, file_okay=False, path_type=Path)
+EXISTING_FILE = click.Path(exists=True, dir_okay=False, path_type=Path)
+
+_MAX_PROBLEMS_PER_REASON = 10
+_SESSION_TIMEOUT_SECONDS = 15.0
+
+
+def _check_output_file(_: click.Context, __: click.Parameter, path: Path | None) -> Path | None:
+    if path and not path.parent.is_dir():
+        raise click.BadParameter(f"the directory {path.parent} does not exist")
+    return path
+
+
+def _parse_aliases(_: click.Context, __: click.Parameter, pairs: tuple[str, ...]) -> dict[str, str]:
+    for pair in pairs:
+        if "=" not in pair:
+            raise click.BadParameter(f"{pair!r} is not of the form NAME=CLASS")
+    return dict(pair.rsplit("=", 1) for pair in pairs)
+
+
+output_option = functools.partial(
+    click.option, type=click.Path(dir_okay=False, path_type=Path), callback=_check_output_file
+)
+state_option = functools.partial(
+    click.option, "--state", type=EXISTING_DIRECTORY, help="The directory that `join` wrote."
+)
+images_option = click.option(
+    "--images", type=EXISTING_DIRECTORY, required=True, help="DICOM, PNG or JPEG files."
+)
+head_option = click.option(
+    "--head", metavar="FILE.py:FUNCTION", help="Your own head, instead of the task's built-in one."
+)
+tail_option = click.option(
+    "--tail", metavar="FILE.py:FUNCTION", help="Builds the tail, if it is not a built-in one."
+)
+holdout_option = click.option(
+    "--holdout",
+    type=click.FloatRange(0, 0.9),
+    default=0.1,
+    show_default=True,
+    help="The fraction of the patients that is kept out of training, for `evaluate`.",
+)
+json_option = click.option("--json", "as_json", is_flag=True, help="Print the result as JSON.")
+
+_DATASET_OPTIONS = (
+    images_option,
+    click.option("--labels", type=EXISTING_FILE, required=True, help="A CSV or XLSX file."),
+    click.option("--image-column", metavar="HEADER", help="[default: image]"),
+    click.option("--label-column", metavar="HEADER", help="[default: label, or one per finding]"),
+    click.option("--patient-column", metavar="HEADER", help="[default: patient, if present]"),
+    click.option("--sheet", metavar="NAME", help="The sheet to read, if several have labels."),
+    click.option(
+        "--blank",
+        type=click.Choice(["negative", "unknown"]),
+        default=LabelOptions.blank,
+        show_default=True,
+        help="What an empty cell in a finding's column means.",
+    ),
+    click.option(
+        "--uncertain",
+        type=click.Choice(list(POLICIES)),
+        default=LabelOptions.uncertain,
+        show_default=True,
+        help="What -1 in a finding's column means.",
+    ),
+    click.option(
+        "--alias",
+        "aliases",
+        metavar="NAME=CLASS",
+        multiple=True,
+        callback=_parse_aliases,
+        help="Read NAME as the task's CLASS; NAME= ignores a finding. Repeatable.",
+    ),
+)
+
+
+@dataclass(frozen=True)
+class DatasetSource:
+    """The values of `dataset_options`."""
+
+    images: Path
+    labels: Path
+    label_options: LabelOptions
+
+    @contextlib.contextmanager
+    def open(
+        self, state: Path, description: TaskDescription
+    ) -> Iterator[tuple[Inventory, ImageCache]]:
+        """Read the labels, bring the image cache up to date, and report what is skipped."""
+        label_file = read_labels(
+            self.labels, description.class_names, description.is_multilabel, self.label_options
+        )
+        cache = ImageCache(state / "image-cache", description.clinic.image_size)
+        with contextlib.closing(cache):
+            inventory = collect_samples(label_file, ImageDirectory(self.images), cache)
+            _report_problems(inventory)
+            yield inventory, cache
+
+    def require_samples(self, inventory: Inventory) -> None:
+        if not inventory.samples:
+            raise click.ClickException(
+                f"no row of {self.labels} has a valid label and a readable image in {self.images}"
+            )
+
+
+def dataset_options(command: Command) -> Command:
+    """Add the options that name a dataset, and pass them to `command` as `source`."""
+
+    @functools.wraps(command)
+    def run_command(images: Path, labels: Path, **options: Any) -> None:
+        label_options = {field.name: options.pop(field.name) for field in fields(LabelOptions)}
+        command(source=DatasetSource(images, labels, LabelOptions(**label_options)), **options)
+
+    decorated: Command = run_command
+    for option in reversed(_DATASET_OPTIONS):
+        decorated = option(decorated)
+    return decorated
+
+
+@contextlib.contextmanager
+def show_log() -> Iterator[None]:
+    """Print the library's messages to standard error, above any progress bar."""
+    logger = logging.getLogger("cutlayer.client")
+    logger.setLevel(logging.INFO)
+    with logging_redirect_tqdm([logger]):
+        yield
+
+
+@contextlib.contextmanager
+def connect(state: Path) -> Iterator[tuple[Client, SessionReply]]:
+    """Open a session for a command that should fail, not wait, when no server is available."""
+    with Client(state) as client:
+        try:
+            session = client.get_session(timeout=_SESSION_TIMEOUT_SECONDS)
+        except (UnavailableError, OutcomeUnknownError) as error:
+            raise click.ClickException(f"{error}; run `cutlayer doctor --state {state}`") from error
+        yield client, session
+
+
+def refuse_overwrite(output: Path | None, *inputs: Path | None) -> None:
+    """Stop a command whose --output is one of its input files."""
+    if output and output.exists() and any(path and output.samefile(path) for path in inputs):
+        raise click.UsageError(f"--output {output} is an input of this command; name another file")
+
+
+def print_report(report: Mapping[str, object], as_json: bool, indent: str = "") -> None:
+    """Print `report` as JSON, or as indented lines."""
+    if as_json:
+        click.echo(json.dumps(msgspec.to_builtins(report)))
+        return
+    for key, value in report.items():
+        if isinstance(value, Mapping) and value:
+            click.echo(f"{indent}{key}:")
+            print_report(value, as_json, indent + "  ")
+        else:
+            text = f"{value:.4f}" if isinstance(value, float) else value
+            click.echo(f"{indent}{key}: {'none' if value in (None, {}) else text}")
+
+
+def _report_problems(inventory: Inventory) -> None:
+    counts: Counter[str] = Counter()
+    for problem in inventory.problems:
+        counts[problem.reason] += 1
+        if counts[problem.reason] <= _MAX_PROBLEMS_PER_REASON:
+            click.echo(f"skipped row {problem.row}: {problem.message}", err=True)
+    if max(counts.values(), default=0) > _MAX_PROBLEMS_PER_REASON:
+        click.echo(
+            f"{counts.total()} rows are skipped; `cutlayer train --check --json` lists them all",
+            err=True,
+        )
+    for note in inventory.notes:
+        click.echo(note, err=True)

@@ -1,0 +1,141 @@
+"""The commands that use a trained head: `evaluate` and `predict`. They train nothing."""
+
+import contextlib
+import itertools
+from collections import Counter
+from collections.abc import Iterator
+from pathlib import Path
+
+import click
+import msgspec
+import torch
+
+from cutlayer.cli import clinic_input
+from cutlayer.cli.clinic_input import EXISTING_FILE, DatasetSource
+from cutlayer.client.checkpoint import CheckpointStore
+from cutlayer.client.classifier import Classifier
+from cutlayer.client.models import build_head
+from cutlayer.client.offline_model import OfflineModel
+from cutlayer.client.prediction_file import write_predictions
+from cutlayer.client.scans.dataset import ScanDataset, preprocess_pixels
+from cutlayer.client.scans.decoder_pool import decode_images
+from cutlayer.client.scans.image_directory import ImageDirectory
+from cutlayer.client.scans.images import DecodeFailure
+from cutlayer.client.schedule import compute_sample_ids
+from cutlayer.client.task_description import TaskDescription
+
+model_option = click.option(
+    "--model", type=EXISTING_FILE, help="Work offline, with the file from `finetune`."
+)
+
+
+@click.command("evaluate")
+@clinic_input.state_option(required=True)
+@clinic_input.dataset_options
+@click.option("--all", "includes_trained", is_flag=True, help="Include the training patients.")
+@clinic_input.output_option("--output", help="Also write the predictions to this CSV file.")
+@model_option
+@clinic_input.head_option
+@clinic_input.tail_option
+@clinic_input.json_option
+@clinic_input.show_log()
+def evaluate_command(
+    state: Path,
+    source: DatasetSource,
+    includes_trained: bool,
+    output: Path | None,
+    model: Path | None,
+    head: str | None,
+    tail: str | None,
+    as_json: bool,
+) -> None:
+    """Print accuracy, or AUROC per finding, on the patients that were never trained on."""
+    clinic_input.refuse_overwrite(output, source.labels, model)
+    with (
+        _open_classifier(state, model, head, tail) as (classifier, trained_ids),
+        source.open(state, classifier.description) as (inventory, cache),
+    ):
+        source.require_samples(inventory)
+        samples = inventory.samples
+        if not includes_trained:
+            is_trained = (i in trained_ids for i in compute_sample_ids(s.key for s in samples))
+            trained_groups = {sample.group for sample in itertools.compress(samples, is_trained)}
+            samples = [sample for sample in samples if sample.group not in trained_groups]
+        if not samples:
+            raise click.ClickException(
+                f"every patient in {source.labels} was trained on; pass other --labels, or --all"
+            )
+        dataset = ScanDataset(samples, cache, classifier.description.clinic)
+        probabilities, labels = classifier.predict_dataset(dataset)
+    if output:
+        names = [sample.name for sample in samples]
+        write_predictions(output, classifier.description, names, probabilities)
+    clinic_input.print_report(msgspec.to_builtins(classifier.score(probabilities, labels)), as_json)
+
+
+@click.command("predict")
+@clinic_input.state_option()
+@clinic_input.images_option
+@clinic_input.output_option("--output", required=True, help="The CSV file to write.")
+@model_option
+@clinic_input.head_option
+@clinic_input.tail_option
+@clinic_input.json_option
+@clinic_input.show_log()
+def predict_command(
+    state: Path | None,
+    images: Path,
+    output: Path,
+    model: Path | None,
+    head: str | None,
+    tail: str | None,
+    as_json: bool,
+) -> None:
+    """Write the predictions for every image in a directory to a CSV file."""
+    clinic_input.refuse_overwrite(output, model)
+    paths = ImageDirectory(images).paths
+    names: list[str] = []
+    skipped: Counter[str] = Counter()
+
+    def generate_inputs(description: TaskDescription) -> Iterator[torch.Tensor]:
+        results = decode_images(list(paths.values()), description.clinic.image_size)
+        for name, result in zip(paths, results, strict=True):
+            if isinstance(result, DecodeFailure):
+                click.echo(f"skipped {name!r}: {result.detail}", err=True)
+                skipped[result.reason] += 1
+            else:
+                names.append(name)
+                yield preprocess_pixels(result.pixels, description.clinic)
+
+    with _open_classifier(state, model, head, tail) as (classifier, _):
+        inputs = generate_inputs(classifier.description)
+        probabilities = []
+        while batch := list(itertools.islice(inputs, classifier.description.default_batch_size)):
+            probabilities.append(classifier.predict(torch.stack(batch)))
+    if not names:
+        raise click.ClickException(f"--images {images} has no readable DICOM, PNG or JPEG file")
+    write_predictions(output, classifier.description, names, torch.cat(probabilities))
+    report = {"predicted_images": len(names), "skipped": skipped, "output": str(output)}
+    clinic_input.print_report(report, as_json)
+
+
+@contextlib.contextmanager
+def _open_classifier(
+    state: Path | None, model: Path | None, head: str | None, tail: str | None
+) -> Iterator[tuple[Classifier, frozenset[int]]]:
+    """Yield the offline or the online classifier, and the IDs of the samples it was trained on."""
+    if model:
+        offline_model = OfflineModel.load(model, head, tail)
+        yield offline_model.create_classifier(), offline_model.header.trained_ids
+        return
+    if state is None:
+        raise click.UsageError("pass --state, or --model to work offline")
+    store = CheckpointStore(state)
+    if store.read_checkpoint() is None:
+        raise click.ClickException(f"--state {state} has no trained head; run `cutlayer train`")
+    with clinic_input.connect(state) as (client, session):
+        description = TaskDescription.from_session(session)
+        head_module = build_head(description, head)
+        store.load_head(head_module)
+        classifier = Classifier(description, head_module, client.predict, session.label_counts)
+        yield classifier, store.read_trained_ids()
