@@ -8,7 +8,6 @@ import msgspec
 from cutlayer.cli import clinic_input
 from cutlayer.cli.clinic_input import EXISTING_FILE, DatasetSource
 from cutlayer.client.checkpoint import CheckpointStore
-from cutlayer.client.client import Client
 from cutlayer.client.models import build_head, build_tail, load_weights
 from cutlayer.client.offline_model import ModelHeader, OfflineModel, finetune_head
 from cutlayer.client.scans.dataset import ScanDataset
@@ -40,6 +39,7 @@ _BYTES_PER_MEGABIT = 125_000
 @click.option("--head-weights", type=EXISTING_FILE, help="A new head's weights, as safetensors.")
 @click.option("--check", is_flag=True, help="Train nothing: count the samples, write a preview.")
 @clinic_input.json_option
+@clinic_input.proxy_option
 @clinic_input.show_log()
 def train_command(
     state: Path,
@@ -52,13 +52,15 @@ def train_command(
     head_weights: Path | None,
     check: bool,
     as_json: bool,
+    proxy: str | None,
 ) -> None:
     """Train on a directory of scans and a label file. Run it again to resume."""
     if check:
-        _check_dataset(state, source, holdout, as_json)
+        _check_dataset(state, source, _load_description(state, proxy), holdout, as_json)
         return
-    with Client(state, max_bytes_per_second=max_mbit and max_mbit * _BYTES_PER_MEGABIT) as client:
-        description = TaskDescription.from_session(client.get_session())
+    rate = max_mbit and max_mbit * _BYTES_PER_MEGABIT
+    with clinic_input.connect(state, proxy=proxy, max_bytes_per_second=rate) as (client, session):
+        description = TaskDescription.from_session(session)
         head_module = build_head(description, head)
         if head_weights:
             load_weights(head_module, read_safetensors(head_weights)[1], "head", head_weights)
@@ -94,6 +96,7 @@ def train_command(
 @clinic_input.holdout_option
 @clinic_input.head_option
 @clinic_input.tail_option
+@clinic_input.proxy_option
 @clinic_input.show_log()
 def finetune_command(
     state: Path,
@@ -104,10 +107,11 @@ def finetune_command(
     holdout: float,
     head: str | None,
     tail: str | None,
+    proxy: str | None,
 ) -> None:
     """Fit a copy of the head to an exported tail, and save both for offline use."""
     clinic_input.refuse_overwrite(output, source.labels, tail_weights)
-    description = _load_description(state)
+    description = _load_description(state, proxy)
     head_module, tail_module = build_head(description, head), build_tail(description, tail)
     load_weights(tail_module, read_safetensors(tail_weights)[1], "tail", tail_weights)
     store = CheckpointStore(state)
@@ -129,16 +133,17 @@ def finetune_command(
     click.echo(f"Wrote {output}. Pass it to `evaluate` or `predict` as --model.")
 
 
-def _load_description(state: Path) -> TaskDescription:
+def _load_description(state: Path, proxy: str | None) -> TaskDescription:
     """Return the task as the checkpoint has it; only a clinic that never trained needs a server."""
     if checkpoint := CheckpointStore(state).read_checkpoint():
         return checkpoint.description
-    with clinic_input.connect(state) as (_, session):
+    with clinic_input.connect(state, proxy=proxy) as (_, session):
         return TaskDescription.from_session(session)
 
 
-def _check_dataset(state: Path, source: DatasetSource, holdout: float, as_json: bool) -> None:
-    description = _load_description(state)
+def _check_dataset(
+    state: Path, source: DatasetSource, description: TaskDescription, holdout: float, as_json: bool
+) -> None:
     preview_path = state / "preview.png"
     with source.open(state, description) as (inventory, cache):
         if inventory.samples:

@@ -8,12 +8,13 @@ from collections import Counter
 from collections.abc import Callable, Iterator, Mapping
 from dataclasses import dataclass, fields
 from pathlib import Path
-from typing import Any
+from typing import Any, Unpack
 
 import click
 import msgspec
 from tqdm.contrib.logging import logging_redirect_tqdm
 
+from cutlayer.client.async_client import ClientOptions
 from cutlayer.client.client import Client
 from cutlayer.client.scans.image_cache import ImageCache
 from cutlayer.client.scans.image_directory import ImageDirectory
@@ -29,7 +30,7 @@ EXISTING_DIRECTORY = click.Path(exists=True, file_okay=False, path_type=Path)
 EXISTING_FILE = click.Path(exists=True, dir_okay=False, path_type=Path)
 
 _MAX_PROBLEMS_PER_REASON = 10
-_SESSION_TIMEOUT_SECONDS = 15.0
+_SESSION_TIMEOUT_SECONDS = 30.0
 
 
 def _check_output_file(_: click.Context, __: click.Parameter, path: Path | None) -> Path | None:
@@ -66,6 +67,9 @@ holdout_option = click.option(
     default=0.1,
     show_default=True,
     help="The fraction of the patients that is kept out of training, for `evaluate`.",
+)
+proxy_option = click.option(
+    "--proxy", metavar="URL", help="HTTP CONNECT proxy.  [default: HTTPS_PROXY]"
 )
 json_option = click.option("--json", "as_json", is_flag=True, help="Print the result as JSON.")
 
@@ -154,9 +158,9 @@ def show_log() -> Iterator[None]:
 
 
 @contextlib.contextmanager
-def connect(state: Path) -> Iterator[tuple[Client, SessionReply]]:
-    """Open a session for a command that should fail, not wait, when no server is available."""
-    with Client(state) as client:
+def connect(state: Path, **options: Unpack[ClientOptions]) -> Iterator[tuple[Client, SessionReply]]:
+    """Open a session, or fail soon: a server that is unreachable from the start needs `doctor`."""
+    with Client(state, **options) as client:
         try:
             session = client.get_session(timeout=_SESSION_TIMEOUT_SECONDS)
         except (UnavailableError, OutcomeUnknownError) as error:

@@ -38,6 +38,7 @@ model_option = click.option(
 @clinic_input.head_option
 @clinic_input.tail_option
 @clinic_input.json_option
+@clinic_input.proxy_option
 @clinic_input.show_log()
 def evaluate_command(
     state: Path,
@@ -48,11 +49,12 @@ def evaluate_command(
     head: str | None,
     tail: str | None,
     as_json: bool,
+    proxy: str | None,
 ) -> None:
     """Print accuracy, or AUROC per finding, on the patients that were never trained on."""
     clinic_input.refuse_overwrite(output, source.labels, model)
     with (
-        _open_classifier(state, model, head, tail) as (classifier, trained_ids),
+        _open_classifier(state, model, head, tail, proxy) as (classifier, trained_ids),
         source.open(state, classifier.description) as (inventory, cache),
     ):
         source.require_samples(inventory)
@@ -61,6 +63,8 @@ def evaluate_command(
             is_trained = (i in trained_ids for i in compute_sample_ids(s.key for s in samples))
             trained_groups = {sample.group for sample in itertools.compress(samples, is_trained)}
             samples = [sample for sample in samples if sample.group not in trained_groups]
+            skipped_count = len(inventory.samples) - len(samples)
+            click.echo(f"{skipped_count} images of training patients are left out", err=True)
         if not samples:
             raise click.ClickException(
                 f"every patient in {source.labels} was trained on; pass other --labels, or --all"
@@ -81,6 +85,7 @@ def evaluate_command(
 @clinic_input.head_option
 @clinic_input.tail_option
 @clinic_input.json_option
+@clinic_input.proxy_option
 @clinic_input.show_log()
 def predict_command(
     state: Path | None,
@@ -90,6 +95,7 @@ def predict_command(
     head: str | None,
     tail: str | None,
     as_json: bool,
+    proxy: str | None,
 ) -> None:
     """Write the predictions for every image in a directory to a CSV file."""
     clinic_input.refuse_overwrite(output, model)
@@ -107,7 +113,7 @@ def predict_command(
                 names.append(name)
                 yield preprocess_pixels(result.pixels, description.clinic)
 
-    with _open_classifier(state, model, head, tail) as (classifier, _):
+    with _open_classifier(state, model, head, tail, proxy) as (classifier, _):
         inputs = generate_inputs(classifier.description)
         probabilities = []
         while batch := list(itertools.islice(inputs, classifier.description.default_batch_size)):
@@ -121,7 +127,7 @@ def predict_command(
 
 @contextlib.contextmanager
 def _open_classifier(
-    state: Path | None, model: Path | None, head: str | None, tail: str | None
+    state: Path | None, model: Path | None, head: str | None, tail: str | None, proxy: str | None
 ) -> Iterator[tuple[Classifier, frozenset[int]]]:
     """Yield the offline or the online classifier, and the IDs of the samples it was trained on."""
     if model:
@@ -133,7 +139,7 @@ def _open_classifier(
     store = CheckpointStore(state)
     if store.read_checkpoint() is None:
         raise click.ClickException(f"--state {state} has no trained head; run `cutlayer train`")
-    with clinic_input.connect(state) as (client, session):
+    with clinic_input.connect(state, proxy=proxy) as (client, session):
         description = TaskDescription.from_session(session)
         head_module = build_head(description, head)
         store.load_head(head_module)

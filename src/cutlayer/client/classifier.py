@@ -14,6 +14,7 @@ from tqdm import tqdm
 from cutlayer.client.head_rules import adjust_logits
 from cutlayer.client.task_description import TaskDescription
 from cutlayer.protocol.errors import ConfigurationError
+from cutlayer.tail.losses import MultilabelLoss
 
 
 class Evaluation(msgspec.Struct, frozen=True, omit_defaults=True):
@@ -42,12 +43,15 @@ class Classifier:
         """Return each image's probability of each class or finding, as (N, class_count)."""
         self.head.eval()
         with torch.no_grad():
-            batches = images.split(self.description.default_batch_size)
+            batches = torch.split(images, self.description.default_batch_size)
             logits = torch.cat([self.run_tail(run_head(self.head, batch)) for batch in batches])
-        if self.description.is_multilabel:
-            return logits.sigmoid()
-        balanced = not self.description.task.balance_labels
-        return adjust_logits(logits, self.label_counts, balanced=balanced).softmax(dim=1)
+        balance_labels = self.description.task.balance_labels
+        if not self.description.is_multilabel:
+            return adjust_logits(logits, self.label_counts, balanced=not balance_labels).softmax(1)
+        if self.label_counts:
+            counts = torch.tensor(self.label_counts, dtype=torch.float32)
+            logits -= MultilabelLoss(balance_labels).compute_positive_weights(counts).log()
+        return logits.sigmoid()
 
     def predict_dataset(self, dataset: Dataset[Any]) -> tuple[Tensor, Tensor]:
         """Return the probabilities and the labels of a dataset of (image, label) pairs."""
@@ -63,7 +67,7 @@ class Classifier:
         """Compare `probabilities` with `labels`. Unknown findings (-1) are left out."""
         if not self.description.is_multilabel:
             is_correct = (probabilities.argmax(dim=1) == labels).double()
-            recalls = [is_correct[labels == label].mean().item() for label in labels.unique()]
+            recalls = [is_correct[labels == label].mean().item() for label in set(labels.tolist())]
             return Evaluation(len(labels), is_correct.mean().item(), statistics.fmean(recalls))
         auroc = {
             name: _compute_auroc(probabilities[:, index], labels[:, index])
@@ -84,6 +88,6 @@ def _compute_auroc(probabilities: Tensor, labels: Tensor) -> float | None:
     from sklearn.metrics import roc_auc_score  # Importing scikit-learn takes a second.
 
     is_known = labels >= 0
-    if len(labels[is_known].unique()) < 2:
+    if len(set(labels[is_known].tolist())) < 2:
         return None
     return float(roc_auc_score(labels[is_known], probabilities[is_known]))

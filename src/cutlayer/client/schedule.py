@@ -11,7 +11,6 @@ import msgspec
 import xxhash
 
 
-
 class Position(msgspec.Struct, frozen=True):
     """`epoch` epochs are complete, and `offset` samples of the next one's order are trained."""
 

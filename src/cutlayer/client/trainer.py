@@ -1,11 +1,13 @@
 """Resumable training of a clinic's head on any PyTorch dataset."""
 
 import logging
+import math
 import time
 from collections.abc import Sequence, Sized
 from typing import Any, cast
 
 import msgspec
+import torch
 from torch import Tensor, nn
 from torch.utils.data import DataLoader, Dataset
 from tqdm import tqdm
@@ -119,7 +121,7 @@ class Trainer:
         self, previous: Schedule, sample_ids: list[int], batch_size: int, summary: TrainingSummary
     ) -> tuple[Schedule, list[list[int]]]:
         """Read the ledger into `summary`, and return the batches that the current epoch lacks."""
-        session = self._client.get_session()
+        session = self._client.get_session(timeout=math.inf)
         if not summary.trained_steps and session.last_step_id > self._checkpoint.step_id:
             _logger.warning(
                 "the head's checkpoint is from step %d, and the servers have applied step %d; "
@@ -144,11 +146,11 @@ class Trainer:
                 activations = run_head(self.head, images)
                 try:
                     result = self._client.train_step(
-                        activations, labels, step_id=summary.last_step_id + 1
+                        activations, labels, step_id=summary.last_step_id + 1, timeout=math.inf
                     )
                 except StepConflictError:
                     return
-                activations.backward(result.gradient)
+                torch.autograd.backward(activations, result.gradient)
                 self._update_head(result.step_id)
                 loss_sum, row_count = loss_sum + result.loss * len(labels), row_count + len(labels)
                 summary.last_step_id, summary.loss = result.step_id, loss_sum / row_count

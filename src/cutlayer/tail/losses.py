@@ -105,14 +105,18 @@ class MultilabelLoss(Loss):
         return self._compute_terms(outputs, targets, label_counts).mean(dim=1)
 
     def _compute_terms(self, outputs: Tensor, targets: Tensor, label_counts: Tensor) -> Tensor:
-        positives, negatives = (label_counts + 1).chunk(2, dim=-1)
         return functional.binary_cross_entropy_with_logits(
             outputs,
             targets.clamp(min=0),
             weight=(targets >= 0).float(),
-            pos_weight=(negatives / positives).clamp(1.0, self._max_positive_weight),
+            pos_weight=self.compute_positive_weights(label_counts),
             reduction="none",
         )
+
+    def compute_positive_weights(self, label_counts: Tensor) -> Tensor:
+        """Return the factor by which training inflates each finding's odds."""
+        positives, negatives = (label_counts + 1).chunk(2, dim=-1)
+        return (negatives / positives).clamp(1.0, self._max_positive_weight)
 
 
 class CustomLoss(Loss):

@@ -66,7 +66,7 @@ def decode_image(path: Path, image_size: int) -> DecodedImage | DecodeFailure:
         is_system_error = isinstance(error, OSError) and error.errno is not None
         detail = " ".join(str(error).split())[:200] or type(error).__name__
         return DecodeFailure("unreadable" if is_system_error else "damaged", detail)
-    return DecodedImage(np.rint(np.clip(resized, 0, 1) * WHITE).astype(np.uint16), patient)
+    return DecodedImage(np.rint(np.asarray(resized).clip(0, 1) * WHITE).astype(np.uint16), patient)
 
 
 def _check_pixel_count(width: int, height: int) -> None:
@@ -81,12 +81,11 @@ def _read_picture(path: Path, image_size: int) -> Brightness:
         _check_pixel_count(*image.size)
         image.draft("L", (2 * image_size, 2 * image_size))  # JPEG decodes faster at a lower scale.
         ImageOps.exif_transpose(image, in_place=True)
-        if not image.mode.startswith("I"):
-            return np.asarray(image.convert("L"), dtype=np.float32) / 255
-        pixels = np.asarray(image, dtype=np.float32)
+        pixels = np.array(image if image.mode.startswith("I") else image.convert("L"), np.float32)
     # Exporters put 10 to 14 bits in a 16-bit PNG without scaling them or recording the depth.
     maximum = pixels.max()
-    return pixels / next(2**depth - 1 for depth in _COMMON_BIT_DEPTHS if maximum < 2**depth)
+    pixels /= next(2**depth - 1 for depth in _COMMON_BIT_DEPTHS if maximum < 2**depth)
+    return pixels
 
 
 def _read_dicom(path: Path) -> tuple[Brightness, str]:
@@ -164,4 +163,5 @@ def _apply_voi_table(values: NDArray[np.float64], dataset: pydicom.Dataset) -> N
     if isinstance(entries, bytes):
         word_type = "<u2" if dataset.file_meta.TransferSyntaxUID.is_little_endian else ">u2"
         entries = np.frombuffer(entries, "u1" if len(entries) == entry_count else word_type)
-    return np.asarray(entries, np.float64).take(values.astype(np.int64) - first_value, mode="clip")
+    indices = values.astype(np.int64) - first_value
+    return np.asarray(np.take(entries, indices, mode="clip"), np.float64)

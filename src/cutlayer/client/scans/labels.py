@@ -136,7 +136,9 @@ class _RowParser:
             columns = self._find_columns(header, role)
             self._columns[role] = columns[0] if columns else None
             if len(columns) > 1:
-                raise ConfigurationError(f"two columns are named {header[columns[0]]!r}; rename one")
+                raise ConfigurationError(
+                    f"two columns are named {header[columns[0]]!r}; rename one"
+                )
             if role == "label" and not columns:
                 self._finding_columns = self._find_finding_columns(header)
             name = self._get_column_option(role)

@@ -1,0 +1,154 @@
+import io
+
+import numpy as np
+import pydicom
+import pytest
+from PIL import ExifTags, Image
+from pydicom import uid
+
+from cutlayer.client.scans import images
+from cutlayer.client.scans.images import WHITE, decode_image
+from tests.scan_files import create_dicom, write_dicom, write_report
+
+SIZE = 32
+RAMP = np.tile(np.linspace(0, 1, SIZE), (SIZE, 1))
+
+
+def quantize(bit_count, dtype="u2"):
+    return np.rint(RAMP * (2**bit_count - 1)).astype(dtype)
+
+
+def assert_decodes_to(path, expected, tolerance=0.005):
+    np.testing.assert_allclose(decode_image(path, SIZE).pixels / WHITE, expected, atol=tolerance)
+
+
+def create_lut(entries, first_value, bit_count, value_representation="US"):
+    item = pydicom.Dataset()
+    item.add_new("LUTDescriptor", "US", [len(entries), first_value, bit_count])
+    data = entries.tolist() if value_representation == "US" else entries.tobytes()
+    item.add_new("LUTData", value_representation, data)
+    return [item]
+
+
+@pytest.fixture
+def path(tmp_path):
+    return tmp_path / "no-extension"
+
+
+@pytest.mark.parametrize("bit_count", [10, 12, 15, 16])
+def test_dicom_is_scaled_by_bits_stored(path, bit_count):
+    assert_decodes_to(write_dicom(path, quantize(bit_count) // 2, bits_stored=bit_count), RAMP / 2)
+
+
+@pytest.mark.parametrize(
+    ("photometric", "shape", "expected"),
+    [
+        ("MONOCHROME1", "", 1 - RAMP),
+        ("MONOCHROME1", "INVERSE", 1 - RAMP),
+        ("MONOCHROME2", "INVERSE", 1 - RAMP),
+        ("MONOCHROME2", "IDENTITY", RAMP),
+    ],
+)
+def test_polarity_is_inverted_at_most_once(path, photometric, shape, expected):
+    write_dicom(path, quantize(12), photometric=photometric, PresentationLUTShape=shape)
+    assert_decodes_to(path, expected)
+
+
+def test_signed_pixels(path):
+    assert_decodes_to(write_dicom(path, quantize(12, "i2") - 2048), RAMP)
+
+
+@pytest.mark.parametrize(("slope", "intercept"), [(2, -1000), (-2, 7190)])
+def test_first_window_applies_after_rescale(path, slope, intercept):
+    rescale = {"RescaleSlope": slope, "RescaleIntercept": intercept}
+    write_dicom(path, quantize(12), WindowCenter=[3095, 1], WindowWidth=[4095, 2], **rescale)
+    assert_decodes_to(path, np.clip(2 * (RAMP if slope > 0 else 1 - RAMP) - 0.5, 0, 1))
+
+
+@pytest.mark.parametrize("width", [0, None])
+def test_invalid_window_is_ignored(path, width):
+    write_dicom(path, quantize(12), WindowCenter=0, WindowWidth=width, RescaleSlope=None)
+    assert_decodes_to(path, RAMP)
+
+
+@pytest.mark.parametrize(
+    ("bit_count", "dtype", "value_representation"),
+    [(16, "<u2", "US"), (16, "<u2", "OW"), (8, "<u2", "US"), (8, "u1", "OW")],
+)
+def test_voi_lut_takes_precedence_over_window(path, bit_count, dtype, value_representation):
+    entries = np.rint(np.linspace(0, 1, 4096) ** 2 * (2**bit_count - 1)).astype(dtype)
+    lut = create_lut(entries, 0, bit_count, value_representation)
+    write_dicom(path, quantize(12), VOILUTSequence=lut, WindowCenter=5, WindowWidth=5)
+    assert_decodes_to(path, RAMP**2)
+
+
+def test_modality_lut(path):
+    lut = create_lut(np.linspace(65535, 0, 4096).astype("u2"), 0, 16)
+    assert_decodes_to(write_dicom(path, quantize(12), ModalityLUTSequence=lut), 1 - RAMP)
+
+
+@pytest.mark.parametrize("syntax", [uid.RLELossless, uid.JPEGLSLossless, uid.JPEG2000Lossless])
+def test_compressed_dicom(path, syntax):
+    dataset = create_dicom(quantize(12))
+    dataset.compress(syntax)
+    dataset.save_as(path, enforce_file_format=True)
+    assert_decodes_to(path, RAMP)
+
+
+def test_dicom_without_preamble_gives_its_patient(path):
+    dataset = create_dicom(quantize(12), PatientID="007")
+    del dataset.file_meta
+    dataset.save_as(path, implicit_vr=True)
+    assert_decodes_to(path, RAMP)
+    assert decode_image(path, SIZE).patient == "007"
+
+
+def test_rgb_dicom(path):
+    write_dicom(path, np.dstack([quantize(8, "u1")] * 3), bits_stored=8, photometric="RGB")
+    assert_decodes_to(path, RAMP)
+
+
+@pytest.mark.parametrize("bit_count", [10, 12, 16])
+def test_16_bit_png_is_not_saturated(path, bit_count):
+    Image.fromarray(quantize(bit_count)).save(path, "PNG")
+    assert_decodes_to(path, RAMP)
+
+
+@pytest.mark.parametrize("mode", ["L", "LA", "P", "RGB", "RGBA"])
+def test_8_bit_png(path, mode):
+    Image.fromarray(quantize(8, "u1")).convert(mode).save(path, "PNG")
+    assert_decodes_to(path, RAMP)
+
+
+def test_exif_rotation(path):
+    exif = Image.Exif()
+    exif[ExifTags.Base.Orientation] = 6
+    Image.fromarray(quantize(8, "u1")).save(path, "JPEG", exif=exif, quality=98)
+    assert_decodes_to(path, RAMP.T, tolerance=0.02)
+
+
+@pytest.mark.parametrize("file_format", ["PNG", "JPEG", "DICOM", "RLE"])
+@pytest.mark.parametrize("fraction", [0.3, 0.9])
+def test_truncated_file_is_damaged(path, file_format, fraction):
+    pixels = np.random.default_rng(0).integers(256, size=(SIZE, SIZE), dtype="u1")
+    content = io.BytesIO()
+    if file_format in ("PNG", "JPEG"):
+        Image.fromarray(pixels).save(content, file_format, quality=100)
+    else:
+        dataset = create_dicom(pixels, bits_stored=8)
+        if file_format == "RLE":
+            dataset.compress(uid.RLELossless)
+        dataset.save_as(content, enforce_file_format=True)
+    path.write_bytes(content.getvalue()[: int(fraction * content.tell())])
+    assert decode_image(path, SIZE).reason == "damaged"
+
+
+def test_other_files_are_skipped_with_a_reason(path, monkeypatch):
+    assert decode_image(path, SIZE).reason == "unreadable"
+    for content in (b"", b"%PDF-1.7"):
+        path.write_bytes(content)
+        assert decode_image(path, SIZE).reason == "not_an_image"
+    assert decode_image(write_report(path), SIZE).reason == "not_an_image"
+    assert "2 frames" in decode_image(write_dicom(path, np.stack([quantize(12)] * 2)), SIZE).detail
+    monkeypatch.setattr(images, "MAX_PIXEL_COUNT", SIZE)
+    assert decode_image(write_dicom(path, quantize(12)), SIZE).reason == "unsupported"

@@ -1,0 +1,138 @@
+import openpyxl
+import pytest
+
+from cutlayer.client.scans import table
+from cutlayer.client.scans.labels import LabelOptions, read_labels
+from cutlayer.protocol.errors import ConfigurationError
+
+CLASSES = ("Edema", "Pleural_Thickening", "Épanchement")
+PLAIN = "image,label,patient\n001.png,Edema,007\nb.png,Épanchement,008\n"
+EXPECTED = [("001.png", 0, "007"), ("b.png", 2, "008")]
+
+
+@pytest.fixture
+def read(tmp_path):
+    def read_content(content, is_multilabel=False, class_names=CLASSES, **options):
+        path = tmp_path / "labels"
+        if isinstance(content, openpyxl.Workbook):
+            content.save(path)
+        else:
+            path.write_bytes(content.encode() if isinstance(content, str) else content)
+        return read_labels(path, class_names, is_multilabel, LabelOptions(**options))
+
+    return read_content
+
+
+def list_rows(label_file):
+    return [(row.image, row.label, row.patient) for row in label_file.rows]
+
+
+def list_labels(label_file):
+    return [row.label for row in label_file.rows]
+
+
+def list_problems(label_file):
+    return [(problem.row, problem.reason) for problem in label_file.problems]
+
+
+@pytest.mark.parametrize(
+    "content",
+    [
+        PLAIN,
+        PLAIN.replace(",", ";"),
+        PLAIN.replace(",", "\t").encode("utf-16"),
+        PLAIN.replace(",", " , "),
+        PLAIN.replace("\n", "\r\n").encode("utf-8-sig"),
+        PLAIN.replace("\n", "\r").encode("cp1252"),
+        "Chest films, 2026\nImage\n\n" + PLAIN.replace("\n", "\n,,\n\n"),
+        "sep=;\n" + PLAIN.replace(",", ";"),
+        PLAIN.replace("image,label,patient", '" Image Index",Finding Labels ,PATIENT_ID'),
+        PLAIN.replace("Edema", "0.0").replace("Épanchement", "2"),
+        PLAIN.replace("Edema", "EDEMA").replace("É", "E\u0301"),
+    ],
+)
+def test_saved_forms_give_the_same_rows(read, content):
+    label_file = read(content)
+    assert (list_rows(label_file), label_file.problems) == (EXPECTED, [])
+
+
+def test_workbook_with_title_numbers_and_several_sheets(read):
+    workbook = openpyxl.Workbook()
+    workbook.active.append(["Notes"])
+    sheet = workbook.create_sheet("2025")
+    for row in [[], ["Title"], [None, "Image", "Label"], [None, 7, 1], [], [None, "08", "Flu"]]:
+        sheet.append(row)
+    label_file = read(workbook)
+    assert list_rows(label_file) == [("7", 1, "")]
+    assert list_problems(label_file) == [(6, "unknown_label")]
+    workbook.copy_worksheet(sheet)
+    with pytest.raises(ConfigurationError, match="--sheet"):
+        read(workbook)
+    assert read(workbook, sheet="2025") == label_file
+
+
+def test_joined_findings(read):
+    cells = ["Edema| pleural thickening", "No Finding", "Edema|Flu", "", "No Finding|Edema"]
+    content = "image,label\n" + "".join(f"a,{cell}\n" for cell in cells)
+    label_file = read(content, is_multilabel=True)
+    assert list_labels(label_file) == [(1, 1, 0), (0, 0, 0)]
+    expected = [(4, "unknown_label"), (5, "missing_label"), (6, "invalid_label")]
+    assert list_problems(label_file) == expected
+    assert list_labels(read(content, True, aliases={"Flu": ""}))[2] == (1, 0, 0)
+    assert list_labels(read(content, True, aliases={"flu": "Épanchement"}))[2] == (1, 0, 1)
+
+
+@pytest.mark.parametrize(
+    ("options", "expected"),
+    [
+        ({}, [(1, 0, -1), (-1, 0, -1)]),
+        ({"blank": "unknown", "uncertain": "positive"}, [(1, -1, -1), (1, 0, -1)]),
+        ({"uncertain": "negative", "aliases": {"Fluid": "Épanchement"}}, [(1, 0, 1), (0, 0, 0)]),
+    ],
+)
+def test_finding_columns_follow_the_policies(read, options, expected):
+    content = "Path,Edema,Pleural Thickening,Fluid\na,1.0,,1\nb,-1.0,0.0,\nc,2,0,0\n"
+    label_file = read(content, is_multilabel=True, **options)
+    assert list_labels(label_file) == expected
+    assert list_problems(label_file) == [(4, "invalid_label")]
+    assert ("Épanchement" in "".join(label_file.notes)) == ("aliases" not in options)
+
+
+def test_invalid_rows_are_reported_by_number(read):
+    label_file = read("Title\nimage,label\na,3\n\nb,-1\nc,1.5\nd,e,Edema\n,Edema\nf,Edema|1\n")
+    assert label_file.rows == []
+    assert [problem.row for problem in label_file.problems] == [3, 5, 6, 7, 8, 9]
+
+
+def test_numeric_class_names_are_never_read_as_indices(read):
+    label_file = read("image,label\na,1\nb,0\n", class_names=("1", "2"))
+    assert (list_labels(label_file), list_problems(label_file)) == ([0], [(3, "unknown_label")])
+
+
+def test_flags_name_the_columns(read):
+    content = PLAIN.replace("image,label,patient", "Bild,Befund,Nr")
+    label_file = read(content, image_column="bild", label_column="befund", patient_column="nr")
+    assert list_rows(label_file) == EXPECTED
+
+
+@pytest.mark.parametrize(
+    ("content", "options", "message"),
+    [
+        ("", {}, "--image-column"),
+        ("image;diagnosis\na;1\n", {}, r"\['image', 'diagnosis'\].*--label-column"),
+        (PLAIN, {"patient_column": "mrn"}, "'mrn'"),
+        ("image,label,Label\na,0,1\n", {}, "two columns"),
+        ('image,label,note\na,0,"5 cm\nb,1,\nc,1,\n', {}, "line 2 has an unmatched quote"),
+        (b"PK\x03\x04 truncated", {}, "damaged"),
+        (PLAIN, {"aliases": {"a": "b"}}, "--alias"),
+    ],
+)
+def test_unusable_file_is_refused_with_the_fix(read, content, options, message):
+    with pytest.raises(ConfigurationError, match=message):
+        read(content, **options)
+
+
+def test_oversized_file_is_refused(read, monkeypatch):
+    monkeypatch.setattr(table, "MAX_FILE_MIB", 0)
+    with pytest.raises(ConfigurationError, match="limit"):
+        read(PLAIN)

@@ -1,0 +1,132 @@
+import contextlib
+import os
+import sqlite3
+import stat
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+from cutlayer.client.scans import decoder_pool, image_cache
+from cutlayer.client.scans.image_cache import ImageCache
+from cutlayer.client.scans.image_directory import ImageDirectory
+from cutlayer.client.scans.images import DecodeFailure, decode_image
+from cutlayer.client.scans.labels import LabelOptions, read_labels
+from cutlayer.client.scans.samples import Sample, collect_samples, split_by_patient
+from cutlayer.protocol.errors import ConfigurationError, FormatVersionError
+from tests.scan_files import write_dicom, write_png, write_report
+
+
+@pytest.fixture
+def decoded_paths(monkeypatch):
+    """Decode in this process, and record which files were decoded."""
+    recorded = []
+
+    def decode_images(paths, image_size):
+        recorded.extend(paths)
+        return (decode_image(path, image_size) for path in paths)
+
+    monkeypatch.setattr(image_cache, "decode_images", decode_images)
+    return recorded
+
+
+@pytest.fixture
+def cache(tmp_path, decoded_paths):
+    with contextlib.closing(ImageCache(tmp_path / "cache", 8)) as new_cache:
+        yield new_cache
+
+
+def test_every_skipped_row_has_a_number_and_a_reason(tmp_path, cache):
+    images = tmp_path / "images"
+    for name in ("a.png", "b.png", "patient07/c.png", "unlisted.png"):
+        write_png(images / name)
+    write_dicom(images / "d", np.zeros((8, 8), "u2"), PatientID="from-header")
+    write_report(images / "report")
+    rows = ["a.png,0,P1", "A.PNG,0,P1", "b.png,0", "b,1", "c.png,1", "d,1", "report,0", "e.png,0"]
+    (tmp_path / "labels.csv").write_text("\n".join(["image,label,patient", *rows]))
+    label_file = read_labels(tmp_path / "labels.csv", ("x", "y"), False, LabelOptions())
+
+    inventory = collect_samples(label_file, ImageDirectory(images), cache)
+
+    assert [sample.patient for sample in inventory.samples] == ["P1", "patient07", "from-header"]
+    assert inventory.count_classes(("x", "y")) == {"x": 1, "y": 2}
+    assert [(problem.row, problem.reason) for problem in inventory.problems] == [
+        (3, "duplicate_row"),
+        (4, "conflicting_rows"),
+        (5, "conflicting_rows"),
+        (8, "not_an_image"),
+        (9, "missing_image"),
+    ]
+    assert inventory.count_skipped()["unlisted_file"] == 1
+
+
+def create_samples(patients):
+    return [Sample("", Path(), 0, patient, str(index)) for index, patient in enumerate(patients)]
+
+
+def test_split_keeps_patients_whole_and_survives_new_rows_and_lost_zeros():
+    training, held_out = split_by_patient(create_samples(f"{i % 500:05}" for i in range(2000)), 0.2)
+    held_out_patients = {int(sample.patient) for sample in held_out}
+    assert 70 < len(held_out_patients) < 130
+    assert held_out_patients.isdisjoint(int(sample.patient) for sample in training)
+    _, later = split_by_patient(create_samples(map(str, range(900, -1, -1))), 0.2)
+    assert {int(sample.patient) for sample in later} & set(range(500)) == held_out_patients
+
+
+@pytest.mark.parametrize(
+    ("patients", "fraction", "expected"),
+    [("ab", 0.001, [1, 1]), ("ab", 0.999, [1, 1]), ("aa", 0.5, [2, 0]), ("abc", 0, [3, 0])],
+)
+def test_small_split_has_training_samples(patients, fraction, expected):
+    assert list(map(len, split_by_patient(create_samples(patients), fraction))) == expected
+
+
+def test_cache_decodes_a_file_again_only_after_it_changed(tmp_path, cache, decoded_paths):
+    path = write_png(tmp_path / "a.png", seed=1)
+    first = cache.update([path])
+    assert (cache.update([path]), len(decoded_paths)) == (first, 1)
+    status = path.stat()
+    while path.stat().st_ctime_ns == status.st_ctime_ns:
+        os.utime(write_png(path, seed=2), ns=(status.st_atime_ns, status.st_mtime_ns))
+    assert path.stat().st_size == status.st_size
+    assert cache.update([path]) != first
+    np.testing.assert_array_equal(cache.read_pixels(path), decode_image(path, 8).pixels)
+
+
+def test_cache_is_private_and_erases_deleted_files(tmp_path, cache):
+    path = write_png(tmp_path / "a.png")
+    cache.update([path])
+    pixels = cache.read_pixels(path).tobytes()
+    for cache_path in [tmp_path / "cache", *(tmp_path / "cache").iterdir()]:
+        assert stat.S_IMODE(cache_path.stat().st_mode) & 0o077 == 0
+    path.unlink()
+    cache.remove_deleted_files()
+    with pytest.raises(ConfigurationError, match="deleted"):
+        cache.read_pixels(path)
+    cache.close()
+    assert not any(pixels in file.read_bytes() for file in (tmp_path / "cache").iterdir())
+
+
+def test_cache_of_another_format_or_a_damaged_one_names_the_fix(tmp_path):
+    with contextlib.closing(sqlite3.connect(tmp_path / "images.sqlite")) as database:
+        database.execute("PRAGMA user_version = 99")
+    with pytest.raises(FormatVersionError, match="delete"):
+        ImageCache(tmp_path, 8)
+    (tmp_path / "images.sqlite").write_bytes(b"damaged" * 100)
+    with pytest.raises(ConfigurationError, match="delete"):
+        ImageCache(tmp_path, 8)
+
+
+class CrashingPath:
+    """Ends the process that opens it, as a native decoder's segmentation fault would."""
+
+    def __reduce__(self):
+        return os._exit, (1,)
+
+
+def test_decoder_crash_skips_only_its_file(tmp_path):
+    paths = [write_png(tmp_path / "a.png")] * 40
+    paths[20] = CrashingPath()
+    results = list(decoder_pool.decode_images(paths, 8))
+    failures = [index for index, result in enumerate(results) if isinstance(result, DecodeFailure)]
+    assert (len(results), failures) == (40, [20])

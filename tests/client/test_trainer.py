@@ -1,0 +1,185 @@
+"""Resume, against an in-memory ledger that can fail at a chosen step."""
+
+import shutil
+import types
+from collections import Counter
+
+import pytest
+import torch
+from torch import nn
+from torch.utils.data import TensorDataset
+
+from cutlayer import StepResult, Trainer
+from cutlayer.client import tensor_file
+from cutlayer.client.checkpoint import CheckpointStore
+from cutlayer.protocol.errors import ConfigurationError, FormatVersionError, StepConflictError
+from cutlayer.protocol.task import ClinicSettings, TaskSettings
+
+TASK = TaskSettings("unused:tail", (2,), class_count=1000, max_batch_size=16)
+
+
+class CrashError(Exception):
+    pass
+
+
+class LedgerClient:
+    """Applies each step ID once, and records the labels, which here identify the samples."""
+
+    def __init__(self, state_directory):
+        self.state_directory = state_directory
+        self.batches = []
+        self.faults = {}
+        self.in_flight = None
+
+    def get_session(self, timeout=None):
+        return types.SimpleNamespace(
+            task=TASK,
+            clinic=ClinicSettings(),
+            last_step_id=len(self.batches),
+            sample_count=sum(map(len, self.batches)),
+        )
+
+    def train_step(self, activations, labels, step_id, timeout):
+        if self.in_flight:
+            self.batches.append(self.in_flight)
+            self.in_flight = None
+        if step_id != len(self.batches) + 1:
+            raise StepConflictError
+        fault = self.faults.pop(step_id, None)
+        if fault == "in flight":
+            self.in_flight = labels.tolist()
+        elif fault != "before commit":
+            self.batches.append(labels.tolist())
+        if fault not in (None, "resent"):
+            raise CrashError
+        return StepResult(step_id, step_id, activations.detach(), 1.0, fault == "resent")
+
+    def list_samples(self):
+        return [sample for batch in self.batches for sample in batch]
+
+
+@pytest.fixture
+def ledger(tmp_path):
+    (tmp_path / "state").mkdir()
+    return LedgerClient(tmp_path / "state")
+
+
+def create_trainer(ledger):
+    torch.manual_seed(len(ledger.batches))
+    return Trainer(ledger, nn.Linear(1, 2))
+
+
+def train(ledger, samples=range(30), epochs=2, batch_size=4, trainer=None):
+    labels = torch.tensor(samples)
+    dataset = TensorDataset(labels[:, None].float(), labels)
+    keys = [f"scan-{sample}" for sample in samples]
+    trainer = trainer or create_trainer(ledger)
+    return trainer.train(dataset, epochs, batch_size=batch_size, sample_keys=keys)
+
+
+def crash(ledger, step_id, fault, **options):
+    ledger.faults[step_id] = fault
+    with pytest.raises(CrashError):
+        train(ledger, **options)
+
+
+def assert_each_epoch_has_each_sample_once(ledger, epochs=2):
+    samples = ledger.list_samples()
+    assert len(samples) == 30 * epochs
+    for epoch in range(epochs):
+        assert sorted(samples[30 * epoch : 30 * epoch + 30]) == list(range(30))
+
+
+def test_epochs_are_shuffled_and_count_across_runs(ledger):
+    summary = train(ledger)
+    assert (summary.completed_epochs, summary.last_step_id, summary.trained_samples) == (2, 16, 60)
+    assert ledger.batches[:8] != ledger.batches[8:]
+    assert train(ledger).trained_steps == train(ledger, epochs=1).trained_steps == 0
+    assert train(ledger, epochs=3).trained_samples == 30
+    assert_each_epoch_has_each_sample_once(ledger, epochs=3)
+
+
+@pytest.mark.parametrize("fault", ["before commit", "after commit", "in flight"])
+@pytest.mark.parametrize("step_id", [1, 5, 8, 16])
+@pytest.mark.parametrize("batch_size", [4, 7])
+def test_crash_trains_no_sample_twice(ledger, fault, step_id, batch_size):
+    crash(ledger, step_id, fault)
+    train(ledger, batch_size=batch_size)
+    assert_each_epoch_has_each_sample_once(ledger)
+
+
+def test_resent_step_counts_once(ledger):
+    ledger.faults = {3: "resent", 8: "resent"}
+    assert train(ledger).trained_steps == 16
+    assert_each_epoch_has_each_sample_once(ledger)
+
+
+@pytest.mark.parametrize("fault", ["before commit", "after commit", "in flight"])
+def test_changed_dataset_finishes_the_epoch_with_untrained_samples(ledger, fault):
+    crash(ledger, 3, fault, epochs=1)
+    second = list(range(60, 9, -1))
+    crash(ledger, 6, fault, epochs=1, samples=second)
+    third = list(range(70))
+    train(ledger, third, epochs=1)
+    assert sorted(ledger.list_samples()) == third
+    train(ledger, second, epochs=2)
+    assert Counter(ledger.list_samples()) == Counter(third + second)
+    assert len(CheckpointStore(ledger.state_directory).read_trained_ids()) == 70
+
+
+@pytest.mark.parametrize("is_backup_empty", [False, True])
+def test_restored_state_directory_trains_no_sample_twice(ledger, tmp_path, is_backup_empty, caplog):
+    if not is_backup_empty:
+        crash(ledger, 3, "after commit")
+    shutil.copytree(ledger.state_directory, tmp_path / "backup")
+    crash(ledger, 9, "after commit", batch_size=5)
+    ledger.state_directory = tmp_path / "backup"
+    train(ledger, batch_size=3)
+    assert_each_epoch_has_each_sample_once(ledger)
+    assert "applied step 9" in caplog.text
+
+
+def test_steps_that_a_restored_cluster_lost_are_trained_again(ledger):
+    crash(ledger, 7, "after commit")
+    del ledger.batches[2:]
+    train(ledger)
+    assert_each_epoch_has_each_sample_once(ledger)
+
+
+def test_resumed_head_equals_an_uninterrupted_one(ledger, tmp_path):
+    uninterrupted = create_trainer(LedgerClient(tmp_path))
+    train(None, trainer=uninterrupted)
+    stale_trainer = create_trainer(ledger)
+    crash(ledger, 6, "before commit")
+    train(ledger, trainer=stale_trainer)
+    expected = uninterrupted.head.state_dict()
+    torch.testing.assert_close(create_trainer(ledger).head.state_dict(), expected, rtol=0, atol=0)
+
+
+def test_second_trainer_on_one_state_directory_is_refused(ledger):
+    with (
+        CheckpointStore(ledger.state_directory).lock(),
+        pytest.raises(ConfigurationError, match="another process"),
+    ):
+        train(ledger)
+    assert ledger.batches == []
+
+
+def test_unusable_checkpoint_is_refused_and_kept(ledger, monkeypatch):
+    train(ledger)
+    with pytest.raises(ConfigurationError, match="do not fit this head"):
+        Trainer(ledger, nn.Linear(5, 2))
+    with monkeypatch.context() as patch, pytest.raises(FormatVersionError):
+        patch.setattr(tensor_file, "FORMAT_VERSION", "2")
+        create_trainer(ledger)
+    path = ledger.state_directory / "training" / "head.safetensors"
+    path.write_bytes(path.read_bytes()[:-1])
+    with pytest.raises(ConfigurationError, match="damaged"):
+        create_trainer(ledger)
+
+
+@pytest.mark.parametrize("options", [{"samples": []}, {"batch_size": 0}, {"batch_size": 17}])
+def test_invalid_arguments_send_nothing(ledger, options):
+    with pytest.raises(ConfigurationError):
+        train(ledger, **options)
+    assert ledger.batches == []
