@@ -80,6 +80,7 @@ _DATASET_OPTIONS = (
     click.option("--label-column", metavar="HEADER", help="[default: label, or one per finding]"),
     click.option("--patient-column", metavar="HEADER", help="[default: patient, if present]"),
     click.option("--sheet", metavar="NAME", help="The sheet to read, if several have labels."),
+    click.option("--encoding", default=LabelOptions.encoding, help="[default: utf-8]"),
     click.option(
         "--blank",
         type=click.Choice(["negative", "unknown"]),

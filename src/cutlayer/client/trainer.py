@@ -114,7 +114,8 @@ class Trainer:
             raise ConfigurationError("dataset is empty; there is nothing to train on")
         if keys is not None and len(keys) != size:
             raise ConfigurationError(f"sample_keys has {len(keys)} keys; dataset has {size} rows")
-        if not 1 <= batch_size <= (limit := self._description.task.max_batch_size):
+        limit = self._description.task.max_batch_size
+        if not 1 <= batch_size <= limit:
             raise ConfigurationError(f"batch_size is {batch_size}; the task allows 1 to {limit}")
 
     def _plan_epoch(

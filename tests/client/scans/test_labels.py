@@ -43,7 +43,7 @@ def list_problems(label_file):
         PLAIN.replace(",", "\t").encode("utf-16"),
         PLAIN.replace(",", " , "),
         PLAIN.replace("\n", "\r\n").encode("utf-8-sig"),
-        PLAIN.replace("\n", "\r").encode("cp1252"),
+        "image,label,patient,name\r001.png,0,007,Zoë\rb.png,2,008,".encode("cp1252"),
         "Chest films, 2026\nImage\n\n" + PLAIN.replace("\n", "\n,,\n\n"),
         "sep=;\n" + PLAIN.replace(",", ";"),
         PLAIN.replace("image,label,patient", '" Image Index",Finding Labels ,PATIENT_ID'),
@@ -69,6 +69,19 @@ def test_workbook_with_title_numbers_and_several_sheets(read):
     with pytest.raises(ConfigurationError, match="--sheet"):
         read(workbook)
     assert read(workbook, sheet="2025") == label_file
+
+
+def test_merged_cell_applies_to_each_of_its_rows(read):
+    workbook = openpyxl.Workbook()
+    for row in [["image", "label", "patient"], ["a", 0, "P1"], ["b", 1], ["c", 1]]:
+        workbook.active.append(row)
+    workbook.active.merge_cells("C2:C3")
+    assert [row.patient for row in read(workbook).rows] == ["P1", "P1", ""]
+
+
+def test_encoding_is_never_guessed(read):
+    assert list_rows(read(PLAIN.encode("cp1252"), encoding="cp1252")) == EXPECTED
+    assert read("image,label\nЖизнь,0\n").rows[0].image == "Жизнь"
 
 
 def test_joined_findings(read):
@@ -123,7 +136,9 @@ def test_flags_name_the_columns(read):
         (PLAIN, {"patient_column": "mrn"}, "'mrn'"),
         ("image,label,Label\na,0,1\n", {}, "two columns"),
         ('image,label,note\na,0,"5 cm\nb,1,\nc,1,\n', {}, "line 2 has an unmatched quote"),
-        (b"PK\x03\x04 truncated", {}, "damaged"),
+        (b"PK\x03\x04 truncated", {}, "unreadable"),
+        (PLAIN.encode("cp1252"), {}, "row 3.*--encoding"),
+        (PLAIN, {"encoding": "nonsense"}, "unknown encoding"),
         (PLAIN, {"aliases": {"a": "b"}}, "--alias"),
     ],
 )

@@ -36,6 +36,7 @@ class LabelOptions:
     label_column: str | None = None
     patient_column: str | None = None
     sheet: str | None = None
+    encoding: str = "utf-8"
     blank: str = "negative"
     uncertain: str = "unknown"
     aliases: Mapping[str, str] = field(default_factory=dict)
@@ -66,7 +67,10 @@ def read_labels(
     """Read a CSV file or workbook. Raises ConfigurationError if it has no usable header."""
     parser = _RowParser(class_names, is_multilabel, options)
     try:
-        table = read_table(path, options.sheet, parser.is_header)
+        # Another encoding does no harm in the columns that are not used, such as names and notes.
+        table = read_table(
+            path, options.sheet, parser.is_header, encoding=options.encoding, errors="replace"
+        )
         notes = parser.select_columns(table.header)
     except ConfigurationError as error:
         raise ConfigurationError(f"label file {path}: {error}") from error
@@ -144,6 +148,7 @@ class _RowParser:
             name = self._get_column_option(role)
             is_optional = role == "patient" or (role == "label" and self._finding_columns)
             if not columns and (name or not is_optional):
+                self._check_encoding("the header", *header)
                 raise ConfigurationError(
                     f"no column is named {name or role!r} among {header[:30]}; "
                     f"name the right one with --{role}-column"
@@ -161,6 +166,7 @@ class _RowParser:
         image, text, patient = (
             "" if column is None else cells[column] for column in self._columns.values()
         )
+        self._check_encoding(f"row {number}", image, text)
         if not image:
             raise RowError("missing_image", "the image cell is empty")
         label: Label
@@ -173,6 +179,14 @@ class _RowParser:
         else:
             label = self._parse_class(text)
         return LabelRow(number, image, label, patient)
+
+    def _check_encoding(self, location: str, *cells: str) -> None:
+        for cell in cells:
+            if "\N{REPLACEMENT CHARACTER}" in cell or "\0" in cell:
+                raise ConfigurationError(
+                    f"{location} has {cell[:80]!r}, which is not {self._options.encoding} text; "
+                    "save the label file as CSV UTF-8 or XLSX, or pass --encoding (such as cp1252)"
+                )
 
     def _get_column_option(self, role: str) -> str | None:
         name: str | None = getattr(self._options, f"{role}_column")
@@ -204,6 +218,7 @@ class _RowParser:
             f"and -1 as {self._options.uncertain} (--uncertain)."
         ]
         if absent := [name for i, name in enumerate(self._class_names) if i not in indices]:
+            self._check_encoding("the header", *self._header)
             used_columns = {*self._finding_columns, *self._columns.values()}
             unused = [name for i, name in enumerate(self._header) if name and i not in used_columns]
             notes.append(

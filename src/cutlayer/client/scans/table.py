@@ -1,5 +1,6 @@
 """CSV files and workbooks as rows of text, starting at the header row."""
 
+import codecs
 import csv
 import io
 import itertools
@@ -7,7 +8,6 @@ from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass
 from pathlib import Path
 
-import charset_normalizer
 from python_calamine import CalamineError, CalamineWorkbook, SheetVisibleEnum
 
 from cutlayer.protocol.errors import ConfigurationError
@@ -28,16 +28,28 @@ class Table:
     rows: dict[int, Cells]
 
 
-def read_table(path: Path, sheet_name: str | None, is_header: Callable[[Cells], bool]) -> Table:
+def read_table(
+    path: Path,
+    sheet_name: str | None,
+    is_header: Callable[[Cells], bool],
+    *,
+    encoding: str = "utf-8",
+    errors: str = "strict",
+) -> Table:
     """Read the table whose header satisfies `is_header`, which also selects the delimiter.
 
     If no row does, the widest of the first rows is the header, for the caller to complain about.
+    `encoding` and `errors` are those of bytes.decode; a UTF-16 byte-order mark has priority.
     """
     if path.stat().st_size > MAX_FILE_MIB << 20:
         raise ConfigurationError(f"it exceeds the limit of {MAX_FILE_MIB} MiB")
     content = path.read_bytes()
     is_workbook = content.startswith(_WORKBOOK_SIGNATURES)
-    candidates = _read_sheets(content, sheet_name) if is_workbook else _read_delimited(content)
+    if is_workbook:
+        candidates = _read_sheets(content, sheet_name)
+    else:
+        text = _decode_text(content, encoding, errors)
+        candidates = [(delimiter, _parse_rows(text, delimiter)) for delimiter in _DELIMITERS]
     tables: dict[str, Table] = {}
     widest_row: Cells = []
     for name, raw_rows in candidates:
@@ -71,20 +83,27 @@ def _read_sheets(
             for name in ([sheet_name] if sheet_name else visible_names)
         ]
     except CalamineError as error:
-        raise ConfigurationError(f"the workbook is damaged or has a password: {error}") from error
+        raise ConfigurationError(
+            f"the workbook is unreadable ({error}); save it as XLSX without a password"
+        ) from error
 
 
 def _read_sheet(workbook: CalamineWorkbook, name: str) -> Iterable[Iterable[object]]:
-    return workbook.get_sheet_by_name(name).to_python(skip_empty_area=False)
+    """Return the cells. A cell that is merged over several rows has its value in each."""
+    sheet = workbook.get_sheet_by_name(name, load_merged_cells=True)
+    rows = sheet.to_python(skip_empty_area=False)
+    for (top, column), (bottom, _) in sheet.merged_cell_ranges:
+        for row in rows[top + 1 : bottom + 1]:
+            row[column : column + 1] = rows[top][column : column + 1]
+    return rows
 
 
-def _read_delimited(content: bytes) -> list[tuple[str, Iterable[Iterable[object]]]]:
-    text = charset_normalizer.from_bytes(
-        content, threshold=1, cp_isolation=["utf_8", "utf_16", "cp1252"]
-    ).best()
-    if text is None:
-        raise ConfigurationError("it is neither a workbook nor text; save it as CSV UTF-8 or XLSX")
-    return [(delimiter, _parse_rows(str(text), delimiter)) for delimiter in _DELIMITERS]
+def _decode_text(content: bytes, encoding: str, errors: str) -> str:
+    is_utf16 = content.startswith((codecs.BOM_UTF16_LE, codecs.BOM_UTF16_BE))
+    try:
+        return content.decode("utf-16" if is_utf16 else encoding, errors).removeprefix("\ufeff")
+    except (UnicodeError, LookupError) as error:
+        raise ConfigurationError(f"{error}; save it as CSV UTF-8 or XLSX") from error
 
 
 def _parse_rows(text: str, delimiter: str) -> Iterator[Cells]:

@@ -1,0 +1,114 @@
+"""The clinic's commands against a real server."""
+
+import csv
+import json
+import shutil
+import subprocess
+import sys
+
+import pytest
+from click.testing import CliRunner
+from PIL import Image
+
+from cutlayer import Client
+from cutlayer.bench.cluster import LocalCluster, wait_until
+from cutlayer.cli.main import main
+from cutlayer.client.checkpoint import CheckpointStore
+from tests.scan_files import write_report, write_scans
+
+
+def run(*arguments, exit_code=0):
+    result = CliRunner().invoke(main, list(map(str, arguments)), catch_exceptions=False)
+    assert result.exit_code == exit_code, result.output
+    return result
+
+
+def run_json(*arguments):
+    return json.loads(run(*arguments, "--json").stdout)
+
+
+def read_predictions(path):
+    with path.open(newline="") as file:
+        return {row["image"]: row["prediction"] for row in csv.DictReader(file)}
+
+
+@pytest.fixture
+def dataset(tmp_path):
+    images, labels = write_scans(tmp_path, 60)
+    return ["--images", images, "--labels", labels]
+
+
+def test_check_reports_rows_and_trains_nothing(tmp_path, dataset, state_directory, client):
+    write_report(tmp_path / "images" / "report")
+    with (tmp_path / "labels.csv").open("a") as file:
+        file.write("report,0,x\nabsent.png,1,x\nscan-000,Flu,x\n../labels.csv,0,x\n")
+    report = run_json("train", "--state", state_directory, *dataset, "--check")
+    assert report["usable_samples"] == 60
+    assert report["class_counts"] == {str(index): 30 * (index < 2) for index in range(10)}
+    assert [(problem["row"], problem["reason"]) for problem in report["problems"]] == [
+        (62, "not_an_image"),
+        (63, "missing_image"),
+        (64, "unknown_label"),
+        (65, "outside_images"),
+    ]
+    with Image.open(report["preview"]) as preview:
+        assert preview.getpixel((40, 90)) > 150 > preview.getpixel((150, 90))
+    assert client.get_session().last_step_id == 0
+
+
+def test_commands_name_the_fix_for_a_mistake(tmp_path, dataset, state_directory):
+    state, labels = ["--state", state_directory], dataset[-1]
+    assert "cutlayer train" in run("evaluate", *state, *dataset, exit_code=1).stderr
+    assert "cutlayer join" in run("train", "--state", tmp_path, *dataset, exit_code=1).stderr
+    assert "input" in run("evaluate", *state, *dataset, "--output", labels, exit_code=2).stderr
+    labels.write_text("image,label\nabsent.png,0\n")
+    assert "row 2" in run("train", *state, *dataset, exit_code=1).stderr
+
+
+def test_killed_training_resumes_and_leaves_a_model_to_keep(tmp_path, dataset):
+    with LocalCluster(tmp_path / "cluster") as cluster:
+        (state_directory,) = cluster.join_clients(["clinic"])
+        state = ["--state", state_directory]
+        train = ["train", *state, *dataset, "--epochs", "6", "--batch-size", "8"]
+        command = [sys.executable, "-m", "cutlayer", *map(str, train), "--max-mbit", "30"]
+        with Client(state_directory) as client, subprocess.Popen(command) as process:
+            try:
+                wait_until(lambda: client.get_session().last_step_id >= 3)
+            finally:
+                process.kill()
+                process.wait()
+            assert run_json(*train)["trained_steps"] > 0
+            assert run_json(*train)["trained_steps"] == 0
+            evaluation = run_json("evaluate", *state, *dataset)
+            run("predict", *state, *dataset[:2], "--output", tmp_path / "online.csv")
+            sample_count = client.get_session().sample_count
+        run("export", tmp_path / "tail", "--admin", cluster.admin_directory)
+        server_files = (tmp_path / "cluster").glob("**/server-0*/**/*")
+        for path in [cluster.get_log_file(0), *filter(lambda path: path.is_file(), server_files)]:
+            assert b"scan-0" not in path.read_bytes() and b"patient-0" not in path.read_bytes()
+
+    report = run_json("train", *state, *dataset, "--check")
+    assert sample_count == 6 * report["training_samples"]
+    assert (evaluation["sample_count"], evaluation["accuracy"]) == (report["holdout_samples"], 1.0)
+    expected = {path.name: str(int(path.name[5:8]) % 2) for path in dataset[1].iterdir()}
+    assert read_predictions(tmp_path / "online.csv") == expected
+
+    checkpoint = CheckpointStore(state_directory).read_checkpoint()
+    model = tmp_path / "model"
+    run("finetune", *state, *dataset, "--tail-weights", tmp_path / "tail", "--output", model)
+    assert CheckpointStore(state_directory).read_checkpoint() == checkpoint
+    assert run_json("evaluate", *state, *dataset, "--model", model) == evaluation
+    shutil.rmtree(state_directory)
+    run("predict", "--model", model, *dataset[:2], "--output", tmp_path / "offline.csv")
+    assert read_predictions(tmp_path / "offline.csv") == expected
+
+
+def test_servers_and_the_library_import_no_imaging_library():
+    script = """
+import importlib, pkgutil, sys
+import cutlayer.cli.cluster, cutlayer.client.trainer, cutlayer.server
+for module in pkgutil.iter_modules(cutlayer.server.__path__, "cutlayer.server."):
+    importlib.import_module(module.name)
+print(sorted({"PIL", "pydicom", "python_calamine", "sklearn"} & sys.modules.keys()))
+"""
+    assert subprocess.check_output([sys.executable, "-c", script], text=True).strip() == "[]"

@@ -1,0 +1,59 @@
+"""The ResNet-18 example, from a weights file to an offline model, on small images."""
+
+import json
+import shutil
+import subprocess
+import sys
+from pathlib import Path
+
+import torch
+from click.testing import CliRunner
+from safetensors.torch import load_file, save_file
+
+from cutlayer.bench.cluster import LocalCluster
+from cutlayer.cli.main import main
+from cutlayer.reference import resnet
+from tests.scan_files import write_scans
+
+EXAMPLE = Path(__file__).parents[2] / "examples" / "resnet18"
+
+
+def run(*arguments):
+    result = CliRunner().invoke(main, list(map(str, arguments)), catch_exceptions=False)
+    assert result.exit_code == 0, result.output
+    return result.stdout
+
+
+def test_example_trains_from_initial_weights_and_scores_14_findings(tmp_path):
+    example = shutil.copytree(EXAMPLE, tmp_path / "example", ignore=shutil.ignore_patterns("*.s*"))
+    torch.manual_seed(0)
+    source = resnet.build_head().state_dict()
+    source |= resnet.build_stage(256, 512).state_dict(prefix="layer4.")
+    source["conv1.weight"] = source["conv1.weight"].repeat(1, 3, 1, 1)
+    save_file(source, tmp_path / "imagenet")
+    subprocess.check_call([sys.executable, example / "split_weights.py", tmp_path / "imagenet"])
+    task_file = example / "task.toml"
+    task_file.write_text(task_file.read_text().replace("224", "64").replace("14, 14", "4, 4"))
+    images, labels = write_scans(tmp_path, 12, ("No Finding", "Edema|Mass"))
+
+    with LocalCluster(tmp_path / "cluster", task_file=task_file) as cluster:
+        (state,) = cluster.join_clients(["clinic"])
+        dataset = ["--state", state, "--images", images, "--labels", labels]
+        run("train", *dataset, "--epochs", 2, "--head-weights", example / "head.safetensors")
+        online = json.loads(run("evaluate", *dataset, "--json"))
+        run("export", tmp_path / "tail", "--admin", cluster.admin_directory)
+
+    tail = load_file(tmp_path / "tail")
+    weight, mean = "layer4.0.conv1.weight", "layer4.0.bn1.running_mean"
+    assert torch.cosine_similarity(tail[weight].flatten(), source[weight].flatten(), 0) > 0.9
+    assert not torch.equal(tail[weight], source[weight]) and tail[mean].any()
+    assert len(online["auroc"]) == 14
+    assert [name for name, auroc in online["auroc"].items() if auroc is not None] == [
+        "Edema",
+        "Mass",
+    ]
+
+    offline = [*dataset, "--tail", f"{example}/resnet18_tail.py:build_tail"]
+    model = tmp_path / "model"
+    run("finetune", *offline, "--tail-weights", tmp_path / "tail", "--epochs", 0, "--output", model)
+    assert json.loads(run("evaluate", *offline, "--model", model, "--json")) == online
