@@ -27,6 +27,8 @@ MIN_SILENCE_SECONDS = 0.6
 """Three missed PROGRESS frames."""
 
 _MAX_SILENCE_SECONDS = 20.0
+_TRANSFER_SHARE = 0.5
+_FAILOVER_FACTOR = 2.0
 _CONTROL_SILENCE_SECONDS = 5.0
 _SAME_SERVER_DELAY_SECONDS = 2.0
 _RECHECK_SECONDS = 0.1
@@ -143,7 +145,7 @@ class Channel:
             failed_index = connection.index
             if isinstance(failure, _StalledError):
                 self._connection = failure.replacement
-                silence_factor *= 2
+                silence_factor *= _FAILOVER_FACTOR
                 await connection.close()
             else:
                 if isinstance(failure, CutlayerError):
@@ -177,7 +179,7 @@ class Channel:
                 progress_at = max(progress_at, connection.received_at)
                 # A failover repeats the transfer, so a slow transfer is worth a longer wait.
                 duration = max(progress_at - started_at, min(self._recent_durations, default=0))
-                limit = silence_factor * max(MIN_SILENCE_SECONDS, duration / 2)
+                limit = silence_factor * max(MIN_SILENCE_SECONDS, _TRANSFER_SHARE * duration)
                 remaining = progress_at + min(limit, _MAX_SILENCE_SECONDS) - time.monotonic()
                 if remaining > 0:
                     await asyncio.wait([exchange], timeout=remaining)
