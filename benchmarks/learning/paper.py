@@ -16,7 +16,7 @@ from benchmarks.learning.results import Result, create_command
 from cutlayer.reference.images import Samples
 
 EPOCH_COUNT = 40
-STEPS_PER_EPOCH = 100
+STEPS_PER_EPOCH = 64
 SHARES = (0.01, 0.03, 0.09, 0.19, 0.30, 0.38)
 HELD_CLASSES = (
     (0, 4, 5, 6, 9),
@@ -30,6 +30,7 @@ HELD_CLASSES = (
 _TASK: Overrides = {
     "task.tail": "paper_model:build_tail",
     "task.activation_shape": (32, 14, 14),
+    "replay.ratio": 0,
 }
 
 
