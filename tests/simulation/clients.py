@@ -95,7 +95,7 @@ class Client:
         self._step_id += 1
         self._server = server
         self.step_started_at = world.now
-        self._set_timer(world.random.expovariate(1 / self._pause_seconds) * world.has_faults)
+        self._set_timer(world.random.uniform(0, 2 * self._pause_seconds) * world.has_faults)
 
 
 def send_admin_command(world):

@@ -28,6 +28,7 @@ class FaultInjector:
         faults = [
             self.crash,
             self.crash_all,
+            self.retire,
             self.pause,
             self.lose_disk,
             self.isolate,
@@ -106,6 +107,13 @@ class FaultInjector:
     def crash_all(self, _server):
         for server in self._world.servers:
             self.crash(server)
+
+    def retire(self, server):
+        """Stop gracefully, as SIGTERM does."""
+        if process := server.process:
+            process.is_retiring = True
+            self._world.schedule(0, process.handle, process.machine.election.retire)
+            self._undo_later(self.crash, server)
 
     def pause(self, server):
         if server.process:

@@ -30,6 +30,7 @@ class Process:
     def __init__(self, world, server):
         self.index = server.index
         self.is_alive = True
+        self.is_retiring = False
         self.attempts = {}
         self.published_number = 0
         self._world = world

@@ -95,6 +95,9 @@ PLANTED_BUGS = {
         "True",
         "acknowledged is committed",
     ),
+    "no-deadline-for-a-contribution": PlantedBug(
+        Contributor, "is_overdue", "if not self._submitted", "if True", "every request is answered"
+    ),
     "never-resend-a-proposal": PlantedBug(
         Coordinator,
         "advance",

@@ -14,8 +14,8 @@ from tests.simulation.model import CLIENT_NAMES, CountingRule, create_first_stat
 from tests.simulation.network import Log, Network
 from tests.simulation.node import Process, Server
 
-RECOVERY_TIMEOUT_SECONDS = 10.0
-DRAIN_TIMEOUT_SECONDS = 12.0
+RECOVERY_TIMEOUT_SECONDS = 5.0
+ANSWER_TIMEOUT_SECONDS = 40.0
 REFUSAL_TIMEOUT_SECONDS = 3.0
 
 
@@ -108,6 +108,8 @@ class World:
         ]
         for server in self.servers:
             server.write_seconds = 0.005
+            if server.process and server.process.is_retiring:
+                self.kill_server(server)
             self.start_server(server)
             server.process.resume()
         for server in faulty_servers:
@@ -136,22 +138,27 @@ class World:
         self.is_draining = True
         has_converged = self._run_until(lambda: all(map(is_current, processes)), 3.0)
         require(has_converged, "nodes converge", self._describe_processes())
-        self._check_answers(DRAIN_TIMEOUT_SECONDS)
+        self._check_answers(ANSWER_TIMEOUT_SECONDS)
 
     def _check_refusal(self):
         """P8 and T6: cut a majority off under load. Nothing new commits, and no request hangs."""
         self._run_until(lambda: False, self.random.uniform(0, 2))
         survivor_count = self.random.randint(1, len(self.servers) // 2)
+        are_disks_stuck = self.random.random() < 0.1
         for server in self.random.sample(self.servers, len(self.servers) - survivor_count):
-            self.trace("permanent fault", f"node {server.index} is unreachable")
-            if server.process and self.random.random() < 0.5:
+            self.trace("permanent fault", f"node {server.index} leaves the majority")
+            if are_disks_stuck:
+                server.write_seconds = 1e6
+            elif server.process and self.random.random() < 0.5:
                 server.process.pause()
             else:
                 self.kill_server(server)
         last_number = self.log.record.number + 1  # One version may be in flight.
         self._run_until(lambda: False, 1.0)
         self.is_draining = True
-        self._check_answers(REFUSAL_TIMEOUT_SECONDS - 1.0)
+        self._check_answers(
+            ANSWER_TIMEOUT_SECONDS if are_disks_stuck else REFUSAL_TIMEOUT_SECONDS - 1
+        )
         require(
             self.log.record.number <= last_number, "no commit without a majority", self.log.record
         )

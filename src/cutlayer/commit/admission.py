@@ -87,10 +87,13 @@ class Admission:
             for request in self._waiting:
                 request.claim_requested_at = -CLAIM_RETRY_SECONDS
 
-    def accept_claim_message(self, message: ClaimGrant | ClaimRecall) -> None:
+    def accept_claim_message(self, sender: int, message: ClaimGrant | ClaimRecall) -> None:
         if self._session is None or self._session[1:] != (message.epoch, message.incarnation):
-            return
-        if isinstance(message, ClaimGrant):
+            # The coordinator has not noticed a reset or a restart, and would wait for a timeout.
+            if isinstance(message, ClaimRecall):
+                release = ClaimRelease(message.epoch, message.incarnation, message.client)
+                self._context.send(release, sender)
+        elif isinstance(message, ClaimGrant):
             self._claims[message.client] = message.number
         elif message.client in self._training_clients:
             self._recalled.add(message.client)

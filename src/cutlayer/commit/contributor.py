@@ -13,6 +13,7 @@ from cutlayer.commit.version import Cursor, Delta, Version
 from cutlayer.protocol.errors import OutcomeUnknownError, UnavailableError
 
 RESEND_SECONDS = 1.0
+MAX_COMMIT_SECONDS = 15.0
 NONCE_BITS = 24
 
 
@@ -39,10 +40,19 @@ class Contributor:
         self._sent_epoch = 0
         self._resend_at = 0.0
         self._cut_at = 0.0
+        self._progress_at = 0.0
 
     @property
     def has_work(self) -> bool:
         return bool(self._submitted or self._open.request_ids)
+
+    def is_overdue(self, version: Version) -> bool:
+        """Whether nothing submitted was merged for so long that its requests need an answer."""
+        if not self._submitted:
+            return False
+        tail_bytes = sum(map(len, version.tensors.values()))
+        write_seconds = tail_bytes / self._context.max_write_bytes_per_second
+        return self._context.now - self._progress_at > MAX_COMMIT_SECONDS + 2 * write_seconds
 
     def add_step(
         self, request_id: int, step: Step, slot: NDArray[np.float32], replica: int
@@ -76,6 +86,7 @@ class Contributor:
         ):
             request_ids += self._submitted.popleft()[1]
             self._proposed_sequence = max(self._proposed_sequence, cursor.sequence)
+            self._progress_at = self._context.now
             self._resend_at = self._context.now + RESEND_SECONDS
         return request_ids
 
@@ -123,5 +134,7 @@ class Contributor:
             gradient_sum=b"" if cut.gradient_sum is None else rule.encode_sum(cut.gradient_sum),
             replica_count=len(cut.replicas),
         )
+        if not self._submitted:
+            self._progress_at = self._context.now
         self._submitted.append((contribution, cut.request_ids))
         return contribution

@@ -66,12 +66,14 @@ class Coordinator:
     def accept_claim_message(
         self, node: int, message: ClaimRequest | ClaimRelease, live_nodes: Container[int]
     ) -> None:
-        if message.epoch == self.epoch and self._observe_incarnation(node, message.incarnation):
-            holder = Holder(node, message.incarnation)
-            if isinstance(message, ClaimRequest):
-                self._claims.request(message.client, holder, live_nodes)
-            else:
-                self._claims.release(message.client, holder)
+        if message.epoch != self.epoch:
+            return
+        holder = Holder(node, message.incarnation)
+        if isinstance(message, ClaimRelease):
+            # A void incarnation can hold a claim that was granted after a recall.
+            self._claims.release(message.client, holder)
+        elif self._observe_incarnation(node, message.incarnation):
+            self._claims.request(message.client, holder, live_nodes)
 
     def accept_synced(self, node: int, digest: bytes) -> None:
         if self._round and self._round.candidate and self._round.candidate.digest == digest:

@@ -72,6 +72,8 @@ class CommitMachine:
             self.election.discount_stall(gap - MAX_TICK_GAP_SECONDS)
         if self._coordinator and self._coordinator.is_stalled:
             self.election.leading_epoch = None
+        if self._contributor.is_overdue(self.chain.version):
+            self._reset("the servers commit nothing; check their disks and etcd")
         self.election.tick(is_log_ready)
         self.chain.fetch_missing(
             {peer: heartbeat.number for peer, heartbeat in self.election.connected.items()}
@@ -96,7 +98,7 @@ class CommitMachine:
                 if message.incarnation == self._contributor.incarnation:
                     self._reset(f"the coordinator rejected a contribution: {message.reason}")
             case messages.ClaimGrant() | messages.ClaimRecall():
-                self._admission.accept_claim_message(message)
+                self._admission.accept_claim_message(sender, message)
                 self._is_admission_stale = True
             case messages.Contribution() if self._coordinator:
                 self._coordinator.accept_contribution(sender, message)

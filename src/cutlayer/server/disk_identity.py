@@ -5,14 +5,17 @@ time, and old content written over the current file names an earlier one. A rena
 `chown` and a clock jump change neither. See journal/disk-loss.md.
 """
 
+import contextlib
 import ctypes
 import os
 import secrets
 import struct
 import zlib
+from collections.abc import Iterator
 from pathlib import Path
 from typing import Literal
 
+import filelock
 import msgspec
 
 from cutlayer.protocol.errors import ConfigurationError, FormatVersionError
@@ -54,6 +57,16 @@ class DiskMarker(msgspec.Struct, frozen=True):
     watermark: WalWatermark = WalWatermark()
     peer_stamps: dict[int, DiskStamp] = {}
     file_identity: str = ""
+
+
+@contextlib.contextmanager
+def lock_data_directory(data_directory: Path) -> Iterator[None]:
+    """Exclude every other process that calls this. Raises ConfigurationError."""
+    try:
+        with filelock.FileLock(data_directory / "lock", timeout=2):
+            yield
+    except filelock.Timeout:
+        raise ConfigurationError(f"another server is using {data_directory}") from None
 
 
 def generate_disk_id() -> str:

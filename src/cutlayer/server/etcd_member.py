@@ -107,11 +107,11 @@ class EtcdMember:
 
     async def _advance(self) -> None:
         if self._marker.fault:
-            await self._discard_member(await self._cluster.find_quorum_peer())
+            await self._discard_member()
         elif self._marker.state == "empty":
             await self._found_or_join_cluster()
         elif self._marker.state == "joining" and not find_last_segment(self._wal_directory):
-            peer_index = await self._cluster.find_quorum_peer()
+            peer_index = await self._find_quorum_peer()
             peer_url = self._build_peer_url(self._index, self._marker.disk_id)
             members = await self._cluster.add_learner(peer_index, peer_url)
             await self._run_member({member.index: member.peer_urls[0] for member in members})
@@ -126,7 +126,7 @@ class EtcdMember:
                 await self._update_marker(state="founding", founders=report.founders)
                 return
         if any(report.state != "empty" for report in reports.values()):
-            await self._discard_member(await self._cluster.find_quorum_peer())
+            await self._discard_member()
         elif missing := [
             str(address)
             for index, address in enumerate(self._gateway.servers)
@@ -138,9 +138,18 @@ class EtcdMember:
             disk_ids = [report.stamp.disk_id for _, report in sorted(reports.items())]
             await self._update_marker(state="founding", founders=(self._marker.disk_id, *disk_ids))
 
-    async def _discard_member(self, peer_index: int) -> None:
-        """Remove this server's member through `peer_index`, which has just proved a quorum."""
-        await self._cluster.remove_own_members(peer_index)
+    async def _find_quorum_peer(self) -> int:
+        """Peers report only to a server's current address, so a replaced machine stops here."""
+        if not await self._reaches_majority():
+            raise EtcdError("it reaches no majority of the servers")
+        return await self._cluster.find_quorum_peer()
+
+    async def _reaches_majority(self) -> bool:
+        return len(await self._collect_reports()) >= len(self._gateway.servers) // 2
+
+    async def _discard_member(self) -> None:
+        """Remove this server's member and its data, if the others can commit without it."""
+        await self._cluster.remove_own_members(await self._find_quorum_peer())
         if self._etcd_directory.exists():
             await asyncio.to_thread(shutil.rmtree, self._etcd_directory)
         logger.warning("rejoining etcd as a learner: %s", self._marker.fault or "the disk is empty")
@@ -155,11 +164,10 @@ class EtcdMember:
 
     async def _restart_member(self) -> None:
         """Start on the existing data, once a majority has had the chance to report a rollback."""
-        if not self.is_ready and self._marker.watermark.segment:
-            reports = await self._collect_reports()
-            if len(reports) < len(self._gateway.servers) // 2:
-                self._set_problem("waiting for a majority of the servers")
-                return
+        is_unverified = not self.is_ready and self._marker.watermark.segment
+        if is_unverified and not await self._reaches_majority():
+            self._set_problem("waiting for a majority of the servers")
+            return
         if fault := self._marker.fault or await asyncio.to_thread(
             disk_identity.find_wal_fault, self._data_directory, self._marker
         ):
@@ -250,7 +258,7 @@ class EtcdMember:
         next_check_at = 0.0
         while True:
             with contextlib.suppress(EtcdError):
-                if time.monotonic() >= next_check_at:
+                if time.monotonic() >= next_check_at and await self._reaches_majority():
                     if await self._cluster.has_diverged():
                         await self._record_fault("its etcd database differs from the majority's")
                         return

@@ -1,0 +1,42 @@
+"""A fixed set of schedules. `python -m tests.simulation` runs more."""
+
+import pytest
+
+from tests.simulation.checker import ViolationError
+from tests.simulation.planted_bugs import PLANTED_BUGS
+from tests.simulation.world import World
+
+
+@pytest.mark.parametrize("first_seed", range(0, 300, 100))
+def test_schedules_keep_every_promise(first_seed):
+    commit_count = 0
+    for seed in range(first_seed, first_seed + 100):
+        world = World(seed)
+        try:
+            world.run()
+        except Exception as error:
+            error.add_note(f"python -m tests.simulation --first-seed {seed} --trace")
+            raise
+        commit_count += world.statistics["commits"]
+    assert commit_count > 1000
+
+
+def test_a_seed_determines_its_schedule():
+    first, second = World(7), World(7)
+    first.run()
+    second.run()
+    assert first.checker.history == second.checker.history
+    assert first.statistics == second.statistics
+
+
+@pytest.mark.parametrize("name", PLANTED_BUGS)
+def test_planted_bug_is_caught(name):
+    bug = PLANTED_BUGS[name]
+    with bug.plant():
+        for seed in range(5000):
+            try:
+                World(seed).run()
+            except ViolationError as violation:
+                if violation.check == bug.check:
+                    return
+    pytest.fail(f"no schedule violates {bug.check!r}")
