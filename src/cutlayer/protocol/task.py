@@ -34,6 +34,7 @@ class TaskSettings(Settings, frozen=True):
     max_activation: Limit = 1e6
     max_label_values: PositiveInt = 4096
     balance_labels: bool = True
+    generated_kernels: bool = True
     class_names: tuple[str, ...] = ()
 
     def __post_init__(self) -> None:
