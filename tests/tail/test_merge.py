@@ -137,10 +137,11 @@ def test_weight_decay_bounds_the_weights_under_a_constant_gradient():
 
 @pytest.mark.parametrize("rule", RULES)
 @pytest.mark.parametrize("value", [np.nan, np.inf, 3e38])
-def test_non_finite_sums_and_results_are_not_merged(rule, value):
-    harness = Harness(create_task(rule=rule))
+@pytest.mark.parametrize("section", ["hidden_count", "parameter_count", "batch_weight_index"])
+def test_non_finite_sums_and_results_are_not_merged(rule, value, section):
+    harness = Harness(create_task("build_batch_norm", rule=rule))
     _, slot = harness.train(create_batch())
-    slot[harness.layout.parameter_count - 1] = value
+    slot[getattr(harness.layout, section) - 1] = value
     assert harness.compute_update([slot, slot]) is None
 
 

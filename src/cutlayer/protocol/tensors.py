@@ -113,14 +113,20 @@ def quantize_int8(tensor: Tensor) -> tuple[Tensor, Tensor]:
     value makes its scale non-finite, so it cannot pass for a finite one.
     """
     scale_shape = _get_scale_shape(tuple(tensor.shape))
-    groups = tensor.reshape(math.prod(scale_shape), -1)
+    groups = tensor.reshape(
+        math.prod(scale_shape), math.prod(tensor.shape[_get_group_rank(tensor.dim()) :])
+    )
     scale = groups.abs().amax(dim=1, keepdim=True).div_(127)
     values = (groups / scale.clamp(min=torch.finfo(torch.float32).tiny)).round_()
     return values.to(torch.int8).reshape(tensor.shape), scale.reshape(scale_shape)
 
 
+def _get_group_rank(rank: int) -> int:
+    return 2 if rank > 2 else 1
+
+
 def _get_scale_shape(shape: tuple[int, ...]) -> tuple[int, ...]:
-    group_rank = 2 if len(shape) > 2 else 1
+    group_rank = _get_group_rank(len(shape))
     return shape[:group_rank] + (1,) * (len(shape) - group_rank)
 
 

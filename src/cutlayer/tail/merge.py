@@ -10,19 +10,20 @@ from abc import ABC, abstractmethod
 from collections.abc import Sequence
 
 import numpy as np
-import torch
 
 from cutlayer.protocol.task import MergeSettings, Task
-from cutlayer.tail import schedule
+from cutlayer.tail import quantization, schedule
 from cutlayer.tail.model import FlatArray, Layout
+from cutlayer.tail.orthogonalization import orthogonalize
 
 Tensors = dict[str, bytes]
 
 MOMENTUM = 0.9
 VARIANCE_DECAY = 0.99
 ADAM_EPSILON = 1e-8
-NEWTON_SCHULZ_COEFFICIENTS = (3.4445, -4.775, 2.0315)
-NEWTON_SCHULZ_ITERATION_COUNT = 5
+# Below these magnitudes no operation of apply_update overflows float32.
+MAX_WEIGHT = 1e37
+MAX_GRADIENT = 1e18
 # Adding and subtracting this rounds far smaller values to zero before they become subnormal.
 FLUSH_OFFSET = 1e-20
 
@@ -48,7 +49,7 @@ class MergeRule(ABC):
     def encode_sum(self, slot_sum: FlatArray) -> bytes:
         """Return the payload of a contribution."""
         layout = self._layout
-        gradient = self._encode_gradient(slot_sum[: layout.parameter_count])
+        gradient = self._encode_vector(slot_sum[: layout.parameter_count])
         return slot_sum[layout.parameter_count : layout.slot_size].tobytes() + gradient
 
     def compute_update(
@@ -70,14 +71,13 @@ class MergeRule(ABC):
         with np.errstate(all="ignore"):
             for payload in (memoryview(data) for data in sums):
                 total[layout.parameter_count :] += _view_floats(payload[:statistics_size])
-                gradient += self._decode_gradient(payload[statistics_size:])
-            if not np.isfinite(total).all():
+                gradient += self._decode_vector(payload[statistics_size:])
+            if not np.isfinite(total[layout.parameter_count :]).all():
                 return None
             update = self._compute_parameter_update(
                 state, total, replica_count, merged_sample_count
             )
-            update["buffers"] = self._average_buffers(state, total).tobytes()
-            return update if self._is_finite(self.apply_update(state, update)) else None
+        return update and update | {"buffers": self._average_buffers(state, total)}
 
     def apply_update(self, state: Tensors, update: Tensors) -> Tensors:
         """Return the next state, bit-identical on every node."""
@@ -89,29 +89,31 @@ class MergeRule(ABC):
         optimizer_state = self._apply_parameter_update(state, update, parameters)
         return {"weights": weights.tobytes(), **optimizer_state}
 
-    def _average_buffers(self, state: Tensors, total: FlatArray) -> FlatArray:
-        layout = self._layout
-        weights = self.get_weights(state)[: layout.slot_size].copy()
-        for entry, row_count in zip(layout.buffers, total[layout.buffer_weight_span], strict=True):
-            if row_count > 0:
-                weights[entry.span] = total[entry.span] / row_count
-        return weights[layout.buffer_span]
+    def _average_buffers(self, state: Tensors, total: FlatArray) -> bytes:
+        layout, weights = self._layout, self.get_weights(state)
+        return b"".join(
+            (total[entry.span] / row_count if row_count > 0 else weights[entry.span]).tobytes()
+            for entry, row_count in zip(
+                layout.buffers, total[layout.buffer_weight_span], strict=True
+            )
+        )
 
-    def _is_finite(self, state: Tensors) -> bool:
-        parameters = self.get_training_weights(state)[: self._layout.parameter_count]
-        return bool(np.isfinite(parameters).all())
+    def _is_safe(self, state: Tensors, step: FlatArray) -> bool:
+        """Return whether the parameters stay finite after `step`, its rounding and a lookahead."""
+        parameters = self.get_weights(state)[: self._layout.parameter_count]
+        return _is_bounded(step, MAX_WEIGHT) and _is_bounded(parameters - step, MAX_WEIGHT)
 
-    def _encode_gradient(self, gradient: FlatArray) -> bytes:
-        return gradient.tobytes()
+    def _encode_vector(self, vector: FlatArray) -> bytes:
+        return vector.tobytes()
 
-    def _decode_gradient(self, data: bytes | memoryview) -> FlatArray:
+    def _decode_vector(self, data: bytes | memoryview) -> FlatArray:
         return _view_floats(data)
 
     @abstractmethod
     def _compute_parameter_update(
         self, state: Tensors, total: FlatArray, replica_count: int, merged_sample_count: int
-    ) -> Tensors:
-        """Return the update of the trainable parameters, given the sum of all slots."""
+    ) -> Tensors | None:
+        """Return the parameters' update, or None on overflow. `total` is the sum of all slots."""
 
     def _apply_parameter_update(
         self, state: Tensors, update: Tensors, parameters: FlatArray
@@ -124,98 +126,94 @@ class MergeRule(ABC):
 class SumRule(MergeRule):
     """weights -= learning_rate * the sum of the batch gradients, in float32."""
 
+    def _get_learning_rate(self, replica_count: int) -> float:
+        return self._settings.learning_rate
+
     def _compute_parameter_update(
         self, state: Tensors, total: FlatArray, replica_count: int, merged_sample_count: int
-    ) -> Tensors:
-        gradient = total[: self._layout.parameter_count]
-        return {"step": (gradient * self._settings.learning_rate).tobytes()}
+    ) -> Tensors | None:
+        step = total[: self._layout.parameter_count] * self._get_learning_rate(replica_count)
+        return {"step": step.tobytes()} if self._is_safe(state, step) else None
 
 
-class MeanRule(MergeRule):
+class MeanRule(SumRule):
     """The paper's rule: the mean of the weights of the replicas that took local steps."""
 
-    def _compute_parameter_update(
-        self, state: Tensors, total: FlatArray, replica_count: int, merged_sample_count: int
-    ) -> Tensors:
-        gradient = total[: self._layout.parameter_count]
-        return {"step": (gradient * (self._settings.local_learning_rate / replica_count)).tobytes()}
+    def _get_learning_rate(self, replica_count: int) -> float:
+        return self._settings.local_learning_rate / replica_count
 
 
 class MuonRule(MergeRule):
     """Muon on hidden weight matrices and Adam on the rest, with a lookahead of one step.
 
-    An update holds the gradient and the step, both rounded. Nodes derive the optimizer state
-    from the first and the weights from the second. See journal/merge-rule.md.
+    An update holds the gradient and the step, with the matrices in int8. Nodes derive the
+    optimizer state from the first and the weights from the second. See journal/merge-rule.md.
     """
 
     def __init__(self, settings: MergeSettings, layout: Layout) -> None:
         super().__init__(settings, layout)
-        uses_adam = np.ones(layout.parameter_count, bool)
-        for entry in layout.hidden_matrices:
-            uses_adam[entry.span] = False
-        self._adam_indices = np.flatnonzero(uses_adam)
+        self._adam_span = slice(layout.hidden_count, layout.parameter_count)
 
     def create_state(self, weights: FlatArray) -> Tensors:
         zeros = np.zeros(self._layout.parameter_count, np.float32)
         return super().create_state(weights) | {
             "momentum": zeros.tobytes(),
-            "variance": zeros[self._adam_indices].tobytes(),
-            "step": self._encode_gradient(zeros),
+            "variance": zeros[self._adam_span].tobytes(),
+            "step": self._encode_vector(zeros),
             "step_count": bytes(8),
         }
 
     def get_training_weights(self, state: Tensors) -> FlatArray:
         """Repeat the last step, since a replica's gradients are merged one round late."""
         weights = self.get_weights(state).copy()
-        weights[: self._layout.parameter_count] -= self._decode_gradient(state["step"])
+        weights[: self._layout.parameter_count] -= self._decode_vector(state["step"])
         return weights
 
-    def _is_finite(self, state: Tensors) -> bool:
-        return super()._is_finite(state) and all(
-            np.isfinite(_view_floats(state[name])).all() for name in ("momentum", "variance")
-        )
+    def _encode_vector(self, vector: FlatArray) -> bytes:
+        return quantization.encode_vector(vector, self._layout.hidden_count)
 
-    def _encode_gradient(self, gradient: FlatArray) -> bytes:
-        return torch.tensor(gradient).bfloat16().view(torch.int16).numpy().tobytes()
-
-    def _decode_gradient(self, data: bytes | memoryview) -> FlatArray:
-        bits = np.frombuffer(data, np.uint16).astype(np.uint32)
-        bits <<= 16
-        return bits.view(np.float32)
+    def _decode_vector(self, data: bytes | memoryview) -> FlatArray:
+        layout = self._layout
+        return quantization.decode_vector(data, layout.hidden_count, layout.parameter_count)
 
     def _compute_parameter_update(
         self, state: Tensors, total: FlatArray, replica_count: int, merged_sample_count: int
-    ) -> Tensors:
+    ) -> Tensors | None:
         settings, layout = self._settings, self._layout
         round_scale = math.sqrt(total[layout.batch_weight_index])
         decay_factor = schedule.get_decay_factor(settings, merged_sample_count)
-        encoded_gradient = self._encode_gradient(total[: layout.parameter_count] / round_scale)
-        gradient = self._decode_gradient(encoded_gradient)
+        gradient = total[: layout.parameter_count]
+        gradient /= round_scale
+        encoded_gradient = self._encode_vector(gradient)
         momentum, variance, step_count = self._advance_moments(state, gradient)
 
         step = np.empty_like(gradient)
         deviation = np.sqrt(variance / (1 - VARIANCE_DECAY**step_count)) + ADAM_EPSILON
-        mean = momentum[self._adam_indices] / (1 - MOMENTUM**step_count)
-        step[self._adam_indices] = mean / deviation
+        step[self._adam_span] = momentum[self._adam_span] / (1 - MOMENTUM**step_count) / deviation
         for entry in layout.hidden_matrices:
-            nesterov = MOMENTUM * momentum[entry.span] + (1 - MOMENTUM) * gradient[entry.span]
-            step[entry.span] = _orthogonalize(nesterov.reshape(entry.shape[0], -1)).ravel()
+            # Nesterov's direction, up to a factor that orthogonalization removes.
+            direction = momentum[entry.span]
+            direction *= MOMENTUM / (1 - MOMENTUM)
+            direction += gradient[entry.span]
+            step[entry.span] = orthogonalize(direction.reshape(entry.shape[0], -1)).ravel()
         weights = self.get_weights(state)
         for entry in layout.parameters:
-            if len(entry.shape) > 1 and gradient[entry.span].any():
+            if len(entry.shape) > 1 and _is_nonzero(gradient[entry.span]):
                 step[entry.span] += settings.weight_decay * weights[entry.span]
         step *= settings.learning_rate * round_scale * decay_factor
-        return {"gradient": encoded_gradient, "step": self._encode_gradient(_flush(step))}
+        if not (self._is_safe(state, step) and _is_bounded(gradient, MAX_GRADIENT)):
+            return None
+        return {"gradient": encoded_gradient, "step": self._encode_vector(_flush(step))}
 
     def _apply_parameter_update(
         self, state: Tensors, update: Tensors, parameters: FlatArray
     ) -> Tensors:
-        gradient = self._decode_gradient(update["gradient"])
+        gradient = self._decode_vector(update["gradient"])
         momentum, variance, step_count = self._advance_moments(state, gradient)
-        parameters -= self._decode_gradient(update["step"])
+        parameters -= self._decode_vector(update["step"])
         return {
-            "momentum": momentum.tobytes(),
-            "variance": variance.tobytes(),
+            "momentum": _flush(momentum).tobytes(),
+            "variance": _flush(variance).tobytes(),
             "step": update["step"],
             "step_count": step_count.to_bytes(8, "little"),
         }
@@ -223,11 +221,12 @@ class MuonRule(MergeRule):
     def _advance_moments(
         self, state: Tensors, gradient: FlatArray
     ) -> tuple[FlatArray, FlatArray, int]:
-        momentum = MOMENTUM * _view_floats(state["momentum"])
-        momentum += (1 - MOMENTUM) * gradient
+        momentum = _view_floats(state["momentum"]) - gradient
+        momentum *= MOMENTUM
+        momentum += gradient
         variance = VARIANCE_DECAY * _view_floats(state["variance"])
-        variance += (1 - VARIANCE_DECAY) * np.square(gradient[self._adam_indices])
-        return _flush(momentum), _flush(variance), int.from_bytes(state["step_count"], "little") + 1
+        variance += (1 - VARIANCE_DECAY) * np.square(gradient[self._adam_span])
+        return momentum, variance, int.from_bytes(state["step_count"], "little") + 1
 
 
 def create_merge_rule(task: Task, layout: Layout) -> MergeRule:
@@ -235,17 +234,13 @@ def create_merge_rule(task: Task, layout: Layout) -> MergeRule:
     return rule_types[task.merge.rule](task.merge, layout)
 
 
-def _orthogonalize(matrix: FlatArray) -> FlatArray:
-    """Return `matrix` with all singular values about equal, and a root mean square near 0.2."""
-    if matrix.shape[0] > matrix.shape[1]:
-        return _orthogonalize(matrix.T).T
-    linear, cubic, quintic = NEWTON_SCHULZ_COEFFICIENTS
-    result = torch.from_numpy(matrix)
-    result = result / (result.square().sum().sqrt() + 1e-12)
-    for _ in range(NEWTON_SCHULZ_ITERATION_COUNT):
-        gram = result @ result.T
-        result = linear * result + (cubic * gram + quintic * gram @ gram) @ result
-    return (result * (0.2 * math.sqrt(matrix.shape[1]))).numpy()
+def _is_nonzero(values: FlatArray) -> bool:
+    return bool(values[:1].any() or values.any())
+
+
+def _is_bounded(values: FlatArray, limit: float) -> bool:
+    """Return False for NaN too."""
+    return bool(-limit < values.min(initial=0) and values.max(initial=0) < limit)
 
 
 def _flush(values: FlatArray) -> FlatArray:

@@ -70,7 +70,8 @@ class Layout:
     | batch weight   | zero                             | the batch's weight in the merge        |
     | constants      | frozen parameters, other buffers | zero; a slot may end at `slot_size`    |
 
-    Slots add up: the sum of several is all that a merge needs.
+    The parameters begin with the weight matrices of all layers but the last. Slots add up:
+    the sum of several is all that a merge needs.
     """
 
     def __init__(self, module: nn.Module) -> None:
@@ -90,7 +91,14 @@ class Layout:
         def take_entries(selected: list[Tensor]) -> tuple[Entry, ...]:
             return tuple(self._append(tensors.pop(id(tensor))) for tensor in selected)
 
-        self.parameters = take_entries([p for p in module.parameters() if p.requires_grad])
+        trainable = [parameter for parameter in module.parameters() if parameter.requires_grad]
+        layers = [layer for layer in module.modules() if isinstance(layer, _MATRIX_LAYERS)]
+        weights = [dict(layer.named_parameters(recurse=False)).get("weight") for layer in layers]
+        hidden_ids = set(map(id, weights[:-1])) - set(map(id, weights[-1:]))
+        self.hidden_matrices = take_entries([p for p in trainable if id(p) in hidden_ids])
+        self.hidden_count = self.size
+        other_parameters = take_entries([p for p in trainable if id(p) not in hidden_ids])
+        self.parameters = self.hidden_matrices + other_parameters
         self.parameter_count = self.size
         self.buffers = take_entries(
             [b for b in module.buffers() if id(b) in tensors and b.dtype == torch.float32]
@@ -101,12 +109,6 @@ class Layout:
         self.size = self.slot_size = self.batch_weight_index + 1
         self.constants = take_entries(list(tensors.values()))
         self.entries = self.parameters + self.buffers + self.constants
-
-        layers = [name for name, m in module.named_modules() if isinstance(m, _MATRIX_LAYERS)]
-        hidden_names = {f"{name}.weight" for name in layers[:-1]}
-        self.hidden_matrices = tuple(
-            entry for entry in self.parameters if hidden_names.issuperset(entry.names)
-        )
 
     def _append(self, tensor: Tensor) -> Entry:
         start, shape = self.size, tuple(tensor.shape)
