@@ -32,7 +32,7 @@ class FaultyClient:
         self._kinds = kinds
         self._random = random.Random(seed)
         self._acknowledged: deque[tuple[int, NumberedBatch]] = deque(maxlen=_RESENDABLE_BATCH_COUNT)
-        self._copies = [client.open_copy([server] * len(servers)) for server in servers]
+        self._copies = client.open_pinned_copies(servers)
 
     async def close(self) -> None:
         for copy in self._copies:
@@ -68,7 +68,8 @@ class FaultyClient:
                 await client.send_batch(batch, self._acknowledged[-1][0], "conflict")
                 batch = client.make_batch(sample_count)
             case "client-crash":
-                await self._crash_during_step(batch)
+                await client.abandon_batch(batch, self._random.uniform(0.001, 0.05))
+                await client.reopen()
                 batch = client.make_batch(sample_count)
             case "every-server":
                 step_id = self._acknowledged[-1][0] + 1
@@ -85,10 +86,3 @@ class FaultyClient:
         if call.outcome == ACKNOWLEDGED:
             self._acknowledged.append((call.step_id, batch))
         return call
-
-    async def _crash_during_step(self, batch: NumberedBatch) -> None:
-        step = asyncio.create_task(self._client.send_batch(batch))
-        await asyncio.wait([step], timeout=self._random.uniform(0.001, 0.05))
-        step.cancel()
-        await asyncio.wait([step])
-        await self._client.reopen()

@@ -196,6 +196,12 @@ def open_recorder(path: Path) -> Iterator[Recorder]:
         yield lambda event: file.write(encode(event) + b"\n")
 
 
+def write_history(path: Path, events: Iterable[Event]) -> None:
+    with open_recorder(path) as record:
+        for event in events:
+            record(event)
+
+
 def read_events(paths: Iterable[Path]) -> Iterator[Event]:
     """Yield the events of the history files `paths`."""
     decode = msgspec.json.Decoder(Event).decode

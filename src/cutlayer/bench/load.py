@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import resource
 import secrets
 import subprocess
 import sys
@@ -34,7 +35,7 @@ class LoadSettings:
     """The options of `cutlayer bench` that shape the load. See docs/benchmarking.md."""
 
     client_count: int
-    duration: float
+    duration: float = 0.0
     warmup: float = 0.0
     rates: Sequence[float | None] = (None,)
     wire_format: WireFormat = "float32"
@@ -44,8 +45,22 @@ class LoadSettings:
     process_count: int | None = None
     cpus: Sequence[int] = ()
     client_faults: tuple[str, ...] = ()
+    disturbance: str | None = None
     timeout: float | None = None
     seed: int = 0
+
+    def plan_phases(self) -> tuple[float, list[Phase]]:
+        """Return the starting time, and one phase for each rate, which follows a warm-up."""
+        start = self.start_at or time.time()
+        if (lateness := time.time() - start) > self.warmup + 0.5:
+            raise ConfigurationError(
+                f"the clients were ready {lateness:.1f} s after --start-at; choose a later time"
+            )
+        period = self.warmup + self.duration
+        return start, [
+            Phase(index, start + index * period + self.warmup, start + (index + 1) * period, rate)
+            for index, rate in enumerate(self.rates)
+        ]
 
 
 class LoadGenerator:
@@ -62,6 +77,8 @@ class LoadGenerator:
         self._processes: list[subprocess.Popen[bytes]] = []
 
     def __enter__(self) -> Self:
+        _, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
+        resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
         with contextlib.ExitStack() as stack:
             self._plans = self._create_plans()
             command = [sys.executable, "-m", "cutlayer.bench.load_process"]
@@ -85,22 +102,10 @@ class LoadGenerator:
     def __exit__(self, *exception_info: object) -> None:
         self._exit_stack.close()
 
-    def start(self) -> list[Phase]:
-        """Start the load, and return its phases, each of which follows a warm-up."""
-        settings = self._settings
-        start = settings.start_at or time.time()
-        if (lateness := time.time() - start) > settings.warmup + 0.5:
-            raise ConfigurationError(
-                f"the clients were ready {lateness:.1f} s after --start-at; choose a later time"
-            )
-        period = settings.warmup + settings.duration
-        phases = [
-            Phase(index, start + index * period + settings.warmup, start + (index + 1) * period, r)
-            for index, r in enumerate(settings.rates)
-        ]
+    def start(self, start: float, phases: Sequence[Phase]) -> None:
+        """Run the load from the time `start` to the end of `phases`."""
         for process in self._processes:
             _send_line(process, (start, phases))
-        return phases
 
     def wait(self) -> None:
         """Wait until the last phase has ended and every step is resolved."""
@@ -139,6 +144,7 @@ class LoadGenerator:
                     share=len(part) / len(participants),
                     wire_format=settings.wire_format,
                     client_faults=settings.client_faults,
+                    disturbance=settings.disturbance,
                     seed=settings.seed * 1_000_003 + part[0].row,
                 )
             )

@@ -19,6 +19,7 @@ import msgspec
 import uvloop
 
 from cutlayer.bench.client_faults import FaultyClient
+from cutlayer.bench.disturbances import DISTURBANCES, Disturbance, sleep_until
 from cutlayer.bench.history import (
     ACKNOWLEDGED,
     STALLED,
@@ -40,6 +41,7 @@ from cutlayer.bench.workload import (
 )
 from cutlayer.client.async_client import AsyncClient
 from cutlayer.protocol.errors import CutlayerError
+from cutlayer.protocol.records import ServerAddress
 from cutlayer.protocol.runtime import tune_process
 from cutlayer.protocol.tensors import WireFormat
 
@@ -52,7 +54,10 @@ TrainBatch = Callable[[NumberedBatch], Awaitable[Call]]
 
 
 class LoadPlan(msgspec.Struct, frozen=True):
-    """`share` is this process's part of each phase's rate. Odd rows suffer `client_faults`."""
+    """`share` is this process's part of each phase's rate. Odd rows suffer `client_faults`.
+
+    With a `disturbance`, the clients do that in each phase instead of training.
+    """
 
     participants: list[Participant]
     invitations: list[str]
@@ -60,6 +65,7 @@ class LoadPlan(msgspec.Struct, frozen=True):
     share: float
     wire_format: WireFormat
     client_faults: tuple[str, ...]
+    disturbance: str | None
     seed: int
 
     @property
@@ -82,9 +88,19 @@ async def _run_client(
         send_at = pacer.reserve_slot(time.time(), len(batch.labels), is_busy)
         if send_at >= end:
             return
-        await asyncio.sleep(send_at - time.time())
+        await sleep_until(send_at)
         if (await train_batch(batch)).outcome != ACKNOWLEDGED:
             return
+
+
+async def _run_disturbance(
+    client: RecordedClient,
+    disturb: Disturbance,
+    servers: Sequence[ServerAddress],
+    phases: Sequence[Phase],
+) -> None:
+    for phase in phases:
+        await disturb(client, servers, phase)
 
 
 async def _record_usage(process_name: str, record: Recorder) -> None:
@@ -99,16 +115,26 @@ async def _record_usage(process_name: str, record: Recorder) -> None:
 
 
 async def _generate_load(
-    plan: LoadPlan, trainers: Sequence[tuple[RecordedClient, TrainBatch]], record: Recorder
+    plan: LoadPlan,
+    trainers: Sequence[tuple[RecordedClient, TrainBatch]],
+    servers: Sequence[ServerAddress],
+    record: Recorder,
 ) -> None:
     line = await asyncio.to_thread(sys.stdin.buffer.readline)
     start, phases = msgspec.json.decode(line, type=tuple[float, list[Phase]])
     end = phases[-1].finished_at
     busy_share = 1.0 if all(map(_is_busy, plan.participants)) else 0.5
     pacer = Pacer(phases, plan.share, busy_share, plan.seed)
-    await asyncio.sleep(start - time.time())
+    await sleep_until(start)
     usage = asyncio.create_task(_record_usage(plan.participants[0].name, record))
-    tasks = [asyncio.create_task(_run_client(*trainer, pacer, end, plan)) for trainer in trainers]
+    tasks = [
+        asyncio.create_task(
+            _run_disturbance(client, DISTURBANCES[plan.disturbance], servers, phases)
+            if plan.disturbance
+            else _run_client(client, train_batch, pacer, end, plan)
+        )
+        for client, train_batch in trainers
+    ]
     await asyncio.wait(tasks, timeout=max(0, end - time.time()) + _DRAIN_SECONDS)
     usage.cancel()
     for participant, task in zip(plan.participants, tasks, strict=True):
@@ -152,7 +178,7 @@ async def _run_plan(plan: LoadPlan, record: Recorder) -> None:
         # Full collections would traverse torch's objects and stall every client.
         gc.freeze()
         print(msgspec.json.encode(session.task).decode(), flush=True)
-        await _generate_load(plan, trainers, record)
+        await _generate_load(plan, trainers, servers, record)
 
 
 def main() -> None:

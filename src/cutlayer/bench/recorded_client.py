@@ -1,6 +1,7 @@
 """A client whose every call is inspected and recorded."""
 
 import asyncio
+import contextlib
 import functools
 import itertools
 import time
@@ -41,6 +42,10 @@ class RecordedClient:
         return RecordedClient(
             self.participant, self._open_client, self._source, self._record, addresses
         )
+
+    def open_pinned_copies(self, servers: Sequence[ServerAddress]) -> list["RecordedClient"]:
+        """Return one copy for each server, which connects to no other."""
+        return [self.open_copy([server] * len(servers)) for server in servers]
 
     async def close(self) -> None:
         await self.client.close()
@@ -90,6 +95,13 @@ class RecordedClient:
             )
         self._record(call)
         return call
+
+    async def abandon_batch(
+        self, batch: NumberedBatch, seconds: float, step_id: int | None = None
+    ) -> None:
+        """Send `batch`, and cancel the call if it has not returned after `seconds`."""
+        with contextlib.suppress(TimeoutError):
+            await asyncio.wait_for(self.send_batch(batch, step_id), seconds)
 
     async def train_batch(self, batch: NumberedBatch, step_id: int | None = None) -> Call:
         """Send `batch` until it is acknowledged or gets a final error."""

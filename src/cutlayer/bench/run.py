@@ -4,7 +4,6 @@ import contextlib
 import dataclasses
 import functools
 import random
-import resource
 import time
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass
@@ -55,8 +54,6 @@ def run_load(
     scenario: Scenario | None = None,
 ) -> list[Event]:
     """Run the load of `settings`. With `cluster`, also record its servers' resource usage."""
-    _, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
-    resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
     events: list[Event] = []
     with LoadGenerator(admin, settings, directory) as load:
         with contextlib.ExitStack() as stack:
@@ -68,7 +65,8 @@ def run_load(
                 watcher = Admin(admin.async_admin.directory.path)
                 stack.callback(watcher.close)
                 stack.enter_context(observe_periodically(lambda: _observe(watcher), events))
-            phases = load.start()
+            start, phases = settings.plan_phases()
+            load.start(start, phases)
             events += phases
             events += scenario(phases) if scenario else []
             load.wait()

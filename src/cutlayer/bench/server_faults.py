@@ -65,10 +65,13 @@ class ServerFaults:
     def run_fault(self, kind: str, hold_seconds: float) -> Fault:
         """Inject a fault, hold it, undo it, and wait until every server is healthy."""
         inject: Callable[[], Injection] = getattr(self, f"_inject_{kind.replace('-', '_')}")
-        with contextlib.contextmanager(inject)() as injected:
-            started_at = time.time()
-            time.sleep(hold_seconds)
-            finished_at = time.time()
+        try:
+            with contextlib.contextmanager(inject)() as injected:
+                started_at = time.time()
+                time.sleep(hold_seconds)
+                finished_at = time.time()
+        except (UnavailableError, TimeoutError) as error:
+            return Fault(kind, (), time.time(), time.time(), None, detail=str(error)[:200])
         recovery_seconds = None
         while time.time() < finished_at + _RECOVERY_TIMEOUT_SECONDS and not recovery_seconds:
             for index in self._servers:

@@ -16,7 +16,7 @@ import click
 
 from cutlayer.bench import fault_kinds
 from cutlayer.bench.cpus import parse_cpu_list
-from cutlayer.bench.history import Event, Fault, History, open_recorder, read_events
+from cutlayer.bench.history import Event, Fault, History, read_events, write_history
 from cutlayer.bench.network import restart_in_private_network
 
 _FAULT_TIMEOUT_SECONDS = 2.5
@@ -50,7 +50,9 @@ _series_option = click.option("--series", is_flag=True, help="Add per-second fig
 @click.option("--servers", "server_count", type=click.IntRange(1, 9), help="Local servers.")
 @click.option("--admin", type=click.Path(path_type=Path), help="Use this cluster instead.")
 @click.option("--clients", "client_count", type=_COUNT, default=32)
-@click.option("--duration", type=_Number(1, 1e6), default=20, help="Measured seconds per rate.")
+@click.option(
+    "--duration", type=_Number(1, 1e6), help="Seconds per rate.  [default: 20; --faults: 240]"
+)
 @click.option("--warmup", type=_Number(0, 1e6), default=5, help="Seconds before each rate.")
 @click.option(
     "--rate",
@@ -99,6 +101,7 @@ def bench_command(
     """Measure throughput and latency, and check every reply. Exits 1 on a violation."""
     options["cpus"] = None if server_cpus is None else parse_cpu_list(server_cpus)
     options = {name: value for name, value in options.items() if value is not None}
+    options.setdefault("duration", 240.0 if has_all_faults else 20.0)
     if has_all_faults or faults:
         server_count = 0 if admin else options.setdefault("server_count", 3)
         server_faults, options["client_faults"] = fault_kinds.select_faults(faults, server_count)
@@ -118,9 +121,7 @@ def bench_command(
             directory = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="cutlayer-")))
         events = _run_benchmark(admin, directory, options)
     if history:
-        with open_recorder(history) as record:
-            for event in events:
-                record(event)
+        write_history(history, events)
     _print_report(events, as_json, series)
 
 

@@ -1,0 +1,1 @@
+"""Measurements under faults. See docs/guarantees.md."""

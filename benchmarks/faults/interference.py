@@ -1,0 +1,141 @@
+"""What slow, stalled, duplicating and reconnecting clients cost the others (P12, T7).
+
+    python -m benchmarks.faults.interference throughput
+    python -m benchmarks.faults.interference storm
+
+Quiet and disturbed intervals alternate within one run. Every reply and the ledger are checked.
+"""
+
+import contextlib
+import dataclasses
+import tempfile
+import time
+from collections import defaultdict
+from pathlib import Path
+from typing import Any, NamedTuple
+
+import click
+
+from benchmarks.faults.output import exit_with_violations, print_table
+from cutlayer.bench.cpus import parse_cpu_list, split_cpus
+from cutlayer.bench.disturbances import STALLED_CONNECTIONS_PER_CLIENT, STORM_CUT_SECONDS
+from cutlayer.bench.history import History, Phase
+from cutlayer.bench.load import LoadGenerator, LoadSettings
+from cutlayer.bench.run import ClusterSettings, start_local_cluster
+from cutlayer.bench.summary import Steps
+from cutlayer.client.admin import Admin
+
+WARMUP_SECONDS = 20.0
+AFTERMATH_SECONDS = 2.0
+
+
+class Interval(NamedTuple):
+    """The others are measured during the disturbance and `AFTERMATH_SECONDS` after it."""
+
+    disturbance: str | None
+    seconds: float
+    gap_seconds: float = 3.0
+
+
+CLIENT_COUNTS = {
+    "slow-link": 1,
+    "every-server": 1,
+    "stalled-connections": 500 // STALLED_CONNECTIONS_PER_CLIENT,
+    "reconnect-storm": 200,
+}
+SCHEDULES = {
+    "throughput": [
+        Interval(None, 20),
+        Interval("slow-link", 20),
+        Interval("stalled-connections", 20),
+        Interval("every-server", 20),
+    ],
+    "storm": [
+        Interval(None, 20),
+        Interval("reconnect-storm", 60, STORM_CUT_SECONDS),
+        Interval("reconnect-storm", 1, STORM_CUT_SECONDS),
+    ],
+}
+
+
+def run_schedule(
+    admin: Admin, settings: LoadSettings, schedule: list[Interval], directory: Path
+) -> tuple[dict[str | None, History], list[Phase]]:
+    """Return the history of each disturbance (None: the other clients), and the phases."""
+    with contextlib.ExitStack() as stack:
+        loads = {}
+        for kind in dict.fromkeys(interval.disturbance for interval in schedule):
+            changes: dict[str, Any] = {"name_prefix": f"{settings.name_prefix}{kind or ''}-"}
+            if kind:
+                changes |= {"disturbance": kind, "client_count": CLIENT_COUNTS[kind]}
+            load_settings = dataclasses.replace(settings, **changes)
+            load = LoadGenerator(admin, load_settings, directory / str(kind))
+            loads[kind] = stack.enter_context(load)
+
+        start = time.time()
+        end = start + WARMUP_SECONDS
+        phases = []
+        for number, interval in enumerate(schedule):
+            end += interval.gap_seconds
+            phases.append(Phase(number, end, end + interval.seconds))
+            end += interval.seconds + AFTERMATH_SECONDS
+        for kind, load in loads.items():
+            own_phases = [phase for phase in phases if schedule[phase.number].disturbance == kind]
+            load.start(start, own_phases if kind else [Phase(0, start, end, *settings.rates)])
+        for load in loads.values():
+            load.wait()
+        return {kind: History(load.collect_events()) for kind, load in loads.items()}, phases
+
+
+def print_results(
+    histories: dict[str | None, History], schedule: list[Interval], phases: list[Phase]
+) -> None:
+    steps = {kind: Steps(history) for kind, history in histories.items()}
+    results = defaultdict(list)
+    for interval, phase in zip(schedule, phases, strict=True):
+        bounds = phase.started_at, phase.finished_at + AFTERMATH_SECONDS
+        others, own = (steps[k].measure_interval(*bounds) for k in (None, interval.disturbance))
+        results[interval].append(
+            (others["samples_per_second"], others["latency_p99_ms"], own["steps"])
+        )
+    rows = {
+        f"{interval.disturbance or 'none'}, {interval.seconds} s": zip(*values, strict=True)
+        for interval, values in results.items()
+    }
+    print_table(["Disturbance", "Others' samples/s", "Others' p99, ms", "Own steps"], rows, ",.0f")
+
+
+@click.command(context_settings={"show_default": True})
+@click.argument("name", type=click.Choice(list(SCHEDULES)))
+@click.option("--admin", type=click.Path(path_type=Path), help="Use this running cluster.")
+@click.option("--servers", default=3)
+@click.option("--server-cpus", help="Cores of the local servers, such as 0-7.")
+@click.option("--clients", default=200, help="The other clients.")
+@click.option("--rate", type=float, help="Their samples per second. Unpaced by default.")
+@click.option("--repeats", default=3)
+def main(
+    name: str,
+    admin: Path | None,
+    servers: int,
+    server_cpus: str | None,
+    clients: int,
+    rate: float | None,
+    repeats: int,
+) -> None:
+    schedule = SCHEDULES[name] * repeats
+    settings = LoadSettings(clients, rates=[rate])
+    with contextlib.ExitStack() as stack:
+        directory = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="cutlayer-")))
+        if admin is None:
+            cpus, load_cpus = split_cpus(parse_cpu_list(server_cpus) if server_cpus else None)
+            settings = dataclasses.replace(settings, cpus=load_cpus)
+            local_cluster = start_local_cluster(ClusterSettings(servers, cpus=cpus), directory)
+            admin = stack.enter_context(local_cluster)[0].admin_directory
+        connection = stack.enter_context(contextlib.closing(Admin(admin)))
+        histories, phases = run_schedule(connection, settings, schedule, directory)
+    print_results(histories, schedule, phases)
+    exit_with_violations(histories.values())
+
+
+if __name__ == "__main__":
+    main()
