@@ -6,6 +6,9 @@ SUDO := $(if $(filter 0,$(shell id -u)),,sudo)
 # A test process runs a cluster of its own, so it gets several cores.
 TEST_PROCESSES ?= $(shell echo $$(( ($$(nproc) + 3) / 4 )))
 
+# Compiling all of torch at installation takes a minute; its first import compiles what is used.
+unexport PYTHONDONTWRITEBYTECODE
+
 .PHONY: install demo test lint etcd
 
 install: .venv/installed
@@ -29,6 +32,7 @@ etcd:
 .venv/installed: pyproject.toml constraints.txt
 	$(PYTHON) -m venv .venv
 	$(PIP_INSTALL) --editable .
+	$(BIN)/python -c "import cutlayer.server.node_process, torch._dynamo"
 	touch $@
 
 .venv/installed-dev: .venv/installed
