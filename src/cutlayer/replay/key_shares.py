@@ -9,7 +9,6 @@ from pathlib import Path
 import msgspec
 from Crypto.Protocol.SecretSharing import Shamir
 
-from cutlayer.protocol.files import sync_directory
 from cutlayer.replay.owned_files import OwnedFiles
 
 KEY_SIZE = 16
@@ -71,6 +70,8 @@ class ShareStore(OwnedFiles):
         self._server_index = server_index
 
     def write_share(self, client: str, key: SharedKey) -> None:
+        if self.read_share(client, key.key_id):
+            return
         share = key.derive_share(self._server_index)
         self.write_file(client, key.key_id, share + self._compute_checksum(key.key_id, share))
 
@@ -86,7 +87,6 @@ class ShareStore(OwnedFiles):
             file.flush()
             os.fsync(file.fileno())
         path.unlink()
-        sync_directory(self.directory)
 
     def _compute_checksum(self, key_id: str, share: bytes) -> bytes:
         return _compute_digest(f"{self._server_index}:{key_id}:".encode() + share)

@@ -1,5 +1,6 @@
 """A directory whose files each belong to one client, so that a leave finds them all by name."""
 
+import errno
 import functools
 import hashlib
 import os
@@ -44,12 +45,14 @@ class OwnedFiles:
         return [(owner_tag, item_id, path) for (owner_tag, _, item_id), path in parts]
 
     def read_file(self, client: str, item_id: str, size: int = -1, offset: int = 0) -> bytes:
-        """Return up to `size` bytes. A file that cannot be read counts as empty."""
+        """Return up to `size` bytes. A missing file or a bad sector yields no bytes."""
         try:
             with open(self.get_path(client, item_id), "rb", buffering=0) as file:
                 file.seek(offset)
                 return file.read(size)
-        except OSError:
+        except OSError as error:
+            if error.errno not in (errno.ENOENT, errno.EIO):
+                raise
             return b""
 
     def write_file(self, client: str, item_id: str, content: bytes) -> None:
@@ -65,4 +68,4 @@ class OwnedFiles:
         sync_directory(self.directory)
 
     def delete_file(self, path: Path) -> None:
-        path.unlink()
+        path.unlink(missing_ok=True)

@@ -1,0 +1,210 @@
+"""The keys, shares and blocks that one server holds."""
+
+import asyncio
+import time
+from collections import defaultdict
+from collections.abc import Callable, Iterable, Iterator
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass, field
+from pathlib import Path
+
+from cutlayer.commit.version import Version
+from cutlayer.protocol.cache_records import BlockRef
+from cutlayer.protocol.errors import UnavailableError
+from cutlayer.protocol.files import sync_directory
+from cutlayer.replay.block_store import BlockStore, is_block_intact
+from cutlayer.replay.key_shares import SharedKey, ShareStore
+from cutlayer.replay.owned_files import get_owner_tag
+from cutlayer.replay.quota import EMPTY_ENTRY
+
+KEY_RETENTION_SECONDS = 45.0
+"""Keys stay in memory this long after the last proof that this server knew every tombstone."""
+UNLISTED_RETENTION_SECONDS = 120.0
+
+
+@dataclass
+class Holding:
+    """One client's keys in memory, and the IDs of its shares and blocks on the disk."""
+
+    keys: dict[str, SharedKey] = field(default_factory=dict)
+    stored_ids: set[str] = field(default_factory=set)
+
+
+class LocalCache:
+    """Every write and deletion runs on one thread, in the order in which it was decided.
+
+    A write is decided only while `version` is recent and shows no tombstone, and an erasure only
+    after it shows one. So nothing of a client is written after its erasure.
+    """
+
+    def __init__(self, directory: Path, server_index: int, version: Version) -> None:
+        self.version = version
+        self.blocks = BlockStore(directory)
+        self.shares = ShareStore(directory, server_index)
+        self.holdings: defaultdict[str, Holding] = defaultdict(Holding)
+        self.changed_clients: set[str] = set()
+        self._server_index = server_index
+        self._current_until = 0.0
+        self._unlisted_since: dict[str, float] = {}
+        self._disk_thread = ThreadPoolExecutor(1, "cache-disk")
+        self.blocks.prepare_directory()
+        self.shares.prepare_directory()
+        # Trusted until a read fails, so that replay resumes as soon as the keys are back.
+        self._initial_block_ids = {block_id for _, block_id, _ in self.blocks.list_files()}
+
+    @property
+    def is_current(self) -> bool:
+        return time.monotonic() < self._current_until
+
+    def mark_current(self, proven_at: float) -> None:
+        """Record that `version` includes every commit made before `proven_at`."""
+        self._current_until = max(self._current_until, proven_at + KEY_RETENTION_SECONDS)
+        if self._initial_block_ids:
+            for client, block in self.list_blocks():
+                if block.block_id in self._initial_block_ids:
+                    self.holdings[client].stored_ids.add(block.block_id)
+            self._initial_block_ids.clear()
+
+    def has_left(self, client: str) -> bool:
+        record = self.version.clients.get(client)
+        return record is not None and record.state == "left"
+
+    def may_hold(self, client: str) -> bool:
+        return self.is_current and not self.has_left(client)
+
+    def get_blocks(self, client: str) -> tuple[BlockRef, ...]:
+        return self.version.cache.get(client, EMPTY_ENTRY).blocks
+
+    def list_blocks(self) -> Iterator[tuple[str, BlockRef]]:
+        for client, entry in self.version.cache.items():
+            for block in entry.blocks:
+                yield client, block
+
+    def get_key(self, client: str, key_id: str) -> SharedKey | None:
+        return self.holdings[client].keys.get(key_id)
+
+    def is_stored(self, client: str, item_id: str) -> bool:
+        return item_id in self.holdings[client].stored_ids
+
+    def add_key(self, client: str, key: SharedKey) -> None:
+        """Hold a key in memory. Raises UnavailableError."""
+        self._prepare_write(client, key.key_id)
+        self.holdings[client].keys[key.key_id] = key
+        self.changed_clients.add(client)
+
+    def drop_keys(self) -> None:
+        for holding in self.holdings.values():
+            holding.keys.clear()
+
+    async def store_key(self, client: str, key: SharedKey) -> None:
+        """Hold a key, and fsync this server's share of it. Raises UnavailableError."""
+        self.add_key(client, key)
+        holding = self.holdings[client]
+        if key.key_id not in holding.stored_ids:
+            await self._run_on_disk_thread(lambda: self.shares.write_share(client, key))
+            holding.stored_ids.add(key.key_id)
+
+    async def store_block(self, client: str, block: BlockRef, content: bytes) -> None:
+        """Fsync a block. Raises UnavailableError."""
+        self._prepare_write(client, block.block_id)
+        holding = self.holdings[client]
+        if block.block_id not in holding.stored_ids:
+            await self._run_on_disk_thread(
+                lambda: self.blocks.write_file(client, block.block_id, content)
+            )
+            holding.stored_ids.add(block.block_id)
+            self.changed_clients.add(client)
+
+    async def read_shares(self, owners: dict[str, str]) -> dict[str, dict[int, bytes]]:
+        """Return the shares that this server knows of each key, from memory or else the disk."""
+        shares, unknown = {}, {}
+        for key_id, client in owners.items():
+            if key := self.get_key(client, key_id):
+                shares[key_id] = key.shares
+            else:
+                unknown[key_id] = client
+
+        def read_files() -> None:
+            for key_id, client in unknown.items():
+                if share := self.shares.read_share(client, key_id):
+                    shares[key_id] = {self._server_index: share}
+
+        await self._run_on_disk_thread(read_files)
+        return {key_id: found for key_id, found in shares.items() if self.may_hold(owners[key_id])}
+
+    async def verify_client(self, client: str) -> list[str]:
+        """Read a client's files, mark the missing and damaged ones, and return their IDs."""
+        holding = self.holdings[client]
+        blocks = [block for block in self.get_blocks(client) if block.key_id in holding.keys]
+        keys, stored_ids = dict(holding.keys), set(holding.stored_ids)
+        damaged_ids = []
+
+        def read_files() -> None:
+            damaged_ids.extend(key for key in keys if not self.shares.read_share(client, key))
+            for block in blocks:
+                self.blocks.truncate_block(client, block)
+                content = self.blocks.read_block(client, block)
+                if not is_block_intact(keys[block.key_id].secret, block, content):
+                    damaged_ids.append(block.block_id)
+
+        await self._run_on_disk_thread(read_files)
+        holding.stored_ids.difference_update(stored_ids.intersection(damaged_ids))
+        self.changed_clients.add(client)
+        return [item_id for item_id in damaged_ids if item_id in stored_ids]
+
+    def free_evicted_rows(self, client: str, previous_blocks: Iterable[BlockRef]) -> None:
+        """Delete or truncate what `version` no longer lists. `expire_unlisted` is the fallback."""
+        listed = {block.block_id: block for block in self.get_blocks(client)}
+        for previous in previous_blocks:
+            block = listed.get(previous.block_id)
+            if block is None:
+                self.holdings[client].stored_ids.discard(previous.block_id)
+                path = Path(self.blocks.get_path(client, previous.block_id))
+                self._disk_thread.submit(self.blocks.delete_file, path)
+            elif block != previous:
+                self._disk_thread.submit(self.blocks.truncate_block, client, block)
+
+    async def erase_clients(self, clients: Iterable[str]) -> None:
+        """Durably destroy every share and block of clients that have left, listed or not."""
+        owner_tags = {get_owner_tag(client) for client in clients}
+        await self._delete_files(lambda owner_tag, _: owner_tag in owner_tags)
+
+    async def expire_unlisted(self) -> None:
+        """Destroy the keys and blocks that have been neither listed nor written for a while."""
+        files = await asyncio.to_thread(lambda: self.shares.list_files() + self.blocks.list_files())
+        if not self.is_current:
+            return
+        now = time.monotonic()
+        item_ids = {item_id for _, item_id, _ in files}
+        for holding in self.holdings.values():
+            item_ids.update(holding.keys, holding.stored_ids)
+        for _, block in self.list_blocks():
+            item_ids.difference_update((block.block_id, block.key_id))
+        self._unlisted_since = {item: self._unlisted_since.get(item, now) for item in item_ids}
+        deadline = now - UNLISTED_RETENTION_SECONDS
+        expired_ids = {item for item, since in self._unlisted_since.items() if since <= deadline}
+        if expired_ids:
+            for holding in self.holdings.values():
+                holding.stored_ids = holding.stored_ids - expired_ids
+                for key_id in expired_ids.intersection(holding.keys):
+                    del holding.keys[key_id]
+            await self._delete_files(lambda _, item_id: item_id in expired_ids)
+
+    def _prepare_write(self, client: str, item_id: str) -> None:
+        if not self.may_hold(client):
+            raise UnavailableError(f"client {client!r} has left, or this server has no majority")
+        self._unlisted_since.pop(item_id, None)
+
+    async def _delete_files(self, is_selected: Callable[[str, str], bool]) -> None:
+        def delete_files() -> None:
+            for store in (self.shares, self.blocks):
+                store.prepare_directory()
+                for owner_tag, item_id, path in store.list_files():
+                    if is_selected(owner_tag, item_id):
+                        store.delete_file(path)
+                sync_directory(store.directory)
+
+        await self._run_on_disk_thread(delete_files)
+
+    async def _run_on_disk_thread(self, function: Callable[[], None]) -> None:
+        await asyncio.wrap_future(self._disk_thread.submit(function))
