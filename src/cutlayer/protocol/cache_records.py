@@ -2,6 +2,8 @@
 
 import msgspec
 
+from cutlayer.protocol.records import ClientName
+
 
 class BlockRef(msgspec.Struct, frozen=True, array_like=True):
     """The first `row_count` rows of a block that a majority of the servers has fsynced.
@@ -47,6 +49,12 @@ class CacheCommand(msgspec.Struct, frozen=True, tag=True):
     block: BlockRef | None = None
     lost_block_ids: tuple[str, ...] = ()
     erasure: Erasure | None = None
+
+
+class ErasureRequest(msgspec.Struct, frozen=True):
+    """Body of POST /v1/admin/remove and /v1/admin/audit."""
+
+    name: ClientName
 
 
 class ErasureReport(msgspec.Struct, frozen=True):

@@ -1,5 +1,6 @@
 """Draws replay rows uniformly by client, then by row, then by view."""
 
+import contextlib
 from typing import NamedTuple
 
 import msgspec
@@ -8,6 +9,13 @@ import numpy as np
 from cutlayer.protocol.cache_records import BlockRef
 from cutlayer.replay.block_store import BlockStore
 from cutlayer.replay.rows import Floats, RowCodec, Rows
+
+ABSENCE_BATCH_COUNT = 2000
+"""A client is absent once this many batches of others have merged since its last."""
+ABSENT_WEIGHT = 4.0
+ACTIVE_WEIGHT = 0.5
+MIN_REPLAY_ROW_COUNT = 32
+"""Replay waits until this many rows are owed, as each pass has a fixed cost."""
 
 
 class ReadableBlock(msgspec.Struct, frozen=True, array_like=True):
@@ -55,7 +63,10 @@ class ReplaySampler:
         owners, rows, partners, views = [], [], [], []
         for client_draw, row_draw, view_draw in self._generator.random((row_count, 3)).tolist():
             client = clients[int(client_draw * len(clients))]
-            if drawn := self._read_view(client, row_draw, view_draw):
+            drawn = None
+            with contextlib.suppress(OSError):
+                drawn = self._read_view(client, row_draw, view_draw)
+            if drawn:
                 owners.append(client)
                 rows.append(drawn[0])
                 partners.append(drawn[1])

@@ -5,12 +5,14 @@ import time
 
 from cutlayer.commit.registry import SetClientState
 from cutlayer.commit.version import Version
-from cutlayer.protocol.cache_records import CacheCommand, Erasure, ErasureReport
-from cutlayer.protocol.errors import InvalidRequestError, OutcomeUnknownError
+from cutlayer.protocol.cache_records import CacheCommand, Erasure, ErasureReport, ErasureRequest
+from cutlayer.protocol.errors import AuthenticationError, InvalidRequestError, OutcomeUnknownError
+from cutlayer.protocol.records import Identity
 from cutlayer.replay.key_shares import get_threshold
 from cutlayer.replay.quota import EMPTY_ENTRY
 from cutlayer.server.cache_local import LocalCache
 from cutlayer.server.cache_peers import CachePeers
+from cutlayer.server.control_api import ControlApi
 
 _CONFIRMATION_SECONDS = 2.0
 _POLL_SECONDS = 0.02
@@ -43,37 +45,50 @@ class Eraser:
     After a start that is every tombstone, so a restored disk is erased again.
     """
 
-    def __init__(self, peers: CachePeers, local: LocalCache) -> None:
+    def __init__(self, api: ControlApi, peers: CachePeers, local: LocalCache) -> None:
         self.pending_clients: set[str] = set()
         self._peers = peers
         self._local = local
+        api.add_route("POST", "/leave", "client", self._leave)
+        api.add_route("POST", "/admin/remove", "admin", self._remove_client, ErasureRequest)
+        api.add_route("POST", "/admin/audit", "admin", self._audit_client, ErasureRequest)
 
     async def erase_pending(self) -> None:
         """Destroy the pending clients' files, and commit this server's confirmations."""
-        clients, host = set(self.pending_clients), self._peers.host
+        clients = set(self.pending_clients)
         if not clients:
             return
         await self._local.erase_clients(clients)
-        erasure = Erasure(host.index, time.time())
+        erasure = Erasure(self._peers.index, time.time())
         commands = [
             CacheCommand(client, erasure=erasure)
             for client in clients
             if not any(
-                confirmed.server_index == host.index
+                confirmed.server_index == self._peers.index
                 for confirmed in self._local.version.cache.get(client, EMPTY_ENTRY).erasures
             )
         ]
-        await asyncio.gather(*map(host.submit, commands))
+        await asyncio.gather(*map(self._peers.submit, commands))
         self.pending_clients -= clients
 
-    async def audit_client(self, name: str) -> ErasureReport:
+    async def _leave(self, identity: Identity, body: bytes) -> ErasureReport:
+        """Accept the registered key in any state, so that a leave can be repeated."""
         await self._peers.confirm_version()
-        return build_report(self._local.version, name)
+        record = self._local.version.clients.get(identity.name)
+        if record is None or record.key_fingerprint != identity.key_fingerprint:
+            raise AuthenticationError(f"this certificate's key is not that of {identity.name!r}")
+        return await self._remove_client(identity, ErasureRequest(identity.name))
 
-    async def remove_client(self, name: str) -> ErasureReport:
+    async def _audit_client(self, identity: Identity, request: ErasureRequest) -> ErasureReport:
+        await self._peers.confirm_version()
+        return build_report(self._local.version, request.name)
+
+    async def _remove_client(self, identity: Identity, request: ErasureRequest) -> ErasureReport:
         """Commit the tombstone, and return once too few shares remain to rebuild a key."""
+        name = request.name
+        if not self._local.has_left(name):
+            await self._peers.submit(SetClientState(name, "left", time.time()))
         deadline = time.monotonic() + _CONFIRMATION_SECONDS
-        await self._peers.host.submit(SetClientState(name, "left", time.time()))
         while (report := build_report(self._local.version, name)).unrecoverable_at is None:
             if time.monotonic() > deadline:
                 raise OutcomeUnknownError(

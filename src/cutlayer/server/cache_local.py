@@ -1,12 +1,14 @@
 """The keys, shares and blocks that one server holds."""
 
 import asyncio
+import logging
 import time
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
 from pathlib import Path
+from typing import TypeVar
 
 from cutlayer.commit.version import Version
 from cutlayer.protocol.cache_records import BlockRef
@@ -21,6 +23,10 @@ KEY_RETENTION_SECONDS = 45.0
 """Keys stay in memory this long after the last proof that this server knew every tombstone."""
 UNLISTED_RETENTION_SECONDS = 120.0
 
+ResultT = TypeVar("ResultT")
+
+logger = logging.getLogger(__name__)
+
 
 @dataclass
 class Holding:
@@ -34,7 +40,8 @@ class LocalCache:
     """Every write and deletion runs on one thread, in the order in which it was decided.
 
     A write is decided only while `version` is recent and shows no tombstone, and an erasure only
-    after it shows one. So nothing of a client is written after its erasure.
+    after it shows one. So nothing of a client is written after its erasure. A refused write and
+    a disk error raise UnavailableError.
     """
 
     def __init__(self, directory: Path, server_index: int, version: Version) -> None:
@@ -86,8 +93,15 @@ class LocalCache:
     def is_stored(self, client: str, item_id: str) -> bool:
         return item_id in self.holdings[client].stored_ids
 
+    def count_stored_bytes(self) -> int:
+        return sum(
+            block.byte_count
+            for client, block in self.list_blocks()
+            if self.is_stored(client, block.block_id)
+        )
+
     def add_key(self, client: str, key: SharedKey) -> None:
-        """Hold a key in memory. Raises UnavailableError."""
+        """Hold a key in memory."""
         self._prepare_write(client, key.key_id)
         self.holdings[client].keys[key.key_id] = key
         self.changed_clients.add(client)
@@ -95,9 +109,10 @@ class LocalCache:
     def drop_keys(self) -> None:
         for holding in self.holdings.values():
             holding.keys.clear()
+        self.changed_clients.update(self.holdings)
 
     async def store_key(self, client: str, key: SharedKey) -> None:
-        """Hold a key, and fsync this server's share of it. Raises UnavailableError."""
+        """Hold a key, and fsync this server's share of it."""
         self.add_key(client, key)
         holding = self.holdings[client]
         if key.key_id not in holding.stored_ids:
@@ -105,7 +120,7 @@ class LocalCache:
             holding.stored_ids.add(key.key_id)
 
     async def store_block(self, client: str, block: BlockRef, content: bytes) -> None:
-        """Fsync a block. Raises UnavailableError."""
+        """Fsync a block."""
         self._prepare_write(client, block.block_id)
         holding = self.holdings[client]
         if block.block_id not in holding.stored_ids:
@@ -114,6 +129,9 @@ class LocalCache:
             )
             holding.stored_ids.add(block.block_id)
             self.changed_clients.add(client)
+
+    async def read_block(self, client: str, block: BlockRef) -> bytes:
+        return await self._run_on_disk_thread(lambda: self.blocks.read_block(client, block))
 
     async def read_shares(self, owners: dict[str, str]) -> dict[str, dict[int, bytes]]:
         """Return the shares that this server knows of each key, from memory or else the disk."""
@@ -171,7 +189,7 @@ class LocalCache:
 
     async def expire_unlisted(self) -> None:
         """Destroy the keys and blocks that have been neither listed nor written for a while."""
-        files = await asyncio.to_thread(lambda: self.shares.list_files() + self.blocks.list_files())
+        files = await self._run_on_disk_thread(lambda: self.shares.list_files() + self.blocks.list_files())
         if not self.is_current:
             return
         now = time.monotonic()
@@ -206,5 +224,9 @@ class LocalCache:
 
         await self._run_on_disk_thread(delete_files)
 
-    async def _run_on_disk_thread(self, function: Callable[[], None]) -> None:
-        await asyncio.wrap_future(self._disk_thread.submit(function))
+    async def _run_on_disk_thread(self, function: Callable[[], ResultT]) -> ResultT:
+        try:
+            return await asyncio.wrap_future(self._disk_thread.submit(function))
+        except OSError as error:
+            logger.error("the cache's disk failed: %s", error)
+            raise UnavailableError(f"the cache's disk failed: {error}") from error

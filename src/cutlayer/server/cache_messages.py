@@ -44,24 +44,31 @@ class PeerReply(msgspec.Struct, frozen=True):
 
 
 class ClientCache(msgspec.Struct, frozen=True):
-    """A client's blocks that this server can read, and its row counts."""
+    """A client's blocks that this server can read, and what admission and replay need of it."""
 
     readable_blocks: tuple[ReadableBlock, ...] = ()
     block_count: int = 0
     listed_row_count: int = 0
     queued_row_count: int = 0
+    label_counts: tuple[int, ...] = ()
+    is_absent: bool = False
 
 
 class CacheUpdate(_Message, frozen=True):
-    """From a node to its workers. None means: replay nothing of this client, and keep no rows."""
+    """From a node to its workers. None stands for a client that has left or is suspended."""
 
     quota: Quota
     is_congested: bool
     clients: dict[str, ClientCache | None]
 
 
+class DiscardRows(_Message, frozen=True):
+    """The node has lost the majority: forget the rows that are not yet in a block."""
+
+
 class UnreadableRows(_Message, frozen=True):
     clients: set[str]
 
 
+NodeInstruction = CacheUpdate | DiscardRows
 WorkerReport = NewBlock | UnreadableRows

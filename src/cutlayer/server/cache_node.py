@@ -1,11 +1,186 @@
-"""The node's side of the replay cache."""
+"""The node's side of the replay cache: it follows the versions and informs the workers."""
 
+import asyncio
+import contextlib
+import logging
+from collections.abc import Awaitable, Callable, Iterable, Mapping
+
+import msgspec
+
+from cutlayer.commit.ledger import EMPTY_ENTRY
+from cutlayer.commit.version import Version
+from cutlayer.protocol.errors import CutlayerError
+from cutlayer.replay.admission import NewBlock
+from cutlayer.replay.quota import get_quota
+from cutlayer.replay.sampling import ABSENCE_BATCH_COUNT, ReadableBlock
+from cutlayer.server.cache_erasure import Eraser
+from cutlayer.server.cache_local import KEY_RETENTION_SECONDS, LocalCache
+from cutlayer.server.cache_messages import (
+    CacheUpdate,
+    ClientCache,
+    DiscardRows,
+    NodeInstruction,
+    WorkerReport,
+)
+from cutlayer.server.cache_peers import CachePeers
+from cutlayer.server.cache_repair import Repairer
+from cutlayer.server.cache_replication import Replicator
 from cutlayer.server.node import Node
+from cutlayer.server.worker_messages import CacheMessage
+from cutlayer.server.worker_pool import WorkerHandle
+
+CONFIRMATION_INTERVAL_SECONDS = 5.0
+_RETRY_SECONDS = 0.1
+_REPORT_DECODER = msgspec.msgpack.Decoder(WorkerReport)
+
+logger = logging.getLogger(__name__)
 
 
 class NodeCache:
+    """Nothing here is on the commit path: a failed pass is simply repeated."""
+
     def __init__(self, node: Node) -> None:
+        version = node.driver.version
         self._node = node
+        self._settings = node.directory.task.replay
+        bytes_per_second = self._settings.max_replication_mib_per_second * 2**20
+        self._local = LocalCache(node.data_directory / "cache", node.index, version)
+        self._peers = CachePeers(node, self._local)
+        self._replicator = Replicator(self._peers, self._local, bytes_per_second)
+        self._repairer = Repairer(self._peers, self._local, bytes_per_second)
+        self._eraser = Eraser(node.api, self._peers, self._local)
+        self._quota = get_quota(self._settings, version.clients)
+        self._absent_clients: set[str] = set()
+        self._observe_registry(version.clients)
+        node.driver.version_listeners.append(self._observe_version)
+        node.on_worker_start = self._start_worker
+        node.on_cache_message = self._handle_worker_report
 
     async def run(self) -> None:
         """Run until cancelled."""
+        passes_and_intervals = (
+            (self._eraser.erase_pending, 0.05),
+            (self._update_workers, 0.2),
+            (self._repairer.recover_keys, 0.25),
+            (self._repairer.fetch_blocks, 1.0),
+            (self._repairer.verify_files, 1.0),
+            (self._local.expire_unlisted, 30.0),
+        )
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(self._watch_majority())
+            tasks.create_task(self._replicator.run())
+            for run_pass, interval in passes_and_intervals:
+                tasks.create_task(_repeat_pass(run_pass, interval))
+
+    async def _watch_majority(self) -> None:
+        """Drop the keys and plaintext when this server may be missing a tombstone."""
+        while True:
+            try:
+                async with asyncio.timeout(KEY_RETENTION_SECONDS - CONFIRMATION_INTERVAL_SECONDS):
+                    while not await _try_pass(self._peers.confirm_version):
+                        await asyncio.sleep(_RETRY_SECONDS)
+            except TimeoutError:
+                logger.warning("no majority for %d s; holding no cache key", KEY_RETENTION_SECONDS)
+                self._local.drop_keys()
+                for client in self._local.version.clients:
+                    self._replicator.queue.remove_client(client)
+                self._send_instruction(DiscardRows(), self._node.pool.workers.values())
+            else:
+                await asyncio.sleep(CONFIRMATION_INTERVAL_SECONDS)
+
+    def _observe_version(self, previous: Version, version: Version) -> None:
+        local = self._local
+        local.version = version
+        for client in _list_changed_keys(previous.cache, version.cache):
+            local.changed_clients.add(client)
+            if entry := previous.cache.get(client):
+                local.free_evicted_rows(client, entry.blocks)
+        if clients := _list_changed_keys(previous.clients, version.clients):
+            self._quota = get_quota(self._settings, version.clients)
+            self._observe_registry(clients)
+            self._send_changes()
+
+    def _observe_registry(self, clients: Iterable[str]) -> None:
+        for client in clients:
+            self._local.changed_clients.add(client)
+            if self._local.has_left(client):
+                self._local.holdings.pop(client, None)
+                self._replicator.queue.remove_client(client)
+                self._eraser.pending_clients.add(client)
+
+    def _handle_worker_report(self, worker: WorkerHandle, payload: bytes) -> None:
+        report = _REPORT_DECODER.decode(payload)
+        if isinstance(report, NewBlock):
+            self._replicator.add_block(report)
+        else:
+            self._repairer.suspect_clients |= report.clients
+
+    def _start_worker(self, worker: WorkerHandle) -> None:
+        self._send_instruction(self._build_update(self._local.version.clients), [worker])
+
+    async def _update_workers(self) -> None:
+        local, version = self._local, self._local.version
+        cutoff = version.batch_count - ABSENCE_BATCH_COUNT
+        absent = {name for name, entry in version.ledger.items() if entry.batch_index < cutoff}
+        local.changed_clients |= absent ^ self._absent_clients
+        self._absent_clients = absent
+        self._send_changes()
+        self._node.gauges.update(
+            cache_bytes=local.count_stored_bytes(),
+            cache_keys=sum(len(holding.keys) for holding in local.holdings.values()),
+            cache_queued_bytes=self._replicator.queue.byte_count,
+        )
+
+    def _send_changes(self) -> None:
+        if clients := self._local.changed_clients:
+            self._send_instruction(self._build_update(clients), self._node.pool.workers.values())
+            clients.clear()
+
+    def _send_instruction(self, message: NodeInstruction, workers: Iterable[WorkerHandle]) -> None:
+        encoded = CacheMessage(msgspec.msgpack.encode(message))
+        for worker in workers:
+            worker.channel.send(encoded)
+
+    def _build_update(self, clients: Iterable[str]) -> CacheUpdate:
+        descriptions = {client: self._describe_client(client) for client in clients}
+        return CacheUpdate(self._quota, self._replicator.queue.is_congested, descriptions)
+
+    def _describe_client(self, client: str) -> ClientCache | None:
+        local = self._local
+        record, blocks = local.version.clients.get(client), local.get_blocks(client)
+        if record and record.state != "active":
+            return None
+        return ClientCache(
+            readable_blocks=tuple(
+                ReadableBlock(block, key.secret)
+                for block in blocks
+                if (key := local.get_key(client, block.key_id))
+                and local.is_stored(client, block.block_id)
+            ),
+            block_count=len(blocks),
+            listed_row_count=sum(block.row_count for block in blocks),
+            queued_row_count=self._replicator.queue.count_rows(client),
+            label_counts=local.version.ledger.get(client, EMPTY_ENTRY).label_counts,
+            is_absent=client in self._absent_clients,
+        )
+
+
+def _list_changed_keys(previous: Mapping[str, object], current: Mapping[str, object]) -> list[str]:
+    """Versions share their unchanged entries, so identity is the test."""
+    if previous is current:
+        return []
+    changed = [key for key, value in current.items() if previous.get(key) is not value]
+    return [*changed, *(previous.keys() - current.keys())]
+
+
+async def _try_pass(run_pass: Callable[[], Awaitable[None]]) -> bool:
+    with contextlib.suppress(CutlayerError):
+        await run_pass()
+        return True
+    return False
+
+
+async def _repeat_pass(run_pass: Callable[[], Awaitable[None]], interval: float) -> None:
+    while True:
+        is_complete = await _try_pass(run_pass)
+        await asyncio.sleep(interval if is_complete else max(interval, 0.25))

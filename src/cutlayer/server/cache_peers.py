@@ -1,13 +1,10 @@
 """Requests about the cache between servers: both the calls and their answers."""
 
-import asyncio
 import logging
 import time
-from typing import Protocol
 
 import msgspec
 
-from cutlayer.commit.messages import Command
 from cutlayer.protocol.errors import CutlayerError
 from cutlayer.server.cache_local import LocalCache
 from cutlayer.server.cache_messages import (
@@ -17,6 +14,7 @@ from cutlayer.server.cache_messages import (
     PeerRequest,
     StoreBlock,
 )
+from cutlayer.server.node import Node
 
 logger = logging.getLogger(__name__)
 
@@ -25,46 +23,38 @@ _MIN_BYTES_PER_SECOND = 2**18
 _REQUEST_DECODER = msgspec.msgpack.Decoder(PeerRequest)
 
 
-class CacheHost(Protocol):
-    """What the cache needs from its node. The coroutines raise CutlayerError."""
-
-    index: int
-
-    async def submit(self, command: Command) -> object: ...
-
-    async def read_barrier(self) -> object: ...
-
-    async def call_peer(self, index: int, request: bytes) -> bytes: ...
-
-    def send_to_workers(self, message: bytes) -> None: ...
-
-
 class CachePeers:
-    def __init__(self, host: CacheHost, local: LocalCache) -> None:
-        self.host = host
+    def __init__(self, node: Node, local: LocalCache) -> None:
+        self.index = node.index
+        self.submit = node.driver.submit
         self.server_count = len(local.version.servers)
         self._local = local
+        self._node = node
+        node.peers.register("cache", self._answer_peer)
 
     async def confirm_version(self) -> None:
         """Wait until the local version has every earlier commit, and so every tombstone."""
         started_at = time.monotonic()
-        await self.host.read_barrier()
+        await self._node.driver.read()
         self._local.mark_current(started_at)
 
     async def call(self, index: int, request: PeerRequest) -> PeerReply | None:
         """Send a request to a server, which may be this one. Return None if it fails."""
         byte_count = 0 if isinstance(request, FetchShares) else request.block.byte_count
+        timeout = _BASE_TIMEOUT_SECONDS + byte_count / _MIN_BYTES_PER_SECOND
         try:
-            async with asyncio.timeout(_BASE_TIMEOUT_SECONDS + byte_count / _MIN_BYTES_PER_SECOND):
-                if index == self.host.index:
-                    return await self._answer_request(request)
-                reply = await self.host.call_peer(index, msgspec.msgpack.encode(request))
+            if index == self.index:
+                return await self._answer_request(request)
+            if index not in self._node.driver.machine.election.connected:
+                return None
+            payload = msgspec.msgpack.encode(request)
+            reply = await self._node.peers.call(index, "cache", payload, timeout)
             return msgspec.msgpack.decode(reply, type=PeerReply)
-        except (CutlayerError, OSError) as error:
+        except CutlayerError as error:
             logger.debug("%s failed on server %d: %r", type(request).__name__, index, error)
             return None
 
-    async def answer(self, request: bytes) -> bytes:
+    async def _answer_peer(self, sender: int, request: bytes) -> bytes:
         return msgspec.msgpack.encode(await self._answer_request(_REQUEST_DECODER.decode(request)))
 
     async def _answer_request(self, request: PeerRequest) -> PeerReply:
@@ -75,8 +65,7 @@ class CachePeers:
                 await local.store_block(request.client, request.block, request.content)
                 return PeerReply()
             case FetchBlock():
-                read_block = local.blocks.read_block
-                return PeerReply(await asyncio.to_thread(read_block, request.client, request.block))
+                return PeerReply(await local.read_block(request.client, request.block))
             case FetchShares():
                 await self.confirm_version()
                 return PeerReply(shares=await local.read_shares(request.owners))

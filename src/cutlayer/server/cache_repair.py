@@ -16,7 +16,7 @@ logger = logging.getLogger(__name__)
 
 
 class Repairer:
-    """Each method is one pass, which the node repeats. They raise CutlayerError or OSError.
+    """Each method is one pass, which the node repeats. They raise CutlayerError.
 
     A block is unlisted as lost only after every server has answered that it cannot supply it.
     """
@@ -33,6 +33,8 @@ class Repairer:
     async def recover_keys(self) -> None:
         """Rebuild all missing keys with one request to each server, and reissue missing shares."""
         local = self._local
+        if not local.is_current:
+            return
         owners = {
             block.key_id: client
             for client, block in local.list_blocks()
@@ -118,4 +120,4 @@ class Repairer:
 
     async def _unlist_blocks(self, client: str, block_ids: list[str]) -> None:
         logger.warning("no server can read cache blocks %s of %r; unlisting", block_ids, client)
-        await self._peers.host.submit(CacheCommand(client, lost_block_ids=tuple(block_ids)))
+        await self._peers.submit(CacheCommand(client, lost_block_ids=tuple(block_ids)))

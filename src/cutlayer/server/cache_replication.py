@@ -31,7 +31,7 @@ class Replicator:
     def add_block(self, new: NewBlock) -> None:
         client, local = new.client, self._local
         local.changed_clients.add(client)
-        if not local.may_hold(client):
+        if local.has_left(client):
             return
         key = self._select_key(client)
         block, content = encrypt_block(key, new.step_id, new.plaintext, new.row_count)
@@ -68,7 +68,7 @@ class Replicator:
         with contextlib.suppress(CutlayerError):
             await self._peers.confirm_version()
             if self._local.may_hold(queued.client) and await self._store_on_majority(queued, tasks):
-                await self._peers.host.submit(CacheCommand(queued.client, queued.block))
+                await self._peers.submit(CacheCommand(queued.client, queued.block))
                 self.queue.remove_block(queued)
                 self._local.changed_clients.add(queued.client)
         if queued in self.queue.get_blocks(queued.client):

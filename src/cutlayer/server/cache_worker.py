@@ -1,27 +1,168 @@
-"""A worker's side of the replay cache."""
+"""A worker's side of the replay cache: it collects rows into blocks, and draws rows to replay."""
 
+import asyncio
+import logging
+import time
+from functools import partial
 from pathlib import Path
 
+import msgspec
+import numpy as np
+import torch
+from msgspec.structs import replace
+
+from cutlayer.protocol.errors import InvalidBatchError
 from cutlayer.protocol.records import LedgerEntry
 from cutlayer.protocol.task import Task
 from cutlayer.protocol.tensors import Batch
+from cutlayer.replay import sampling
+from cutlayer.replay.admission import Demand, NewBlock, RowCollector
+from cutlayer.replay.block_store import TAG_SIZE, BlockStore
+from cutlayer.replay.quota import Quota
+from cutlayer.replay.rows import Floats, RowCodec, Rows
+from cutlayer.server.cache_messages import (
+    CacheUpdate,
+    ClientCache,
+    NodeInstruction,
+    UnreadableRows,
+    WorkerReport,
+)
 from cutlayer.server.compute_queue import ComputeQueue
 from cutlayer.server.node_link import NodeLink
+from cutlayer.server.worker_messages import CacheMessage
 from cutlayer.tail.replay_loss import ReplayBatch
+from cutlayer.tail.replica import Replica
+from cutlayer.tail.schedule import REFERENCE_BATCH_SIZE
+
+_POLL_SECONDS = 0.1
+_INSTRUCTION_DECODER = msgspec.msgpack.Decoder(NodeInstruction)
+
+logger = logging.getLogger(__name__)
 
 
 class WorkerCache:
     def __init__(
-        self, task: Task, data_directory: Path, link: NodeLink, queue: ComputeQueue
+        self, task: Task, data_directory: Path, link: NodeLink, queue: ComputeQueue, replica: Replica
     ) -> None:
+        output_shape = _find_output_shape(task, replica) if task.replay.ratio else None
+        self._ratio = 0.0 if output_shape is None else task.replay.ratio
         self._link = link
+        self._queue = queue
+        self._generator = np.random.default_rng()
+        self._codec = RowCodec(task.task, output_shape or ())
+        self._collector = RowCollector(self._codec, task.task.loss == "multilabel", self._generator)
+        store = BlockStore(data_directory / "cache")
+        self._sampler = sampling.ReplaySampler(self._codec, store, self._generator)
+        self._clients: dict[str, ClientCache | None] = {}
+        self._quota = Quota(0, 0)
+        self._is_congested = False
+        self._owed_row_count = 0.0
+        link.on_cache_message = self._handle_instruction
 
     async def run(self) -> None:
         """Run until cancelled."""
+        while True:
+            await asyncio.sleep(_POLL_SECONDS)
+            if clients := self._sampler.take_unreadable_clients():
+                self._send_report(UnreadableRows(clients))
+            for client in self._collector.list_clients():
+                while taken := self._collector.take_block(
+                    client, self._get_demand(client), time.monotonic()
+                ):
+                    await self._seal_block(client, *taken)
 
     def draw_replay_batch(self, row_count: int) -> ReplayBatch | None:
-        """Return the rows to replay beside a live batch of `row_count` rows."""
-        return None
+        """Return the rows to replay beside a live batch of `row_count` rows, if they are due."""
+        self._owed_row_count += self._ratio * row_count
+        if self._owed_row_count < sampling.MIN_REPLAY_ROW_COUNT:
+            return None
+        drawn_count, self._owed_row_count = divmod(self._owed_row_count, 1)
+        rows = self._sampler.draw_rows(int(drawn_count))
+        if rows is None:
+            return None
+        owners = [self._clients[owner] or ClientCache() for owner in rows.owners]
+        weights = [
+            sampling.ABSENT_WEIGHT if owner.is_absent else sampling.ACTIVE_WEIGHT
+            for owner in owners
+        ]
+        return ReplayBatch(
+            activations=torch.from_numpy(rows.activations),
+            teacher_outputs=torch.from_numpy(rows.teacher_outputs),
+            targets=torch.from_numpy(rows.targets),
+            owner_label_counts=torch.tensor([owner.label_counts for owner in owners]).float(),
+            weights=torch.tensor(weights) / (self._ratio * REFERENCE_BATCH_SIZE),
+        )
 
     def add_committed_step(self, client: str, batch: Batch, entry: LedgerEntry) -> None:
         """Offer a committed batch to the cache. `entry` is the ledger entry that includes it."""
+        if self._ratio and batch.labels is not None:
+            self._collector.add_step(
+                client,
+                entry.step_id,
+                batch.activations.numpy(),
+                batch.labels.numpy(),
+                sample_count=entry.sample_count,
+                demand=self._get_demand(client),
+                now=time.monotonic(),
+            )
+
+    def _handle_instruction(self, payload: bytes) -> None:
+        instruction = _INSTRUCTION_DECODER.decode(payload)
+        if isinstance(instruction, CacheUpdate):
+            self._quota, self._is_congested = instruction.quota, instruction.is_congested
+            self._clients |= instruction.clients
+            for client, cache in instruction.clients.items():
+                self._sampler.set_blocks(client, cache.readable_blocks if cache else ())
+                if cache is None:
+                    self._collector.discard_client(client)
+        else:
+            for client in self._collector.list_clients():
+                self._collector.discard_client(client)
+
+    def _get_demand(self, client: str) -> Demand:
+        cache = self._clients.get(client, ClientCache())
+        if cache is None:
+            return Demand(0, 0, 0, False)
+        row_limit = self._quota.get_row_limit(self._codec.dtype.itemsize + TAG_SIZE)
+        missing_count = max(0, row_limit - cache.listed_row_count - cache.queued_row_count)
+        is_accepting = cache.queued_row_count == 0 or (missing_count > 0 and not self._is_congested)
+        return Demand(row_limit, missing_count, cache.block_count, is_accepting)
+
+    async def _seal_block(self, client: str, step_id: int, rows: Rows) -> None:
+        """Add the committed tail's outputs, and hand the block to the node."""
+        try:
+            await self._queue.run_committed(len(rows), partial(self._add_views, rows))
+        except InvalidBatchError as error:
+            logger.warning("skipped a cache block of %r: %s", client, error)
+            return
+        if cache := self._clients.get(client, ClientCache()):
+            queued_row_count = cache.queued_row_count + len(rows)
+            self._clients[client] = replace(cache, queued_row_count=queued_row_count)
+            self._send_report(NewBlock(client, step_id, len(rows), rows.tobytes()))
+
+    def _add_views(self, rows: Rows, replica: Replica) -> None:
+        def predict(activations: Floats) -> Floats:
+            outputs = replica.predict(torch.from_numpy(activations))
+            if outputs.shape != rows["outputs"][:, 0].shape:
+                raise InvalidBatchError(f"the tail's outputs have shape {tuple(outputs.shape)}")
+            return outputs.numpy()
+
+        self._codec.add_views(rows, predict, self._generator)
+
+    def _send_report(self, report: WorkerReport) -> None:
+        self._link.send(CacheMessage(msgspec.msgpack.encode(report)))
+
+
+def _find_output_shape(task: Task, replica: Replica) -> tuple[int, ...] | None:
+    """Return the shape of a row's outputs. Under a custom loss only the tail knows it."""
+    if ":" not in task.task.loss:
+        return (task.task.class_count,)
+    try:
+        outputs = replica.predict(torch.rand(3, *task.task.activation_shape))
+    except InvalidBatchError as error:
+        logger.warning("replay is off: %s", error)
+        return None
+    if outputs.shape[:1] != (3,):
+        logger.warning("replay is off: 3 rows gave outputs of shape %s", tuple(outputs.shape))
+        return None
+    return tuple(outputs.shape[1:])

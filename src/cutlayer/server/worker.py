@@ -49,7 +49,7 @@ class Worker:
             map_arrays(options.slots_descriptor, replica.layout.slot_size),
         )
         self._cache = WorkerCache(
-            directory.task, Path(options.data_directory), self._link, self._queue
+            directory.task, Path(options.data_directory), self._link, self._queue, replica
         )
         self._api = HttpApi(directory, self._link, self._queue, self._cache)
         self._ssl_context = directory.create_client_port_context()
