@@ -3,10 +3,11 @@
 import asyncio
 import time
 
+from cutlayer.commit.ledger import authenticate_client
 from cutlayer.commit.registry import SetClientState
 from cutlayer.commit.version import Version
 from cutlayer.protocol.cache_records import CacheCommand, Erasure, ErasureReport, ErasureRequest
-from cutlayer.protocol.errors import AuthenticationError, InvalidRequestError, OutcomeUnknownError
+from cutlayer.protocol.errors import InvalidRequestError, OutcomeUnknownError
 from cutlayer.protocol.records import Identity
 from cutlayer.replay.key_shares import get_threshold
 from cutlayer.replay.quota import EMPTY_ENTRY
@@ -74,9 +75,7 @@ class Eraser:
     async def _leave(self, identity: Identity, body: bytes) -> ErasureReport:
         """Accept the registered key in any state, so that a leave can be repeated."""
         await self._peers.confirm_version()
-        record = self._local.version.clients.get(identity.name)
-        if record is None or record.key_fingerprint != identity.key_fingerprint:
-            raise AuthenticationError(f"this certificate's key is not that of {identity.name!r}")
+        authenticate_client(self._local.version, identity)
         return await self._remove_client(identity, ErasureRequest(identity.name))
 
     async def _audit_client(self, identity: Identity, request: ErasureRequest) -> ErasureReport:

@@ -155,7 +155,7 @@ class LocalCache:
         holding = self.holdings[client]
         blocks = [block for block in self.get_blocks(client) if block.key_id in holding.keys]
         keys, stored_ids = dict(holding.keys), set(holding.stored_ids)
-        damaged_ids = []
+        damaged_ids: list[str] = []
 
         def read_files() -> None:
             damaged_ids.extend(key for key in keys if not self.shares.read_share(client, key))
@@ -189,7 +189,9 @@ class LocalCache:
 
     async def expire_unlisted(self) -> None:
         """Destroy the keys and blocks that have been neither listed nor written for a while."""
-        files = await self._run_on_disk_thread(lambda: self.shares.list_files() + self.blocks.list_files())
+        files = await self._run_on_disk_thread(
+            lambda: self.shares.list_files() + self.blocks.list_files()
+        )
         if not self.is_current:
             return
         now = time.monotonic()

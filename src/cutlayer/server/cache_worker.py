@@ -42,7 +42,12 @@ logger = logging.getLogger(__name__)
 
 class WorkerCache:
     def __init__(
-        self, task: Task, data_directory: Path, link: NodeLink, queue: ComputeQueue, replica: Replica
+        self,
+        task: Task,
+        data_directory: Path,
+        link: NodeLink,
+        queue: ComputeQueue,
+        replica: Replica,
     ) -> None:
         output_shape = _find_output_shape(task, replica) if task.replay.ratio else None
         self._ratio = 0.0 if output_shape is None else task.replay.ratio

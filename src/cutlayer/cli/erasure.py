@@ -1,0 +1,116 @@
+"""`cutlayer leave`, `remove` and `audit`."""
+
+import asyncio
+import math
+import sys
+from collections.abc import Awaitable, Callable
+from datetime import UTC, datetime
+from functools import partial
+from pathlib import Path
+
+import click
+import msgspec
+
+from cutlayer.cli.admin import add_admin_option, format_table
+from cutlayer.client.admin import AsyncAdmin
+from cutlayer.client.channel import Channel
+from cutlayer.client.connection import LinkOptions
+from cutlayer.client.erasure import audit_client, remove_client, request_leave
+from cutlayer.client.session import Session
+from cutlayer.client.state import StateDirectory
+from cutlayer.protocol.cache_records import ErasureReport
+
+_AUDIT_TIMEOUT_SECONDS = 15.0
+
+_add_json_option = click.option("--json", "as_json", is_flag=True, help="Print JSON.")
+_add_yes_option = click.option("--yes", "is_confirmed", is_flag=True, help="Do not ask first.")
+_add_timeout_option = click.option(
+    "--timeout", default=math.inf, help="Seconds to keep retrying.  [default: until confirmed]"
+)
+
+
+def format_report(report: ErasureReport) -> str:
+    if report.left_at is None:
+        return (
+            f"{report.name} has not left. The cache holds {report.cached_samples} of its samples."
+        )
+    keys = "can still be rebuilt: too few servers have destroyed their shares"
+    if report.unrecoverable_at is not None:
+        keys = f"became unrecoverable at {_format_time(report.unrecoverable_at)}"
+    rows = [(address, _format_time(time)) for address, time in report.erased_servers.items()]
+    rows += [(address, "not yet; at its next contact") for address in report.pending_servers]
+    return (
+        f"{report.name} left at {_format_time(report.left_at)} (as of version {report.version}).\n"
+        f"The keys of its cached activations {keys}.\n\n"
+        + format_table(("SERVER", "SHARES AND BLOCKS DELETED"), rows)
+    )
+
+
+def _format_time(seconds: float) -> str:
+    return f"{datetime.fromtimestamp(seconds, UTC):%Y-%m-%d %H:%M:%S} UTC"
+
+
+def _confirm_erasure(name: str, is_confirmed: bool) -> None:
+    """Ask only a person at a terminal, so that scripts do not hang."""
+    if not is_confirmed and sys.stdin.isatty():
+        question = f"Erase the cached activations of {name}, and refuse it from now on?"
+        click.confirm(f"{question} This cannot be undone.", abort=True, err=True)
+
+
+def _print_report(
+    channel: Channel, request: Callable[[Channel], Awaitable[ErasureReport]], as_json: bool
+) -> None:
+    async def send_request() -> ErasureReport:
+        try:
+            return await request(channel)
+        finally:
+            await channel.close()
+
+    report = asyncio.run(send_request())
+    click.echo(msgspec.json.encode(report) if as_json else format_report(report))
+
+
+@click.command()
+@click.option(
+    "--state",
+    "state_directory",
+    required=True,
+    type=click.Path(file_okay=False, path_type=Path),
+    help="The directory of `cutlayer join`.",
+)
+@click.option("--proxy", metavar="URL", help="HTTP CONNECT proxy.  [default: HTTPS_PROXY]")
+@_add_timeout_option
+@_add_yes_option
+@_add_json_option
+def leave_command(
+    state_directory: Path, proxy: str | None, timeout: float, is_confirmed: bool, as_json: bool
+) -> None:
+    """Leave for good, and print the receipt of the erasure. Repeating this is safe."""
+    session = Session(StateDirectory(state_directory), LinkOptions(False, proxy), {})
+    _confirm_erasure(session.config.name, is_confirmed)
+    _print_report(session.channel, partial(request_leave, timeout=timeout), as_json)
+
+
+@click.command()
+@click.argument("name")
+@add_admin_option
+@_add_timeout_option
+@_add_yes_option
+@_add_json_option
+def remove_command(
+    name: str, admin_directory: Path, timeout: float, is_confirmed: bool, as_json: bool
+) -> None:
+    """Make the client NAME leave, and print the receipt of the erasure."""
+    admin = AsyncAdmin(admin_directory)
+    _confirm_erasure(name, is_confirmed)
+    _print_report(admin, partial(remove_client, name=name, timeout=timeout), as_json)
+
+
+@click.command()
+@click.argument("name")
+@add_admin_option
+@_add_json_option
+def audit_command(name: str, admin_directory: Path, as_json: bool) -> None:
+    """Show when NAME's keys became unrecoverable, and which servers still hold its blocks."""
+    request = partial(audit_client, name=name, timeout=_AUDIT_TIMEOUT_SECONDS)
+    _print_report(AsyncAdmin(admin_directory), request, as_json)
