@@ -1,0 +1,160 @@
+"""Measure both ratios of target T3, on loopback and with replay off.
+
+    python -m benchmarks.grpc_comparison [--server-cpus 0-7] [--duration 15] [--repeats 3]
+
+Both servers are pinned to the same cores, and their clients to the others. Every round runs the
+peer at each thread count and then cutlayer, so that drift affects both alike.
+"""
+
+import json
+import multiprocessing.pool
+import os
+import random
+import statistics
+import subprocess
+import sys
+import tempfile
+import time
+from collections import defaultdict
+from pathlib import Path
+from typing import NamedTuple
+
+import click
+import grpc
+import psutil
+import safetensors.torch
+
+from benchmarks.grpc_server import CHANNEL_OPTIONS, METHOD, SERVICE
+from cutlayer.bench.cpus import build_pinning_prefix, parse_cpu_list, split_cpus
+from cutlayer.bench.processes import start_process
+from cutlayer.bench.workload import (
+    BUSY_BATCH_SIZES,
+    REGULAR_BATCH_SIZES,
+    BatchSource,
+    GradientInspector,
+)
+from cutlayer.protocol.certificates import SERVER_NAME
+from cutlayer.protocol.deployment import ServerDirectory
+from cutlayer.protocol.records import ServerAddress
+from cutlayer.protocol.runtime import tune_process
+from cutlayer.protocol.tensors import encode_batch
+from cutlayer.server.initialize import create_cluster_directory
+
+# One tail is saturated by a few clients, and more would only add to its memory traffic.
+PEER_CLIENT_COUNT = 6
+WARMUP_SECONDS = 4.0
+
+
+class Measurement(NamedTuple):
+    samples_per_second: float
+    samples_per_cpu_second: float
+
+
+def send_steps(server_directory: Path, port: int, seed: int, start: float, end: float) -> int:
+    """Train as one client, check each reply, and count the samples answered in (start, end)."""
+    tune_process()
+    directory = ServerDirectory(server_directory)
+    files = (directory.server_ca_file, directory.key_file, directory.certificate_file)
+    credentials = grpc.ssl_channel_credentials(*(file.read_bytes() for file in files))
+    options = [*CHANNEL_OPTIONS, ("grpc.ssl_target_name_override", SERVER_NAME)]
+    options.append(("grpc.enable_http_proxy", 0))
+    task, sizes = directory.task.task, random.Random(seed)
+    source, inspector, sample_count = BatchSource(task, seed), GradientInspector(task, 0), 0
+    with grpc.secure_channel(f"127.0.0.1:{port}", credentials, options) as channel:
+        train = channel.unary_unary(f"/{SERVICE}/{METHOD}")
+        while time.monotonic() < end:
+            batch = source.make_batch(0, 0, sizes.choice(REGULAR_BATCH_SIZES + BUSY_BATCH_SIZES))
+            reply = train(encode_batch(batch.activations, batch.labels, "float32"), timeout=60)
+            gradient = safetensors.torch.load(reply)["gradient"]
+            if problem := inspector.inspect_gradient(batch, gradient)[0]:
+                raise RuntimeError(problem)
+            sample_count += len(gradient) * (start < time.monotonic() < end)
+    return sample_count
+
+
+def measure_peer(
+    clients: multiprocessing.pool.Pool,
+    server_directory: Path,
+    cpus: list[int],
+    options: list[str],
+    duration: float,
+) -> Measurement:
+    command = [sys.executable, "-m", "benchmarks.grpc_server", str(server_directory), *options]
+    with start_process([*build_pinning_prefix(cpus), *command], stdout=subprocess.PIPE) as server:
+        try:
+            port = int(server.stdout.readline())
+            start = time.monotonic() + WARMUP_SECONDS
+            end = start + duration
+            arguments = [(server_directory, port, n, start, end) for n in range(PEER_CLIENT_COUNT)]
+            sample_counts = clients.starmap_async(send_steps, arguments, chunksize=1)
+            cpu_seconds = []
+            for moment in (start, end):
+                time.sleep(moment - time.monotonic())
+                cpu_seconds.append(sum(psutil.Process(server.pid).cpu_times()[:2]))
+            sample_count = sum(sample_counts.get())
+        finally:
+            server.kill()
+    return Measurement(sample_count / duration, sample_count / (cpu_seconds[1] - cpu_seconds[0]))
+
+
+def measure_cutlayer(server_cpus: str, client_count: int, duration: float) -> Measurement:
+    """`cutlayer bench` counts the CPU time of the node and all its workers."""
+    options = (
+        f"--servers 1 --server-cpus {server_cpus} --clients {client_count} --replay-ratio 0 "
+        f"--warmup {WARMUP_SECONDS} --duration {duration} --json"
+    )
+    command = [sys.executable, "-m", "cutlayer", "bench", *options.split()]
+    result = json.loads(subprocess.check_output(command))
+    return Measurement(result["samples_per_second"], 1000 / result["server_cpu_ms_per_sample"])
+
+
+def print_report(results: dict[str, list[Measurement]]) -> None:
+    medians = {}
+    print(f"{'server':32}{'samples/s':>26}{'samples/CPU-second':>26}")
+    for name, measurements in results.items():
+        columns = list(zip(*measurements, strict=True))
+        medians[name] = Measurement(*map(statistics.median, columns))
+        cells = (f"{statistics.median(c):.0f} ({min(c):.0f}-{max(c):.0f})" for c in columns)
+        print(f"{name:32}" + "".join(f"{cell:>26}" for cell in cells))
+    best_rate = max(m.samples_per_second for name, m in medians.items() if "threads" in name)
+    product, one_core = medians["cutlayer"], medians["gRPC, one core"]
+    print(f"throughput ratio {product.samples_per_second / best_rate:.2f} (target 4)")
+    efficiency_ratio = product.samples_per_cpu_second / one_core.samples_per_cpu_second
+    print(f"CPU efficiency ratio {efficiency_ratio:.2f} (target 1.25)")
+
+
+@click.command()
+@click.option("--server-cpus", default="0-7", show_default=True)
+@click.option("--threads", "thread_counts", multiple=True, default=[1, 2, 3, 4, 6, 8])
+@click.option("--clients", "client_count", default=64, show_default=True, help="Of cutlayer.")
+@click.option("--duration", default=15.0, show_default=True)
+@click.option("--repeats", "repeat_count", default=3, show_default=True)
+def main(
+    server_cpus: str,
+    thread_counts: list[int],
+    client_count: int,
+    duration: float,
+    repeat_count: int,
+) -> None:
+    cpus, client_cpus = split_cpus(parse_cpu_list(server_cpus))
+    peers = {f"gRPC, {count} threads": (cpus, [f"--threads={count}"]) for count in thread_counts}
+    peers["gRPC, one core"] = (cpus[:1], [])
+    peers["gRPC, one core, our kernels"] = (cpus[:1], ["--generated-kernels"])
+    results = defaultdict(list)
+    context = multiprocessing.get_context("spawn")
+    with (
+        tempfile.TemporaryDirectory() as scratch,
+        context.Pool(PEER_CLIENT_COUNT, os.sched_setaffinity, (0, client_cpus)) as clients,
+    ):
+        # The peer uses only this directory's certificates and task, and picks its own port.
+        create_cluster_directory(Path(scratch, "peer"), [ServerAddress("127.0.0.1", 7000)], None)
+        directory = Path(scratch, "peer", "server-0")
+        for _ in range(repeat_count):
+            for name, (peer_cpus, options) in peers.items():
+                results[name].append(measure_peer(clients, directory, peer_cpus, options, duration))
+            results["cutlayer"].append(measure_cutlayer(server_cpus, client_count, duration))
+    print_report(results)
+
+
+if __name__ == "__main__":
+    main()
