@@ -79,6 +79,15 @@ def test_merged_cell_applies_to_each_of_its_rows(read):
     assert [row.patient for row in read(workbook).rows] == ["P1", "P1", ""]
 
 
+def test_error_cell_and_empty_column_are_not_silently_negative(read):
+    workbook = openpyxl.Workbook()
+    for row in [["image", *CLASSES, "Flu"], ["a", "#REF!", 1], ["b", 1, 0]]:
+        workbook.active.append(row)
+    label_file = read(workbook, is_multilabel=True)
+    assert list_problems(label_file) == [(2, "invalid_label")]
+    assert "['Flu']" in label_file.notes[1] and "['Épanchement'] are blank" in label_file.notes[2]
+
+
 def test_encoding_is_never_guessed(read):
     assert list_rows(read(PLAIN.encode("cp1252"), encoding="cp1252")) == EXPECTED
     assert read("image,label\nЖизнь,0\n").rows[0].image == "Жизнь"

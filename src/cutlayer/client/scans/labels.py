@@ -1,5 +1,6 @@
 """The label file: which columns mean what, and each row's label in the task's terms."""
 
+import functools
 import re
 import unicodedata
 from collections.abc import Mapping, Sequence
@@ -7,7 +8,7 @@ from dataclasses import dataclass, field
 from pathlib import Path
 
 from cutlayer.client.scans.problems import Problem, RowError
-from cutlayer.client.scans.table import Cells, read_table
+from cutlayer.client.scans.table import Cells, Table, read_table
 from cutlayer.protocol.errors import ConfigurationError
 
 POSITIVE, NEGATIVE, UNKNOWN = 1, 0, -1
@@ -71,7 +72,7 @@ def read_labels(
         table = read_table(
             path, options.sheet, parser.is_header, encoding=options.encoding, errors="replace"
         )
-        notes = parser.select_columns(table.header)
+        notes = parser.select_columns(table)
     except ConfigurationError as error:
         raise ConfigurationError(f"label file {path}: {error}") from error
     label_file = LabelFile([], [], notes)
@@ -83,6 +84,7 @@ def read_labels(
     return label_file
 
 
+@functools.lru_cache(maxsize=4096)
 def _normalize(text: str) -> str:
     """Reduce a header or label to what distinguishes it: no case, spacing or number format."""
     text = unicodedata.normalize("NFKC", text).strip().replace("\N{MINUS SIGN}", "-")
@@ -133,9 +135,9 @@ class _RowParser:
             and (self._find_columns(cells, "label") or self._find_finding_columns(cells))
         )
 
-    def select_columns(self, header: Cells) -> list[str]:
-        """Prepare for the rows below `header`, and return notes for the user."""
-        self._header = header
+    def select_columns(self, table: Table) -> list[str]:
+        """Prepare for the rows of `table`, and return notes for the user."""
+        self._header = header = table.header
         for role in _DEFAULT_HEADERS:
             columns = self._find_columns(header, role)
             self._columns[role] = columns[0] if columns else None
@@ -153,7 +155,7 @@ class _RowParser:
                     f"no column is named {name or role!r} among {header[:30]}; "
                     f"name the right one with --{role}-column"
                 )
-        return self._describe_finding_columns() if self._finding_columns else []
+        return self._describe_finding_columns(table) if self._finding_columns else []
 
     def parse_row(self, number: int, cells: Cells) -> LabelRow:
         if any(cells[len(self._header) :]):
@@ -208,7 +210,7 @@ class _RowParser:
             if self._is_multilabel and key in self._class_indices
         }
 
-    def _describe_finding_columns(self) -> list[str]:
+    def _describe_finding_columns(self, table: Table) -> list[str]:
         indices = list(self._finding_columns.values())
         for index, name in enumerate(self._class_names):
             if indices.count(index) > 1:
@@ -217,13 +219,23 @@ class _RowParser:
             f"One column per finding: blank cells count as {self._options.blank} (--blank), "
             f"and -1 as {self._options.uncertain} (--uncertain)."
         ]
+        used_columns = {*self._finding_columns, *self._columns.values()}
+        if unused := [
+            name for i, name in enumerate(self._header) if name and i not in used_columns
+        ]:
+            notes.append(f"Columns that are no finding of the task are ignored: {unused}.")
         if absent := [name for i, name in enumerate(self._class_names) if i not in indices]:
             self._check_encoding("the header", *self._header)
-            used_columns = {*self._finding_columns, *self._columns.values()}
-            unused = [name for i, name in enumerate(self._header) if name and i not in used_columns]
             notes.append(
-                f"Findings without a column count as unknown: {absent}. Unused columns: {unused}. "
+                f"Findings without a column count as unknown: {absent}. "
                 "Match them with --alias COLUMN=FINDING."
+            )
+        filled_columns = {
+            i for cells in table.rows.values() for i, cell in enumerate(cells) if cell
+        }
+        if empty := [self._header[i] for i in self._finding_columns if i not in filled_columns]:
+            notes.append(
+                f"Columns {empty} are blank in every row. Delete them if nobody assessed them."
             )
         return notes
 

@@ -8,7 +8,7 @@ from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass
 from pathlib import Path
 
-from python_calamine import CalamineError, CalamineWorkbook, SheetVisibleEnum
+from python_calamine import CalamineError, CalamineWorkbook, CellError, SheetVisibleEnum
 
 from cutlayer.protocol.errors import ConfigurationError
 
@@ -91,7 +91,8 @@ def _read_sheets(
 def _read_sheet(workbook: CalamineWorkbook, name: str) -> Iterable[Iterable[object]]:
     """Return the cells. A cell that is merged over several rows has its value in each."""
     sheet = workbook.get_sheet_by_name(name, load_merged_cells=True)
-    rows = sheet.to_python(skip_empty_area=False)
+    cells = sheet.to_python(skip_empty_area=False, preserve_errors=True)
+    rows: list[list[object]] = [list(row) for row in cells]
     for (top, column), (bottom, _) in sheet.merged_cell_ranges:
         for row in rows[top + 1 : bottom + 1]:
             row[column : column + 1] = rows[top][column : column + 1]
@@ -126,6 +127,8 @@ def _parse_rows(text: str, delimiter: str) -> Iterator[Cells]:
 
 
 def _format_cell(cell: object) -> str:
+    if isinstance(cell, CellError):
+        return cell.value
     if isinstance(cell, float) and cell.is_integer():
         return str(int(cell))
     return str(cell).strip()
