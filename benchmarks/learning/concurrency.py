@@ -21,7 +21,12 @@ _CLUSTER_SETTINGS: dict[str, Overrides] = {
     "mean": {"replay.ratio": 0, "merge.rule": "mean"},
 }
 _WIRE_FORMATS: dict[str, WireFormat] = {"bfloat16": "bfloat16", "int8": "int8"}
-_SEQUENTIAL_LEARNING_RATES = {"adam_3e-4": 3e-4, "adam_1e-3": 1e-3, "adam_2e-3": 2e-3}
+_SEQUENTIAL_LEARNING_RATES = {
+    "adam_1e-4": 1e-4,
+    "adam_3e-4": 3e-4,
+    "adam_1e-3": 1e-3,
+    "adam_2e-3": 2e-3,
+}
 
 
 def run_experiment(variant: str, seed: int, scale: float, settings: Overrides) -> Result:

@@ -28,14 +28,15 @@ class Scenario:
     return_step_count: int
     test_count: int
     min_interval: float
+    server_count: int
     worker_count: int
     overrides: Overrides
 
 
 SCENARIOS = {
-    "quiet": Scenario(24, 400, 4, 8, 600, 120, 1000, 0.3, 2, {}),
-    "peak": Scenario(150, 200, 1, 150, 150, 25, 600, 1.5, 8, PEAK_MERGE_RATE),
-    "long": Scenario(24, 400, 20, 32, 600, 120, 1000, 60.0, 2, {}),
+    "quiet": Scenario(24, 400, 4, 8, 600, 120, 1000, 0.3, 3, 2, {}),
+    "peak": Scenario(150, 200, 1, 150, 150, 25, 600, 1.5, 3, 8, PEAK_MERGE_RATE),
+    "long": Scenario(24, 400, 17, 32, 600, 120, 600, 60.0, 1, 4, {}),
 }
 
 
@@ -55,7 +56,9 @@ def run_experiment(variant: str, seed: int, scale: float, settings: Overrides) -
     early = create_learners(dataset, seed, range(scenario.early_count))
     curve: list[dict[str, float]] = []
     joiner_scores: list[float] = []
-    with start_harness(overrides, server_count=3, worker_count=scenario.worker_count) as harness:
+    with start_harness(
+        overrides, server_count=scenario.server_count, worker_count=scenario.worker_count
+    ) as harness:
         snapshots = harness.train(early, scale_steps(scenario.early_step_count))
         [before] = harness.score(early, snapshots, scenario.test_count)
 
