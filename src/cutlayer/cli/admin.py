@@ -13,7 +13,7 @@ import msgspec
 
 from cutlayer.client.admin import EXPORT_TIMEOUT_SECONDS, Admin
 from cutlayer.client.scans.table import read_table
-from cutlayer.protocol.api import ServerStatus, StatusReply
+from cutlayer.protocol.api import StatusReply
 from cutlayer.protocol.errors import ConfigurationError, InvalidRequestError, UnavailableError
 from cutlayer.protocol.files import write_atomically
 from cutlayer.protocol.invitation import check_client_name
@@ -31,6 +31,11 @@ def add_admin_option(command: CommandT) -> CommandT:
         type=click.Path(exists=True, file_okay=False, path_type=Path),
         help="DIR/admin of `cutlayer init DIR`.",
     )(command)
+
+
+def check_output_file(file: Path) -> None:
+    if not file.parent.is_dir() or (file.exists() and not file.is_file()):
+        raise click.BadParameter(f"{file} is not a regular file in an existing directory")
 
 
 def parse_duration(text: str) -> float:
@@ -101,7 +106,7 @@ def format_invitation_table(invitations: dict[str, str]) -> str:
     "--replace-key",
     "replaces_key",
     is_flag=True,
-    help="For a client that has lost its key or whose certificate has expired.",
+    help="For a client that has lost its key. The old key stops working when it joins.",
 )
 def invite_command(
     name: str | None,
@@ -184,11 +189,7 @@ def status_command(admin_directory: Path, as_json: bool) -> None:
         try:
             status = admin.get_status()
         except UnavailableError as error:
-            servers = tuple(
-                ServerStatus(str(address), False, False, 0, "", 0, {})
-                for address in admin.async_admin.directory.config.servers
-            )
-            status = StatusReply(False, str(error), 0, 0, 0, servers, ())
+            status = admin.async_admin.create_failed_status(str(error))
     click.echo(msgspec.json.encode(status) if as_json else format_status(status))
     if not status.can_commit:
         raise SystemExit(1)
@@ -202,8 +203,7 @@ def status_command(admin_directory: Path, as_json: bool) -> None:
 )
 def export_command(file: Path, admin_directory: Path, timeout: float) -> None:
     """Write the latest committed tail to FILE: its state_dict as safetensors."""
-    if not file.parent.is_dir() or (file.exists() and not file.is_file()):
-        raise click.BadParameter(f"{file} is not a regular file in an existing directory")
+    check_output_file(file)
     with Admin(admin_directory) as admin:
         content = admin.export(timeout=timeout)
     write_atomically(file, content)

@@ -10,6 +10,10 @@ _COMMANDS_BY_MODULE = {
     "cluster": ("init", "server", "up"),
     "trust_disk": ("trust-disk",),
     "admin": ("invite", "status", "export"),
+    "operations": (
+        *("suspend", "resume", "invitations", "revoke"),
+        *("backup", "restore", "recover", "replace-server", "dashboard"),
+    ),
     "join": ("join",),
     "clinic": ("train", "finetune"),
     "clinic_prediction": ("evaluate", "predict"),

@@ -1,18 +1,25 @@
 """The admin's requests. This module imports no tensor library."""
 
 import collections
+import contextlib
 import functools
 import math
 from collections.abc import Iterable
 from pathlib import Path
 
+from msgspec.structs import replace
+
 from cutlayer.client.blocking import BlockingWrapper, run_blocking
 from cutlayer.client.channel import Channel, create_caller_context
 from cutlayer.client.connection import LinkOptions
 from cutlayer.client.router import Router
-from cutlayer.protocol.api import InviteReply, InviteRequest, Route, StatusReply
-from cutlayer.protocol.certificates import get_certificate_fingerprint, load_certificate
-from cutlayer.protocol.deployment import AdminDirectory
+from cutlayer.protocol.api import InviteReply, InviteRequest, Route, ServerStatus, StatusReply
+from cutlayer.protocol.certificates import (
+    get_certificate_fingerprint,
+    list_expiry_warnings,
+    load_certificate,
+)
+from cutlayer.protocol.deployment import AdminDirectory, parse_address, write_config
 from cutlayer.protocol.errors import InvalidRequestError
 from cutlayer.protocol.invitation import (
     Invitation,
@@ -64,9 +71,32 @@ class AsyncAdmin(Channel):
 
     async def get_status(self, *, timeout: float | None = STATUS_TIMEOUT_SECONDS) -> StatusReply:
         """Ask a server that has a majority or, if there is none, any server that answers."""
-        return await self.call(
+        status = await self.call(
             "GET", "/admin/status", None, StatusReply, timeout, requires_majority=False
         )
+        if status.servers_revision > self.directory.config.servers_revision:
+            self._store_addresses(status)
+        warnings = list_expiry_warnings("the admin", self.directory.read_expiry_time())
+        return replace(status, warnings=(*status.warnings, *warnings))
+
+    def create_failed_status(self, problem: str) -> StatusReply:
+        """Return the status of a cluster of which no server answers."""
+        servers = tuple(
+            ServerStatus(str(address), False, False, 0, "", 0, {})
+            for address in self.directory.config.servers
+        )
+        return StatusReply(False, problem, 0, 0, 0, servers, ())
+
+    def _store_addresses(self, status: StatusReply) -> None:
+        directory = self.directory
+        servers = tuple(parse_address(server.address) for server in status.servers)
+        self.router.routes = [Route(address, 1.0) for address in servers]
+        directory.config = replace(
+            directory.config, servers=servers, servers_revision=status.servers_revision
+        )
+        # A read-only copy of the directory still works while one of its addresses does.
+        with contextlib.suppress(OSError):
+            write_config(directory.config_file, directory.config)
 
     async def export(self, *, timeout: float | None = EXPORT_TIMEOUT_SECONDS) -> bytes:
         """Return the latest committed tail's state_dict as safetensors."""

@@ -4,7 +4,7 @@ import asyncio
 import ssl
 import time
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from pathlib import Path
 from typing import TypeVar
 
@@ -19,7 +19,7 @@ from cutlayer.client.connection import (
     decode_message,
     describe_error,
 )
-from cutlayer.client.router import Router
+from cutlayer.client.router import CertificateExpiredError, Router
 from cutlayer.protocol.certificates import create_tls_context
 from cutlayer.protocol.errors import CutlayerError, OutcomeUnknownError, UnavailableError
 
@@ -61,6 +61,7 @@ class Channel:
     def __init__(self, router: Router) -> None:
         self.router = router
         self.lock = asyncio.Lock()
+        self.renew_certificate: Callable[[Call], Awaitable[None]] | None = None
         self._connection: Connection | None = None
         self._next_index: int | None = None
         self._recent_durations: deque[float] = deque(maxlen=3)
@@ -122,7 +123,13 @@ class Channel:
         silence_factor = 1.0
         failed_index = None
         while True:
-            connection = await self._connect(call, request, failed_index)
+            if self.renew_certificate:
+                await self.renew_certificate(call)
+            try:
+                connection = await self._connect(call, request, failed_index)
+            except CertificateExpiredError:
+                await asyncio.sleep(next(delays))
+                continue
             connection.is_request_sent = False
             is_outcome_known = False
             try:

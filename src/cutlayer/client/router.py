@@ -33,6 +33,10 @@ _MIN_WEIGHT = 1e-6
 _PROBE_TIMEOUT_RANGE_SECONDS = (2.0, 8.0)
 
 
+class CertificateExpiredError(OSError):
+    """The caller's certificate expired during a search. It must be renewed first."""
+
+
 class Router:
     """The servers of one cluster. `addresses` overrides the routes' addresses by index."""
 
@@ -74,8 +78,8 @@ class Router:
     ) -> Connection:
         """Probe until a server is available, and return the open connection of that probe.
 
-        Raises AuthenticationError if no server has a certificate from the cluster's CA, or if
-        this side's certificate has expired.
+        Raises AuthenticationError if no server has a certificate from the cluster's CA, and
+        CertificateExpiredError if this side's has expired.
         """
         race = _Race(self, call, requires_majority)
         probes = [asyncio.create_task(race.probe(index, delay)) for index, delay in delays.items()]
@@ -166,7 +170,4 @@ class _Race:
             not isinstance(error, aiohttp.ClientConnectorError)
             and time.time() > self._router.certificate_expires_at
         ):
-            raise AuthenticationError(
-                f"the certificate expired on {time.ctime(self._router.certificate_expires_at)}; "
-                "ask the admin for an invitation that replaces the key, and join again"
-            ) from error
+            raise CertificateExpiredError("the certificate has expired") from error

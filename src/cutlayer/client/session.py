@@ -1,18 +1,17 @@
 """What a client knows of its cluster: routes, the highest version and its last step."""
 
 import asyncio
-import dataclasses
 from collections.abc import Mapping
 
 import msgspec
 
 from cutlayer.client.call import Call, logger
-from cutlayer.client.channel import Channel, create_caller_context
+from cutlayer.client.channel import Channel
 from cutlayer.client.connection import BadReplyError, LinkOptions, Reply, Request, decode_message
+from cutlayer.client.renewal import Renewal
 from cutlayer.client.router import Router
 from cutlayer.client.state import Observation, StateDirectory
 from cutlayer.protocol.api import RECEIPT_HEADER, BatchResult, Route, SessionReply
-from cutlayer.protocol.certificates import load_certificate
 from cutlayer.protocol.records import ServerAddress
 
 _MAX_RECEIPT_LENGTH = 1024
@@ -36,19 +35,11 @@ class Session:
             for index, address in enumerate(self.config.servers)
         ]
         self.channel = Channel(Router(routes, link, addresses))
-        self.load_identity()
+        self.channel.renew_certificate = Renewal(state, self.channel.router).renew_if_due
 
     @property
     def version(self) -> int:
         return self._observation.version
-
-    def load_identity(self) -> None:
-        """Use the stored certificate for new connections."""
-        router = self.channel.router
-        context = create_caller_context(self.state.server_ca_file, self.state.identity_file)
-        router.options = dataclasses.replace(router.options, ssl_context=context)
-        certificate = load_certificate(self.state.identity_file)
-        router.certificate_expires_at = certificate.not_valid_after_utc.timestamp()
 
     def get_receipt_headers(self) -> dict[str, str]:
         receipt = self._observation.receipt

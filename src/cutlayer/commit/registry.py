@@ -1,7 +1,7 @@
 """Commands that change the client registry, the invitations or the server list.
 
 A command whose precondition fails changes nothing. Its submitter reads the outcome from the
-committed version.
+committed version. A command with `seen_version` leaves alone what a later version has changed.
 """
 
 from collections import ChainMap
@@ -47,17 +47,20 @@ class SetClientState(_Command, frozen=True):
     name: str
     state: ClientState
     time: float
+    seen_version: int | None = None
 
 
 class SetServerAddress(_Command, frozen=True):
     index: int
     address: ServerAddress
+    seen_version: int
 
 
 class RestoreTail(_Command, frozen=True):
     """Replace the weights and the optimizer state."""
 
     tensors: Tensors
+    seen_version: int
 
 
 RegistryCommand = (
@@ -100,17 +103,28 @@ class RegistryChanges:
                         record, certificate_expires_at=command.certificate_expires_at
                     )
             case SetClientState():
-                record = self._all_clients.get(command.name)
-                if record and record.state not in ("left", command.state):
-                    self.clients[command.name] = replace(
-                        record, state=command.state, changed_at=command.time
-                    )
-            case SetServerAddress():
+                self._set_client_state(command)
+            case SetServerAddress() if self._version.servers_revision <= command.seen_version:
                 servers = list(self.servers or self._version.servers)
                 servers[command.index] = command.address
                 self.servers = tuple(servers)
-            case RestoreTail():
+            case RestoreTail() if self._version.restored_number <= command.seen_version:
                 self.tensors = command.tensors
+
+    def _set_client_state(self, command: SetClientState) -> None:
+        record = self._all_clients.get(command.name)
+        if record is None or record.state == "left":
+            return
+        # A command that changes no state still counts as a change, to void the older ones.
+        if command.seen_version is None or record.changed_version <= command.seen_version:
+            self.clients[command.name] = replace(
+                record,
+                state=command.state,
+                changed_at=command.time,
+                changed_version=self._version.number + 1,
+            )
+            if command.state == "left":
+                self._revoke_invitations(command.name)
 
     def _list_invitations(self) -> list[tuple[str, InvitationRecord]]:
         merged = self._version.invitations | self.invitations
@@ -135,5 +149,6 @@ class RegistryChanges:
             changed_at=command.time,
             certificate_expires_at=command.certificate_expires_at,
             invitation_digest=digest,
+            changed_version=self._version.number + 1,
         )
         self._revoke_invitations(invitation.name)

@@ -54,6 +54,7 @@ class Version(msgspec.Struct, frozen=True):
     tensors: Tensors
     servers: tuple[ServerAddress, ...]
     servers_revision: int = 0
+    restored_number: int = 0
     batch_count: int = 0
     sample_count: int = 0
     ledger: dict[str, LedgerEntry] = {}
@@ -157,6 +158,7 @@ def build_version(parent: Version, candidate: Candidate, tensors: Tensors) -> Ve
         tensors=tensors,
         servers=delta.servers or parent.servers,
         servers_revision=delta.number if delta.servers else parent.servers_revision,
+        restored_number=delta.number if delta.tensors else parent.restored_number,
         batch_count=delta.batch_count,
         sample_count=delta.sample_count,
         ledger=apply_changes(parent.ledger, delta.ledger),

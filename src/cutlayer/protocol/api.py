@@ -1,6 +1,7 @@
 """Paths, headers and JSON messages of the HTTP protocol. See docs/protocol.md."""
 
 import enum
+import math
 import struct
 
 import msgspec
@@ -13,6 +14,7 @@ RECEIPT_HEADER = "Cutlayer-Receipt"
 RESULT_HEADER = "Cutlayer-Result"
 STREAM_CONTENT_TYPE = "application/vnd.cutlayer.stream"
 PROGRESS_INTERVAL_SECONDS = 0.2
+LATENCY_BOUNDS_SECONDS = (0.01, 0.025, 0.05, 0.1, 0.15, 0.2, 0.3, 0.5, 0.75, 1, 2, 5, math.inf)
 
 FRAME_HEADER = struct.Struct(">BI")
 """Kind and payload length of a frame of a streamed reply."""
@@ -102,6 +104,18 @@ class InviteReply(msgspec.Struct, frozen=True):
     servers: tuple[ServerAddress, ...]
 
 
+class ServerReport(msgspec.Struct, frozen=True):
+    """What a server says of itself. `latency_counts` has its steps per LATENCY_BOUNDS_SECONDS."""
+
+    problem: str
+    has_alarm: bool
+    certificate_expires_at: float
+    latency_counts: tuple[int, ...]
+    latency_sum: float
+    refusal_count: int
+    drift: float
+
+
 class ServerStatus(msgspec.Struct, frozen=True):
     """One server, as the answering server last heard of it."""
 
@@ -112,6 +126,7 @@ class ServerStatus(msgspec.Struct, frozen=True):
     digest: str
     cache_bytes: int
     gauges: dict[str, float]
+    report: ServerReport | None = None
 
 
 class ClientStatus(msgspec.Struct, frozen=True):
@@ -140,3 +155,4 @@ class StatusReply(msgspec.Struct, frozen=True):
     servers: tuple[ServerStatus, ...]
     clients: tuple[ClientStatus, ...]
     warnings: tuple[str, ...] = ()
+    servers_revision: int = 0

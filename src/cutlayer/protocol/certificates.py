@@ -4,6 +4,7 @@ import datetime
 import hashlib
 import ipaddress
 import ssl
+import time
 from collections.abc import Sequence
 from dataclasses import dataclass
 from pathlib import Path
@@ -24,6 +25,7 @@ SERVER_NAME = "server.cutlayer.internal"
 CLUSTER_LIFETIME = datetime.timedelta(days=20 * 365)
 """Validity of the CAs and of the server and admin certificates."""
 
+_EXPIRY_WARNING_SECONDS = 90 * 86400
 _CLOCK_SKEW_ALLOWANCE = datetime.timedelta(days=2)
 
 PrivateKey = ec.EllipticCurvePrivateKey
@@ -77,6 +79,19 @@ def get_certificate_fingerprint(certificate: x509.Certificate) -> str:
 def get_subject_name(certificate: x509.Certificate) -> str:
     """Return the `name` that was passed to Authority.issue_certificate."""
     return str(certificate.subject.get_attributes_for_oid(NameOID.USER_ID)[0].value)
+
+
+def get_lifetime(certificate: x509.Certificate) -> float:
+    """Return the seconds from the certificate's issue to its expiry."""
+    validity = certificate.not_valid_after_utc - certificate.not_valid_before_utc
+    return (validity - _CLOCK_SKEW_ALLOWANCE).total_seconds()
+
+
+def list_expiry_warnings(owner: str, expires_at: float) -> list[str]:
+    """Return a warning if a certificate that does not renew by itself expires soon."""
+    if expires_at > time.time() + _EXPIRY_WARNING_SECONDS:
+        return []
+    return [f"a certificate of {owner} expires on {time.ctime(expires_at)}"]
 
 
 def create_certificate_request(key: PrivateKey) -> str:

@@ -3,8 +3,10 @@
 import datetime
 import functools
 import ipaddress
+import itertools
 import re
 import ssl
+from collections.abc import Sequence
 from pathlib import Path
 from typing import Annotated, TypeVar
 
@@ -41,6 +43,18 @@ def parse_address(text: str) -> ServerAddress:
     return ServerAddress(host.lower(), port)
 
 
+def check_addresses(addresses: Sequence[ServerAddress]) -> None:
+    """Raise ConfigurationError unless `addresses` can be the servers of one cluster."""
+    if not addresses:
+        raise ConfigurationError("servers is empty; pass at least one HOST:PORT")
+    for first, second in itertools.combinations(addresses, 2):
+        if first.host == second.host and abs(first.port - second.port) < PORTS_PER_SERVER:
+            raise ConfigurationError(
+                f"servers {first} and {second} overlap; each uses {PORTS_PER_SERVER} consecutive "
+                f"ports, so ports on one host must differ by at least {PORTS_PER_SERVER}"
+            )
+
+
 class ConfigFile(msgspec.Struct, frozen=True, kw_only=True):
     """Base class of the JSON files that carry FORMAT_VERSION."""
 
@@ -52,13 +66,14 @@ class AdminConfig(ConfigFile, frozen=True, kw_only=True):
 
     cluster_id: str
     servers: Annotated[tuple[ServerAddress, ...], msgspec.Meta(min_length=1)]
+    servers_revision: int = 0
+    client_certificate_days: Annotated[float, msgspec.Meta(gt=0, le=3650)] = 90.0
 
 
 class ServerConfig(AdminConfig, frozen=True, kw_only=True, forbid_unknown_fields=True):
     """server.json"""
 
     index: Annotated[int, msgspec.Meta(ge=0)]
-    client_certificate_days: Annotated[float, msgspec.Meta(gt=0, le=3650)] = 90.0
 
 
 ConfigT = TypeVar("ConfigT", bound=ConfigFile)
@@ -92,6 +107,17 @@ class CredentialDirectory:
         self.certificate_file = self.path / "certificate.pem"
         self.key_file = self.path / "key.pem"
         self.server_ca_file = self.get_ca_file("server")
+        self.task_directory = self.path / "task"
+        self.task_file = self.task_directory / "task.toml"
+        self.initial_weights_file = self.path / "initial-weights.safetensors"
+        self.receipt_key_file = self.path / "receipt-key"
+
+    def read_expiry_time(self) -> float:
+        """Return the Unix time at which this directory's certificate or a CA first expires."""
+        paths = (self.certificate_file, *self.path.glob("*-ca.pem"))
+        return min(
+            certificates.load_certificate(path).not_valid_after_utc for path in paths
+        ).timestamp()
 
     def get_ca_file(self, role: str) -> Path:
         return self.path / f"{role}-ca.pem"
@@ -116,7 +142,7 @@ class CredentialDirectory:
 
 
 class AdminDirectory(CredentialDirectory):
-    """DIR/admin: the admin's certificate and the keys of all three CAs."""
+    """DIR/admin: the admin's certificate, the keys of all three CAs, and the task."""
 
     def __init__(self, path: Path | str) -> None:
         super().__init__(path)
@@ -133,10 +159,7 @@ class ServerDirectory(CredentialDirectory):
     def __init__(self, path: Path | str) -> None:
         super().__init__(path)
         self.config_file = self.path / "server.json"
-        self.task_directory = self.path / "task"
-        self.task_file = self.task_directory / "task.toml"
-        self.initial_weights_file = self.path / "initial-weights.safetensors"
-        self.receipt_key_file = self.path / "receipt-key"
+        self.recovery_file = self.path / "recovery"
         self.default_data_directory = self.path / "data"
         self.identify = functools.lru_cache(maxsize=4096)(self._identify)
 

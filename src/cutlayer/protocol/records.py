@@ -25,6 +25,7 @@ class ClientRecord(msgspec.Struct, frozen=True):
     changed_at: float
     certificate_expires_at: float = 0.0
     invitation_digest: str = ""
+    changed_version: int = 0
 
 
 class InvitationRecord(msgspec.Struct, frozen=True):

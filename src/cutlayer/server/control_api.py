@@ -45,7 +45,7 @@ class ControlApi:
         """Serve API_PREFIX + `path` to `role`; "anonymous" admits everyone.
 
         `handler` gets the caller's identity and the body: JSON decoded as `request_type`, or else
-        bytes. It returns bytes or a value for JSON. A client's handler must check the registry.
+        bytes. It returns bytes, text or a value for JSON. A client's handler checks the registry.
         """
         self._routes[method, API_PREFIX + path] = _Route(role, handler, request_type)
 
@@ -59,6 +59,8 @@ class ControlApi:
             return Failed(request.request_id, ErrorReply("error", "internal error; see the log"))
         if isinstance(result, bytes):
             return ControlReply(request.request_id, "application/octet-stream", result)
+        if isinstance(result, str):
+            return ControlReply(request.request_id, "text/plain", result.encode())
         return ControlReply(request.request_id, "application/json", msgspec.json.encode(result))
 
     async def _call_handler(self, request: ControlRequest) -> object:

@@ -1,13 +1,14 @@
-"""Invitations, joins and a client's session."""
+"""Invitations, joins, certificate renewals and a client's session."""
 
 import time
 
 from cutlayer.commit.ledger import EMPTY_ENTRY, authenticate_client
-from cutlayer.commit.registry import Enroll, Invite
+from cutlayer.commit.registry import Enroll, Invite, RenewCertificate
 from cutlayer.protocol import api
 from cutlayer.protocol.certificates import get_request_fingerprint
 from cutlayer.protocol.errors import AuthenticationError, InvalidRequestError
 from cutlayer.protocol.invitation import check_client_name, digest_secret
+from cutlayer.protocol.operations import RenewalRequest
 from cutlayer.protocol.records import Identity, InvitationRecord
 from cutlayer.server.node import Node
 from cutlayer.server.receipts import create_receipt
@@ -18,6 +19,7 @@ class Enrollment:
         self._node = node
         node.api.add_route("GET", "/ca", "anonymous", self._get_ca)
         node.api.add_route("POST", "/join", "anonymous", self._join, api.JoinRequest)
+        node.api.add_route("POST", "/renew", "anonymous", self._renew_certificate, RenewalRequest)
         node.api.add_route("GET", "/session", "client", self._get_session)
         node.api.add_route("POST", "/admin/invite", "admin", self._invite, api.InviteRequest)
 
@@ -33,7 +35,7 @@ class Enrollment:
                 raise InvalidRequestError(f"client {name!r} has left; invite it under a new name")
             if record and not request.replaces_key:
                 raise InvalidRequestError(
-                    f"client {name!r} has already joined; choose another name, or re-invite it"
+                    f"client {name!r} has already joined; use another name, or --replace-key"
                 )
             if request.replaces_key and not record:
                 raise InvalidRequestError(f"client {name!r} has not joined; invite it instead")
@@ -70,6 +72,19 @@ class Enrollment:
             )
         if not certificate:
             certificate, _ = directory.issue_client_certificate(name, request.certificate_request)
+        return api.CertificateReply(name, certificate)
+
+    async def _renew_certificate(
+        self, identity: Identity, request: RenewalRequest
+    ) -> api.CertificateReply:
+        """Certify the registered key again, in any state: a leave's receipt needs it too."""
+        driver, name = self._node.driver, request.name
+        fingerprint = get_request_fingerprint(request.certificate_request)
+        authenticate_client(await driver.read(), Identity("client", name, fingerprint))
+        certificate, expiry = self._node.directory.issue_client_certificate(
+            name, request.certificate_request
+        )
+        await driver.submit(RenewCertificate(name, fingerprint, expiry))
         return api.CertificateReply(name, certificate)
 
     async def _get_session(self, identity: Identity, body: bytes) -> api.SessionReply:

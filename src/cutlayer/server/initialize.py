@@ -1,23 +1,25 @@
 """`cutlayer init`: writes the admin's and the servers' directories of a new cluster."""
 
+import contextlib
 import itertools
 import secrets
 import shutil
 import tempfile
-from collections.abc import Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from pathlib import Path
 
+import msgspec
 import safetensors
 import safetensors.torch
 import torch
 
 from cutlayer.protocol.certificates import Authority, encode_certificate, encode_key
 from cutlayer.protocol.deployment import (
-    PORTS_PER_SERVER,
     AdminConfig,
     AdminDirectory,
     ServerConfig,
     ServerDirectory,
+    check_addresses,
     write_config,
 )
 from cutlayer.protocol.errors import ConfigurationError
@@ -27,7 +29,7 @@ from cutlayer.protocol.task import REFERENCE_TASK_FILE, Task, TaskSettings, load
 from cutlayer.tail.model import Layout, build_tail
 from cutlayer.tail.replica import Replica
 
-_ROLES = ("server", "admin", "client")
+ROLES = ("server", "admin", "client")
 
 
 def create_cluster_directory(
@@ -38,42 +40,51 @@ def create_cluster_directory(
     Raises ConfigurationError, having written none of them, if the addresses or the task are
     invalid or if `directory` already holds a cluster.
     """
-    _check_addresses(addresses)
-    for path in (*directory.glob("admin"), *directory.glob("server-[0-9]*")):
-        raise ConfigurationError(f"{path} already exists; choose another directory")
+    check_addresses(addresses)
     task_file = (task_file or REFERENCE_TASK_FILE).absolute()
-    task = load_task(task_file)
-    initial_weights = _build_initial_weights(task, task_file.parent)
+    initial_weights = _build_initial_weights(load_task(task_file), task_file.parent)
     task_files = _read_task_files(task_file)
-    receipt_key = secrets.token_bytes(32)
-
-    directory.mkdir(parents=True, exist_ok=True)
-    with tempfile.TemporaryDirectory(dir=directory, prefix=".init-") as staging_name:
-        staging_directory = Path(staging_name)
+    with stage_cluster_directory(directory) as staging_directory:
         admin = AdminDirectory(staging_directory / "admin")
         _write_admin_directory(admin, addresses)
+        write_atomically(admin.receipt_key_file, secrets.token_bytes(32))
+        write_atomically(admin.initial_weights_file, initial_weights)
+        _write_files(admin.task_directory, task_files)
         for index in range(len(addresses)):
-            server = ServerDirectory(staging_directory / f"server-{index}")
-            write_server_credentials(server, admin, index)
-            write_atomically(server.receipt_key_file, receipt_key)
-            write_atomically(server.initial_weights_file, initial_weights)
-            for relative_path, content in task_files.items():
-                (server.task_directory / relative_path).parent.mkdir(parents=True, exist_ok=True)
-                write_atomically(server.task_directory / relative_path, content)
-        for path in sorted(staging_directory.iterdir()):
+            write_server_directory(staging_directory / f"server-{index}", admin, index)
+
+
+@contextlib.contextmanager
+def stage_cluster_directory(directory: Path) -> Iterator[Path]:
+    """Yield a temporary directory, whose entries move to `directory` unless the block raises."""
+    for path in (*directory.glob("admin"), *directory.glob("server-[0-9]*")):
+        raise ConfigurationError(f"{path} already exists; choose another directory")
+    directory.mkdir(parents=True, exist_ok=True)
+    with tempfile.TemporaryDirectory(dir=directory, prefix=".init-") as staging_name:
+        yield Path(staging_name)
+        for path in sorted(Path(staging_name).iterdir()):
             shutil.move(path, directory / path.name)
     sync_directory(directory)
 
 
-def _check_addresses(addresses: Sequence[ServerAddress]) -> None:
-    if not addresses:
-        raise ConfigurationError("servers is empty; pass at least one HOST:PORT")
-    for first, second in itertools.combinations(addresses, 2):
-        if first.host == second.host and abs(first.port - second.port) < PORTS_PER_SERVER:
-            raise ConfigurationError(
-                f"servers {first} and {second} overlap; each uses {PORTS_PER_SERVER} consecutive "
-                f"ports, so ports on one host must differ by at least {PORTS_PER_SERVER}"
-            )
+def copy_shared_files(admin: AdminDirectory, paths: Iterable[Path], directory: Path) -> None:
+    """Copy `paths` and what every directory of a cluster holds from `admin` to a new one."""
+    paths = (
+        *paths,
+        *map(admin.get_ca_file, ROLES),
+        admin.receipt_key_file,
+        admin.initial_weights_file,
+        *filter(Path.is_file, admin.task_directory.rglob("*")),
+    )
+    files = {path.relative_to(admin.path): path.read_bytes() for path in paths}
+    directory.mkdir(mode=0o700)
+    _write_files(directory, files)
+
+
+def _write_files(directory: Path, files: Mapping[Path, bytes]) -> None:
+    for relative_path, content in files.items():
+        (directory / relative_path).parent.mkdir(parents=True, exist_ok=True)
+        write_atomically(directory / relative_path, content)
 
 
 def _read_task_files(task_file: Path) -> dict[Path, bytes]:
@@ -124,7 +135,7 @@ def _check_forward_pass(tail: torch.nn.Module, task: TaskSettings) -> None:
 def _write_admin_directory(admin: AdminDirectory, addresses: Sequence[ServerAddress]) -> None:
     admin.path.mkdir(mode=0o700)
     cluster_id = secrets.token_hex(8)
-    for role in _ROLES:
+    for role in ROLES:
         authority = Authority.generate(f"cutlayer {role} CA {cluster_id}")
         write_atomically(admin.get_ca_file(role), encode_certificate(authority.certificate))
         write_atomically(admin.get_ca_key_file(role), encode_key(authority.key))
@@ -132,12 +143,11 @@ def _write_admin_directory(admin: AdminDirectory, addresses: Sequence[ServerAddr
     write_config(admin.config_file, AdminConfig(cluster_id=cluster_id, servers=tuple(addresses)))
 
 
-def write_server_credentials(server: ServerDirectory, admin: AdminDirectory, index: int) -> None:
-    """Create `server` with its config and TLS files. Of the CA keys it gets only the clients'."""
-    server.path.mkdir(mode=0o700)
-    for path in (*map(admin.get_ca_file, _ROLES), admin.get_ca_key_file("client")):
-        write_atomically(server.path / path.name, path.read_bytes())
-    servers = admin.config.servers
-    server.write_credentials(admin.load_authority("server"), f"server-{index}", servers[index].host)
-    config = ServerConfig(cluster_id=admin.config.cluster_id, servers=servers, index=index)
-    write_config(server.config_file, config)
+def write_server_directory(path: Path, admin: AdminDirectory, index: int) -> ServerDirectory:
+    """Create `path` for server `index`, with a new key. Of the CA keys it gets the clients'."""
+    server, config = ServerDirectory(path), admin.config
+    copy_shared_files(admin, [admin.get_ca_key_file("client")], server.path)
+    host = config.servers[index].host
+    server.write_credentials(admin.load_authority("server"), f"server-{index}", host)
+    write_config(server.config_file, ServerConfig(**msgspec.structs.asdict(config), index=index))
+    return server

@@ -1,23 +1,36 @@
-"""Read-only views of the cluster: health, status and the exported tail."""
+"""Read-only views of the cluster: health, status, metrics and the exported tail."""
 
 import asyncio
+import contextlib
 import time
+from collections.abc import Iterator, Sequence
 
+import msgspec
 import safetensors.torch
 
 from cutlayer.commit.ledger import EMPTY_ENTRY
 from cutlayer.commit.version import Version
 from cutlayer.protocol import api
 from cutlayer.protocol.cache_records import CacheEntry
-from cutlayer.protocol.errors import UnavailableError
+from cutlayer.protocol.certificates import list_expiry_warnings
+from cutlayer.protocol.errors import CutlayerError, UnavailableError
+from cutlayer.protocol.metrics import format_metrics
 from cutlayer.protocol.records import Identity
 from cutlayer.replay.quota import Quota, get_quota
 from cutlayer.server.node import Node
+from cutlayer.server.step_statistics import StepStatistics
+
+REPORT_TIMEOUT_SECONDS = 0.5
+_MAX_LISTED_NAMES = 5
 
 
 class Inspection:
     def __init__(self, node: Node) -> None:
         self._node = node
+        self._statistics = StepStatistics(node)
+        self._certificate_expires_at = node.directory.read_expiry_time()
+        node.peers.register("report", self._answer_report)
+        node.api.add_route("GET", "/admin/metrics", "admin", self._get_metrics)
         node.api.add_route("GET", "/health", "anonymous", self._get_health)
         node.api.add_route("GET", "/admin/status", "admin", self._get_status)
         node.api.add_route("GET", "/admin/export", "admin", self._export)
@@ -34,7 +47,10 @@ class Inspection:
             problem = str(error).removeprefix("not applied: ")
         if not problem and node.driver.machine.election.coordinator is None:
             problem = "the servers are choosing a coordinator"
+        reports = await self._collect_reports()
         version = node.driver.version
+        servers = self._list_servers(reports)
+        lifetime = 86400 * node.directory.config.client_certificate_days
         quota = get_quota(node.directory.task.replay, version.clients)
         return api.StatusReply(
             can_commit=not problem,
@@ -42,11 +58,43 @@ class Inspection:
             version=version.number,
             batch_count=version.batch_count,
             sample_count=version.sample_count,
-            servers=tuple(self._list_servers()),
+            servers=tuple(servers),
             clients=tuple(_describe_client(version, name, quota) for name in version.clients),
+            warnings=(*_list_server_warnings(servers), *_list_client_warnings(version, lifetime)),
+            servers_revision=version.servers_revision,
         )
 
-    def _list_servers(self) -> list[api.ServerStatus]:
+    async def _get_metrics(self, identity: Identity, body: bytes) -> str:
+        return await asyncio.to_thread(format_metrics, await self._get_status(identity, body))
+
+    def _create_report(self) -> api.ServerReport:
+        statistics = self._statistics
+        return api.ServerReport(
+            problem="; ".join(self._node.list_problems()),
+            has_alarm=bool(self._node.driver.machine.chain.alarm),
+            certificate_expires_at=self._certificate_expires_at,
+            latency_counts=tuple(statistics.latency_counts),
+            latency_sum=statistics.latency_sum,
+            refusal_count=statistics.refusal_count,
+            drift=statistics.drift,
+        )
+
+    async def _answer_report(self, sender: int, payload: bytes) -> bytes:
+        return msgspec.msgpack.encode(self._create_report())
+
+    async def _collect_reports(self) -> dict[int, api.ServerReport]:
+        node = self._node
+        reports = {node.index: self._create_report()}
+
+        async def query_peer(peer: int) -> None:
+            with contextlib.suppress(CutlayerError):
+                reply = await node.peers.call(peer, "report", b"", REPORT_TIMEOUT_SECONDS)
+                reports[peer] = msgspec.msgpack.decode(reply, type=api.ServerReport)
+
+        await asyncio.gather(*map(query_peer, node.driver.machine.election.connected))
+        return reports
+
+    def _list_servers(self, reports: dict[int, api.ServerReport]) -> list[api.ServerStatus]:
         node, machine = self._node, self._node.driver.machine
         heartbeats = machine.election.heartbeats | {node.index: machine.create_heartbeat()}
         weights = node.get_routing_weights()
@@ -63,6 +111,7 @@ class Inspection:
                     digest=heartbeat.digest.hex() if heartbeat else "",
                     cache_bytes=int(gauges.get("cache_bytes", 0)),
                     gauges=gauges,
+                    report=reports.get(index),
                 )
             )
         return servers
@@ -75,6 +124,33 @@ class Inspection:
         weights = self._node.merge_rule.get_weights(version.tensors)
         state_dict = self._node.layout.build_state_dict(weights, version.batch_count)
         return safetensors.torch.save(state_dict, {"version": str(version.number)})
+
+
+def _list_server_warnings(servers: Sequence[api.ServerStatus]) -> Iterator[str]:
+    for index, server in enumerate(servers):
+        name, report = f"server {index} ({server.address})", server.report
+        if report and report.problem:
+            yield f"{name}: {report.problem}"
+        elif not server.healthy:
+            yield f"{name} is stopping or has no worker" if report else f"{name} is unreachable"
+        if report:
+            yield from list_expiry_warnings(name, report.certificate_expires_at)
+
+
+def _list_client_warnings(version: Version, lifetime: float) -> Iterator[str]:
+    """Clients renew with a third of `lifetime` left, so a sixth means that they are offline."""
+    threshold = time.time() + lifetime / 6
+    expiring = sorted(
+        (record.certificate_expires_at, name)
+        for name, record in version.clients.items()
+        if record.state == "active" and record.certificate_expires_at < threshold
+    )
+    if expiring:
+        names = ", ".join(repr(name) for _, name in expiring[:_MAX_LISTED_NAMES])
+        yield (
+            f"the certificates of {len(expiring)} client(s) expire soon or have expired, first "
+            f"{names}; each renews when it next connects"
+        )
 
 
 def _describe_client(version: Version, name: str, quota: Quota) -> api.ClientStatus:

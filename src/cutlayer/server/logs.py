@@ -16,3 +16,4 @@ def configure_logging(process_name: str) -> None:
         )
     )
     logging.basicConfig(level=logging.INFO, handlers=[handler], force=True)
+    logging.captureWarnings(True)

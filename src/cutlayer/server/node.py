@@ -21,8 +21,9 @@ from cutlayer.commit.machine import CommitMachine
 from cutlayer.commit.store import VersionStore
 from cutlayer.commit.version import Version, create_first_version
 from cutlayer.protocol.deployment import ServerDirectory
-from cutlayer.protocol.errors import CutlayerError
+from cutlayer.protocol.errors import ConfigurationError, CutlayerError
 from cutlayer.replay.quota import update_cache
+from cutlayer.server.backup import read_recovered_version
 from cutlayer.server.commit_driver import CommitDriver
 from cutlayer.server.control_api import ControlApi
 from cutlayer.server.etcd_member import DiskReport, EtcdMember
@@ -64,9 +65,13 @@ class Node:
         first = create_first_version(
             config.cluster_id, self.merge_rule.create_state(weights), config.servers
         )
-        initial = CommitRecord(epoch=0, number=0, digest=first.digest, coordinator=-1)
+        first = read_recovered_version(directory, first.tensors) or first
+        # The epoch of a recovered cluster, like its number, is above any of the lost one.
+        initial = CommitRecord(first.number, first.number, first.digest, coordinator=-1)
         store = VersionStore(data_directory / "versions")
         snapshot, candidates = store.load()
+        if snapshot and snapshot.number < first.number:
+            raise ConfigurationError(f"{data_directory} is from before the recovery; delete it")
         context = Context(
             index=self.index,
             server_count=len(config.servers),
@@ -80,9 +85,10 @@ class Node:
         )
         self.gauges = machine.gauges
 
-        # A replaced server's directory has newer addresses than the first version.
+        # A new server directory has newer addresses than the versions that it catches up on.
         version = machine.chain.version
-        self.servers = version.servers if version.servers_revision else config.servers
+        latest = version if version.servers_revision > config.servers_revision else config
+        self.servers, self._servers_revision = latest.servers, latest.servers_revision
         self.peers = PeerNetwork(directory, self.servers)
         self._etcd: tuple[EtcdMember, EtcdLog] | None = None
         self._log: CommitLog
@@ -141,6 +147,11 @@ class Node:
             machine.election.retire()
         await asyncio.sleep(0.05)
 
+    def list_problems(self) -> list[str]:
+        """Return why the commit protocol refuses requests, and what the etcd member waits for."""
+        etcd_problem = self._etcd and self._etcd[0].problem and f"etcd: {self._etcd[0].problem}"
+        return [problem for problem in (self.driver.machine.problem, etcd_problem) if problem]
+
     def get_routing_weights(self) -> list[float]:
         """Return each server's count of responsive workers, or 0 if it takes no batches."""
         machine = self.driver.machine
@@ -169,8 +180,8 @@ class Node:
         worker.channel.send(await self.api.answer(request))
 
     def _update_servers(self, previous: Version, version: Version) -> None:
-        if version.servers_revision != previous.servers_revision:
-            self.servers = version.servers
+        if version.servers_revision > self._servers_revision:
+            self.servers, self._servers_revision = version.servers, version.servers_revision
             self.peers.set_servers(version.servers)
             for part in self._etcd or ():
                 part.set_servers(version.servers)

@@ -9,14 +9,15 @@ import signal
 import sys
 from pathlib import Path
 
-import filelock
 import uvloop
 
 from cutlayer.protocol.deployment import ServerDirectory
-from cutlayer.protocol.errors import ConfigurationError, CutlayerError
+from cutlayer.protocol.errors import CutlayerError
 from cutlayer.protocol.files import sync_directory
 from cutlayer.protocol.runtime import tune_process
+from cutlayer.server.administration import Administration
 from cutlayer.server.cache_node import NodeCache
+from cutlayer.server.disk_identity import lock_data_directory
 from cutlayer.server.enrollment import Enrollment
 from cutlayer.server.inspection import Inspection
 from cutlayer.server.logs import configure_logging
@@ -47,10 +48,8 @@ def run_node(
     sync_directory(data_directory.parent)
     listen_host = listen_host or _choose_listen_host(config.servers[config.index].host)
     try:
-        with filelock.FileLock(data_directory / "lock", timeout=2):
+        with lock_data_directory(data_directory):
             uvloop.run(_serve(directory, data_directory, worker_count, listen_host, device))
-    except filelock.Timeout:
-        raise ConfigurationError(f"another server is using {data_directory}") from None
     except ExceptionGroup as group:
         error: Exception = group
         while isinstance(error, ExceptionGroup):
@@ -84,6 +83,7 @@ async def _serve(
     node = Node(directory, data_directory, listen_host, device)
     Enrollment(node)
     Inspection(node)
+    Administration(node)
     cache = NodeCache(node)
     gc.freeze()
     logger.info("serving %s with %d workers", node.servers[node.index], worker_count)

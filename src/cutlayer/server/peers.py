@@ -39,6 +39,7 @@ class _Hello(msgspec.Struct, tag=True):
     sender: int
     recipient: int
     lane: Lane
+    address: ServerAddress
 
 
 class _Call(msgspec.Struct, tag=True):
@@ -172,7 +173,10 @@ class PeerNetwork:
         sending = asyncio.create_task(self._send_frames(outbox, writer))
         try:
             set_stall_timeout(writer.get_extra_info("socket"), STALL_TIMEOUT_SECONDS)
-            writer.write(encode_frame(_Hello(PEER_PROTOCOL_VERSION, self._index, peer, lane)))
+            own_address = self._servers[self._index]
+            writer.write(
+                encode_frame(_Hello(PEER_PROTOCOL_VERSION, self._index, peer, lane, own_address))
+            )
             await reader.read()
         finally:
             sending.cancel()
@@ -213,6 +217,8 @@ class PeerNetwork:
             return False
         if hello.recipient != self._index or (hello.sender, hello.lane) not in self._outboxes:
             return False
+        if hello.address != self._servers[hello.sender]:
+            return False  # The sender was replaced, or this node has yet to learn its address.
         if previous := self._inbound.get((hello.sender, hello.lane)):
             previous.close()
         self._inbound[hello.sender, hello.lane] = channel

@@ -1,0 +1,1 @@
+"""`cutlayer dashboard`: a read-only page and Prometheus metrics on the loopback interface."""

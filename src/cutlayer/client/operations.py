@@ -1,0 +1,66 @@
+"""The operator's requests beyond invitations and status. This module imports no tensor library."""
+
+import asyncio
+import time
+from typing import Literal
+
+from cutlayer.client.admin import EXPORT_TIMEOUT_SECONDS, AsyncAdmin
+from cutlayer.protocol import operations
+from cutlayer.protocol.errors import UnavailableError
+from cutlayer.protocol.invitation import check_client_name
+from cutlayer.protocol.records import InvitationRecord, ServerAddress
+
+TIMEOUT_SECONDS = 15.0
+
+
+async def set_client_state(
+    admin: AsyncAdmin, name: str, state: Literal["active", "suspended"]
+) -> int:
+    """Return a version in which the client `name` has `state`."""
+    check_client_name(name)
+    request = operations.ClientStateRequest(name, state, await _read_version(admin))
+    return await admin.call("POST", "/admin/client-state", request, int, TIMEOUT_SECONDS)
+
+
+async def list_invitations(admin: AsyncAdmin) -> list[InvitationRecord]:
+    """Return the invitations that can still be redeemed."""
+    reply = await admin.call(
+        "GET", "/admin/invitations", None, operations.InvitationsReply, TIMEOUT_SECONDS
+    )
+    return sorted(reply.invitations, key=lambda each: (each.name, each.expires_at))
+
+
+async def revoke_invitations(admin: AsyncAdmin, name: str) -> bool:
+    """Revoke every invitation for `name`. Return whether a client of that name has joined."""
+    check_client_name(name)
+    request = operations.RevokeRequest(name)
+    return await admin.call("POST", "/admin/revoke", request, bool, TIMEOUT_SECONDS)
+
+
+async def set_server_address(admin: AsyncAdmin, index: int, address: ServerAddress) -> None:
+    """Give the stopped server `index` a new address, and store it in the admin's directory."""
+    request = operations.ServerAddressRequest(index, address, await _read_version(admin))
+    await admin.call("POST", "/admin/server-address", request, int, TIMEOUT_SECONDS)
+    await _read_version(admin)
+
+
+async def create_backup(admin: AsyncAdmin, timeout: float = EXPORT_TIMEOUT_SECONDS) -> bytes:
+    return await admin.call("GET", "/admin/backup", None, bytes, timeout)
+
+
+async def restore_backup(
+    admin: AsyncAdmin, backup: bytes, timeout: float = EXPORT_TIMEOUT_SECONDS
+) -> operations.RestoreReply:
+    """Commit the tail of `backup` as a new version."""
+    request = operations.RestoreRequest(backup, await _read_version(admin))
+    return await admin.call("POST", "/admin/restore", request, operations.RestoreReply, timeout)
+
+
+async def _read_version(admin: AsyncAdmin) -> int:
+    """Return the latest committed version. Raises UnavailableError at the timeout."""
+    deadline = time.monotonic() + TIMEOUT_SECONDS
+    while not (status := await admin.get_status(timeout=TIMEOUT_SECONDS)).can_commit:
+        if time.monotonic() > deadline:
+            raise UnavailableError(f"the cluster cannot commit: {status.problem}")
+        await asyncio.sleep(0.2)
+    return status.version

@@ -1,0 +1,61 @@
+"""Messages of the operator's requests. See docs/operations.md.
+
+`seen_version` is a version that the admin saw before it sent the request. The request changes
+nothing that a later version has changed. A retry therefore applies at most once, and a server
+that was paused with a copy of the request cannot undo later work.
+"""
+
+from typing import Annotated, Literal
+
+import msgspec
+
+from cutlayer.protocol.records import ClientName, InvitationRecord, ServerAddress
+
+
+class ClientStateRequest(msgspec.Struct, frozen=True):
+    """Body of POST /v1/admin/client-state."""
+
+    name: ClientName
+    state: Literal["active", "suspended"]
+    seen_version: int
+
+
+class InvitationsReply(msgspec.Struct, frozen=True):
+    """Reply to GET /v1/admin/invitations."""
+
+    invitations: list[InvitationRecord]
+
+
+class RevokeRequest(msgspec.Struct, frozen=True):
+    """Body of POST /v1/admin/revoke."""
+
+    name: ClientName
+
+
+class ServerAddressRequest(msgspec.Struct, frozen=True):
+    """Body of POST /v1/admin/server-address."""
+
+    index: Annotated[int, msgspec.Meta(ge=0)]
+    address: ServerAddress
+    seen_version: int
+
+
+class RestoreRequest(msgspec.Struct, frozen=True):
+    """Body of POST /v1/admin/restore. `backup` is a reply to GET /v1/admin/backup."""
+
+    backup: bytes
+    seen_version: int
+
+
+class RestoreReply(msgspec.Struct, frozen=True):
+    """`version` is the first with the tail of `backup_version`."""
+
+    backup_version: int
+    version: int
+
+
+class RenewalRequest(msgspec.Struct, frozen=True):
+    """Body of POST /v1/renew. The client's registered key must have signed the request."""
+
+    name: ClientName
+    certificate_request: str

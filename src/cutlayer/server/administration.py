@@ -1,0 +1,119 @@
+"""The operator's changes to a running cluster. Each is one committed command."""
+
+import asyncio
+import logging
+import time
+
+from cutlayer.commit import registry
+from cutlayer.commit.version import Version
+from cutlayer.protocol import operations
+from cutlayer.protocol.deployment import check_addresses
+from cutlayer.protocol.errors import InvalidRequestError
+from cutlayer.protocol.records import Identity
+from cutlayer.server.backup import Backup
+from cutlayer.server.node import Node
+
+logger = logging.getLogger(__name__)
+
+
+class Administration:
+    def __init__(self, node: Node) -> None:
+        self._node = node
+        self._driver = node.driver
+        node.api.add_route("GET", "/admin/invitations", "admin", self._list_invitations)
+        node.api.add_route("GET", "/admin/backup", "admin", self._create_backup)
+        for path, handler, request_type in (
+            ("/admin/client-state", self._set_client_state, operations.ClientStateRequest),
+            ("/admin/revoke", self._revoke_invitations, operations.RevokeRequest),
+            ("/admin/server-address", self._set_server_address, operations.ServerAddressRequest),
+            ("/admin/restore", self._restore_backup, operations.RestoreRequest),
+        ):
+            node.api.add_route("POST", path, "admin", handler, request_type)
+
+    async def _submit(self, command: registry.RegistryCommand, **details: object) -> Version:
+        version = await self._driver.submit(command)
+        details |= {"command": type(command).__name__, "version": version.number}
+        logger.info("committed an operator's command", extra=details)
+        return version
+
+    async def _set_client_state(
+        self, identity: Identity, request: operations.ClientStateRequest
+    ) -> int:
+        name = request.name
+        command = registry.SetClientState(name, request.state, time.time(), request.seen_version)
+        version = await self._submit(command, client=name, state=request.state)
+        record = version.clients.get(name)
+        if record is None:
+            raise InvalidRequestError(f"no client is named {name!r}; `cutlayer status` lists them")
+        if record.state == "left":
+            raise InvalidRequestError(f"client {name!r} has left; invite it under a new name")
+        if record.state != request.state:
+            raise InvalidRequestError(f"another request changed client {name!r}; try again")
+        return version.number
+
+    async def _list_invitations(
+        self, identity: Identity, body: bytes
+    ) -> operations.InvitationsReply:
+        version, now = await self._driver.read(), time.time()
+        return operations.InvitationsReply(
+            [each for each in version.invitations.values() if each.expires_at > now]
+        )
+
+    async def _revoke_invitations(
+        self, identity: Identity, request: operations.RevokeRequest
+    ) -> bool:
+        """Return whether a client of that name has joined."""
+        version = await self._submit(registry.RevokeInvitations(request.name), client=request.name)
+        return request.name in version.clients
+
+    async def _set_server_address(
+        self, identity: Identity, request: operations.ServerAddressRequest
+    ) -> int:
+        index, address = request.index, request.address
+        version = await self._driver.read()
+        servers = version.servers
+        if index >= len(servers):
+            raise InvalidRequestError(f"index is {index}; use 0 to {len(servers) - 1}")
+        if servers[index] == address:
+            return version.number
+        if len(servers) < 3:
+            raise InvalidRequestError(
+                f"a cluster of {len(servers)} cannot commit without server {index}; "
+                "move it with `cutlayer backup` and `cutlayer recover --servers`"
+            )
+        check_addresses([*servers[:index], address, *servers[index + 1 :]])
+        if not await self._wait_until_silent(index):
+            raise InvalidRequestError(f"server {index} is running at {servers[index]}; stop it")
+        command = registry.SetServerAddress(index, address, request.seen_version)
+        version = await self._submit(command, index=index, address=str(address))
+        if version.servers[index] != address:
+            raise InvalidRequestError("another request changed a server's address; try again")
+        return version.number
+
+    async def _wait_until_silent(self, index: int) -> bool:
+        """A server that has just stopped counts as heard until the failure timeout."""
+        for _ in range(15):
+            if index not in (self._node.index, *self._driver.machine.election.list_heard()):
+                return True
+            await asyncio.sleep(0.1)
+        return False
+
+    async def _create_backup(self, identity: Identity, body: bytes) -> bytes:
+        backup = Backup.from_version(self._node.directory, await self._driver.read())
+        return await asyncio.to_thread(backup.encode)
+
+    async def _restore_backup(
+        self, identity: Identity, request: operations.RestoreRequest
+    ) -> operations.RestoreReply:
+        directory = self._node.directory
+        backup = await asyncio.to_thread(Backup.decode, request.backup, directory.config.cluster_id)
+        version, number = await self._driver.read(), backup.version.number
+        backup.check_task(directory.task, version.tensors)
+        if number > version.number or (backup.version.clients and not version.clients):
+            raise InvalidRequestError(
+                f"the backup is of version {number}, which this cluster (at version "
+                f"{version.number}) has lost; rebuild the cluster with `cutlayer recover`"
+            )
+        command = registry.RestoreTail(backup.version.tensors, request.seen_version)
+        version = await self._submit(command, backup_version=number)
+        return operations.RestoreReply(number, version.restored_number)
