@@ -1,0 +1,134 @@
+"""Faults on a real cluster with the counting tail. The checker judges each history."""
+
+import asyncio
+import contextlib
+import functools
+import itertools
+
+import pytest
+
+from cutlayer.bench.checker import check_history
+from cutlayer.bench.client_faults import FaultyClient
+from cutlayer.bench.counting.tail import COUNTING_TASK_FILE
+from cutlayer.bench.fault_kinds import CLIENT_FAULTS
+from cutlayer.bench.history import ACKNOWLEDGED, Call, FinalEntry, History, Participant
+from cutlayer.bench.link import Link
+from cutlayer.bench.load import read_final_entries
+from cutlayer.bench.recorded_client import RETRYABLE_OUTCOMES, RecordedClient
+from cutlayer.bench.run import ClusterSettings, start_local_cluster
+from cutlayer.bench.workload import BatchSource
+from cutlayer.client.async_client import AsyncClient
+from cutlayer.protocol.task import load_task
+
+_rows = itertools.count()
+
+
+@pytest.fixture(scope="module")
+def counting_cluster(tmp_path_factory):
+    settings = ClusterSettings(3, 1, COUNTING_TASK_FILE, faults=("kill",))
+    with start_local_cluster(settings, tmp_path_factory.mktemp("counting")) as cluster_and_faults:
+        yield cluster_and_faults
+
+
+class Recording:
+    """New clients of the shared cluster, and their history."""
+
+    def __init__(self, cluster, faults, stack):
+        self.cluster, self.faults, self.events = cluster, faults, []
+        self._stack = stack
+        self._source = BatchSource(load_task(COUNTING_TASK_FILE).task, seed=0)
+
+    def add_client(self, addresses=None, timeout=2.5):
+        row = next(_rows)
+        participant = Participant(f"client-{row}", row, timeout)
+        (directory,) = self.cluster.join_clients([participant.name])
+        self.events.append(participant)
+        open_client = functools.partial(AsyncClient, directory)
+        client = RecordedClient(
+            participant, open_client, self._source, self.events.append, addresses
+        )
+        self._stack.push_async_callback(client.close)
+        return client
+
+    async def add_faulty_client(self):
+        link = self._stack.enter_context(contextlib.closing(Link()))
+        client = self.add_client(await link.open(self.cluster.addresses), timeout=30)
+        faulty = FaultyClient(client, link, self.cluster.addresses, CLIENT_FAULTS, seed=0)
+        self._stack.push_async_callback(faulty.close)
+        return client, faulty, link
+
+    def check(self):
+        participants = History(self.events).select(Participant)
+        history = History(self.events + read_final_entries(self.cluster.admin, participants, True))
+        assert check_history(history) == []
+        return history
+
+
+@pytest.fixture
+async def recording(counting_cluster):
+    async with contextlib.AsyncExitStack() as stack:
+        yield Recording(*counting_cluster, stack)
+
+
+@pytest.mark.parametrize("kind", CLIENT_FAULTS)
+async def test_client_fault_applies_each_batch_once(recording, kind):
+    client, faulty, link = await recording.add_faulty_client()
+    for fault in (None, kind, kind, None):
+        call = await faulty.train_with_fault(client.make_batch(8), fault)
+        assert call.outcome == ACKNOWLEDGED
+        assert link.pending_fault is None
+    (entry,) = recording.check().select(FinalEntry)
+    assert 4 <= sum(entry.cells) <= (6 if kind == "client-crash" else 4)
+
+
+async def test_step_sent_to_every_server_trains_once(recording):
+    client = recording.add_client(timeout=30)
+    copies = client.open_pinned_copies(recording.cluster.addresses)
+    for step_id in range(1, 11):
+        batch = client.make_batch(8)
+        calls = await asyncio.gather(*(copy.train_batch(batch, step_id) for copy in copies))
+        assert sorted(call.duplicate for call in calls) == [False, True, True]
+    await asyncio.gather(*(copy.close() for copy in copies))
+    (entry,) = recording.check().select(FinalEntry)
+    assert entry.cells[:11] == (1,) * 10 + (0,)
+
+
+@pytest.mark.parametrize("kind", ["crash-in-merge", "pause", "wipe", "stale-majority"])
+async def test_server_fault_under_load_loses_and_repeats_nothing(recording, kind):
+    clients = [recording.add_client() for _ in range(4)]
+    injection = asyncio.create_task(asyncio.to_thread(recording.faults.run_fault, kind, 1.5))
+
+    async def train_until_recovery(client):
+        while not injection.done():
+            await client.train_batch(client.make_batch(2))
+            await asyncio.sleep(0.05)
+        return await client.train_batch(client.make_batch(2))
+
+    last_calls = await asyncio.gather(*map(train_until_recovery, clients))
+    assert {call.outcome for call in last_calls} == {ACKNOWLEDGED}
+    recording.events.append(injection.result())
+    recording.check()
+
+
+async def test_batches_are_refused_without_a_majority(recording):
+    cluster, client = recording.cluster, recording.add_client(timeout=1)
+    await client.train_batch(client.make_batch(8))
+    coordinator = cluster.get_coordinator()
+    followers = [index for index in range(3) if index != coordinator]
+    batch = client.make_batch(8)
+    try:
+        for index in followers:
+            cluster.pause(index)
+        assert (await client.send_batch(batch)).outcome in RETRYABLE_OUTCOMES
+        while (await asyncio.to_thread(cluster.admin.get_status, timeout=60)).can_commit:
+            pass
+        refused = await client.send_batch(client.make_batch(8), step_id=2)
+        assert refused.outcome == "unavailable"
+    finally:
+        for index in followers:
+            cluster.resume(index)
+    assert (await client.train_batch(batch, step_id=2)).outcome == ACKNOWLEDGED
+    history = recording.check()
+    assert history.select(FinalEntry)[0].cells[:3] == (1, 1, 0)
+    assert max(call.step_id for call in history.select(Call)) == 2
+    cluster.wait_until_healthy()

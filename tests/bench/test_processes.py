@@ -1,0 +1,31 @@
+import contextlib
+import subprocess
+import sys
+
+import psutil
+
+from cutlayer.bench.cluster import wait_until
+from cutlayer.bench.ports import reserve_port_block
+from cutlayer.bench.processes import has_exited
+
+PARENT_PROGRAM = """
+import sys
+from cutlayer.bench.processes import start_process
+start_process(["sh", "-c", "echo $$; exec sleep 600"])
+sys.stdin.read()
+"""
+
+
+def test_child_dies_with_its_killed_parent():
+    command = [sys.executable, "-c", PARENT_PROGRAM]
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as parent:
+        child = psutil.Process(int(parent.stdout.readline()))
+        assert not has_exited(child)
+        parent.kill()
+    wait_until(lambda: has_exited(child), 30)
+
+
+def test_reserved_port_blocks_are_distinct():
+    with contextlib.ExitStack() as stack:
+        ports = [stack.enter_context(reserve_port_block()) for _ in range(300)]
+    assert len(set(ports)) == 300
