@@ -31,6 +31,7 @@ from cutlayer.commit.version import Candidate, Version
 from cutlayer.protocol.errors import UnavailableError
 
 FAILOVER_GRACE_SECONDS = 1.5
+EXCLUSION_GRACE_SECONDS = 0.3
 MAX_LAG_SECONDS = 3.0
 MAX_TICK_GAP_SECONDS = 0.2
 
@@ -60,6 +61,7 @@ class CommitMachine:
         self._coordinator: Coordinator | None = None
         self._published: Version | None = None
         self._coordinator_seen_at: float | None = None
+        self._included_at = context.now
         self._ticked_at = context.now
         self._heartbeat_at = context.now
         self._announced: object = None
@@ -230,6 +232,11 @@ class CommitMachine:
             self._coordinator_seen_at = self.context.now
         # Requests wait out a failover instead of being refused.
         seen_at = self._coordinator_seen_at
+        peers = self.election.connected.values()
+        if coordinator is not None or not any(peer.has_coordinator for peer in peers):
+            self._included_at = self.context.now
+        elif self.context.now - self._included_at > EXCLUSION_GRACE_SECONDS:
+            return "this server does not reach the coordinator that its peers have"
         if seen_at is None or self.context.now - seen_at > FAILOVER_GRACE_SECONDS:
             return "this server reaches no coordinator"
         return ""
