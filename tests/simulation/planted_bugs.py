@@ -68,7 +68,7 @@ PLANTED_BUGS = {
         Election,
         "_start_voting",
         ">= self._start_number",
-        ">= 0",
+        ">= -1",
         "majority holds each version",
     ),
     "snapshot-deletes-candidates": PlantedBug(

@@ -1,7 +1,8 @@
 """Calls to the JSON gateway of one etcd member. Bytes are base64, and 64-bit integers strings."""
 
+import asyncio
 import ssl
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from typing import Any
 
 import aiohttp
@@ -34,13 +35,15 @@ class EtcdGateway:
         server = self.servers[index]
         address = ServerAddress(server.host, server.etcd_client_port)
         try:
-            async with self._session.post(
-                f"https://{address}/v3/{method}",
-                data=msgspec.json.encode(request),
-                ssl=self._ssl_context,
-                server_hostname=SERVER_NAME,
-                timeout=aiohttp.ClientTimeout(total=timeout),
-            ) as response:
+            async with (
+                asyncio.timeout(timeout),
+                self._session.post(
+                    f"https://{address}/v3/{method}",
+                    data=msgspec.json.encode(request),
+                    ssl=self._ssl_context,
+                    server_hostname=SERVER_NAME,
+                ) as response,
+            ):
                 body = await response.read()
             if response.status != 200:
                 raise EtcdError(f"{method} at {address}: {body.decode(errors='replace').strip()}")
@@ -52,3 +55,10 @@ class EtcdGateway:
         if self._session is not None:
             await self._session.close()
             self._session = None
+
+
+def cancel_calls(calls: Iterable[asyncio.Task[Any]]) -> None:
+    """Cancel calls whose answers are no longer needed, and discard their errors."""
+    for call in calls:
+        call.cancel()
+        call.add_done_callback(lambda task: task.cancelled() or task.exception())

@@ -8,7 +8,7 @@ import ssl
 import time
 from collections.abc import Mapping, Sequence
 
-from cutlayer.commit.etcd_gateway import EtcdError, EtcdGateway
+from cutlayer.commit.etcd_gateway import EtcdError, EtcdGateway, cancel_calls
 from cutlayer.commit.log import CommitRecord
 from cutlayer.commit.record_codec import decode_record, encode_record
 from cutlayer.protocol.errors import OutcomeUnknownError
@@ -91,9 +91,7 @@ class EtcdLog:
                         self._preference_expires_at = now + _LOCAL_RETRY_INTERVAL
                     return record
         finally:
-            for attempt in attempts:
-                if not attempt.cancel():
-                    attempt.exception()
+            cancel_calls(attempts)
         raise OutcomeUnknownError(f"etcd did not commit within {SWAP_TIMEOUT} s: {last_error}")
 
     async def prefer_local_leader(self) -> None:

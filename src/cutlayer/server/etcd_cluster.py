@@ -13,7 +13,7 @@ from urllib.parse import urlsplit
 
 import msgspec
 
-from cutlayer.commit.etcd_gateway import EtcdError, EtcdGateway, Reply
+from cutlayer.commit.etcd_gateway import EtcdError, EtcdGateway, Reply, cancel_calls
 from cutlayer.protocol.records import ServerAddress
 from cutlayer.server import etcd_process
 
@@ -65,9 +65,7 @@ class EtcdCluster:
                         return attempts[attempt]
                     del attempts[attempt]
         finally:
-            for attempt in attempts:
-                attempt.cancel()
-            await asyncio.gather(*attempts, return_exceptions=True)
+            cancel_calls(attempts)
         raise EtcdError("the other servers have no quorum")
 
     async def list_members(self, index: int) -> list[Member]:

@@ -22,21 +22,22 @@ import msgspec
 from cutlayer.commit.etcd_gateway import EtcdError, EtcdGateway
 from cutlayer.protocol.deployment import ServerDirectory
 from cutlayer.protocol.records import ServerAddress
-from cutlayer.server import disk_identity
+from cutlayer.server import disk_identity, etcd_wal
 from cutlayer.server.disk_identity import DiskStamp, DiskState
 from cutlayer.server.etcd_cluster import EtcdCluster, build_peer_url
 from cutlayer.server.etcd_process import EtcdExit, build_flags, find_etcd_binary, run_etcd
-from cutlayer.server.etcd_wal import WalWatermark, advance_watermark, find_last_segment
+from cutlayer.server.etcd_wal import WalWatermark
 
 logger = logging.getLogger(__name__)
 
 _POLL_INTERVAL = 0.05
 _MARKER_INTERVAL = 0.25
 _MONITOR_INTERVAL = 1.0
+_PROBE_INTERVAL = 3.0
 _DIVERGENCE_CHECK_INTERVAL = 60.0
 _STABLE_RUN_TIME = 30.0
 _CRASH_LIMIT = 3
-_CATCH_UP_TIMEOUT = 20.0
+_STALL_TIMEOUT = 20.0
 
 
 class DiskReport(msgspec.Struct, frozen=True):
@@ -110,7 +111,9 @@ class EtcdMember:
             await self._discard_member()
         elif self._marker.state == "empty":
             await self._found_or_join_cluster()
-        elif self._marker.state == "joining" and not find_last_segment(self._wal_directory):
+        elif self._marker.state == "joining" and not etcd_wal.find_last_segment(
+            self._wal_directory
+        ):
             peer_index = await self._find_quorum_peer()
             peer_url = self._build_peer_url(self._index, self._marker.disk_id)
             members = await self._cluster.add_learner(peer_index, peer_url)
@@ -173,6 +176,11 @@ class EtcdMember:
         ):
             await self._record_fault(fault)
             return
+        if self._marker.state != "member" and etcd_wal.is_header_only(self._wal_directory):
+            # etcd would restart without any members, and wait for ever.
+            await self._update_marker(watermark=WalWatermark())
+            await asyncio.to_thread(shutil.rmtree, self._etcd_directory)
+            return
         # etcd ignores the initial cluster once it has a WAL.
         disk_ids = dict(enumerate(self._marker.founders)) or {self._index: self._marker.disk_id}
         self.is_ready = self._marker.state == "member"
@@ -213,7 +221,7 @@ class EtcdMember:
             self._crash_count = 0
         if process in done:
             await self._handle_exit(process.result())
-        elif not self._marker.fault:
+        elif not self._marker.fault and self._marker.state != "member":
             await self._discard_if_replaceable("its etcd member does not catch up")
 
     async def _handle_exit(self, etcd_exit: EtcdExit) -> None:
@@ -237,34 +245,34 @@ class EtcdMember:
             await self._record_fault(fault)
 
     async def _monitor_member(self) -> None:
-        """Complete the founding or joining, then maintain the member. Returning stops etcd."""
-        deadline = time.monotonic() + _CATCH_UP_TIMEOUT
+        """Complete the founding or joining. Return if the member is stuck or has diverged."""
+        deadline = time.monotonic() + _STALL_TIMEOUT
+        next_check_at = 0.0
         while True:
-            with contextlib.suppress(EtcdError):
+            try:
                 if self._marker.state == "joining":
                     await self._cluster.promote_own_learner()
                 # Only a voter accepts a write, and it has applied the whole log when it answers.
                 await self._cluster.commit_barrier(self._index)
-                break
-            if time.monotonic() > deadline:
-                with contextlib.suppress(EtcdError):
-                    await self._cluster.find_quorum_peer()
-                    if self._marker.state != "member":
-                        return
-                deadline = time.monotonic() + _CATCH_UP_TIMEOUT
-            await asyncio.sleep(_POLL_INTERVAL)
-        await self._update_marker(state="member")
-        self.is_ready, self.problem = not self._marker.fault, ""
-        next_check_at = 0.0
-        while True:
-            with contextlib.suppress(EtcdError):
+                deadline = time.monotonic() + _STALL_TIMEOUT
+                if self._marker.state != "member":
+                    await self._update_marker(state="member")
+                self.is_ready, self.problem = not self._marker.fault, ""
                 if time.monotonic() >= next_check_at and await self._reaches_majority():
                     if await self._cluster.has_diverged():
                         await self._record_fault("its etcd database differs from the majority's")
                         return
                     await self._cluster.update_own_address(self._gateway.servers[self._index])
                     next_check_at = time.monotonic() + _DIVERGENCE_CHECK_INTERVAL
-            await asyncio.sleep(_MONITOR_INTERVAL)
+                await asyncio.sleep(_PROBE_INTERVAL)
+            except EtcdError:
+                if time.monotonic() > deadline:
+                    self._set_problem("this server's etcd member commits nothing")
+                    with contextlib.suppress(EtcdError):
+                        await self._cluster.find_quorum_peer()
+                        return
+                    deadline = time.monotonic() + _STALL_TIMEOUT
+                await asyncio.sleep(_POLL_INTERVAL)
 
     async def _watch_peers(self) -> None:
         """Remember the peers' stamps and keep etcd under its quota, until a fault is found."""
@@ -279,7 +287,7 @@ class EtcdMember:
         while not self._marker.fault:
             await asyncio.sleep(_MARKER_INTERVAL)
             watermark = await asyncio.to_thread(
-                advance_watermark, self._wal_directory, self._marker.watermark
+                etcd_wal.advance_watermark, self._wal_directory, self._marker.watermark
             )
             if watermark != self._marker.watermark:
                 await self._update_marker(watermark=watermark)

@@ -13,6 +13,7 @@ import msgspec
 
 _FRAME_HEADER = struct.Struct("<Q")
 _RECORD_SIZE_BITS = 56
+_HEADER_FRAME_COUNT = 3  # A checksum seed, the member's ID and an empty snapshot.
 
 
 class WalWatermark(msgspec.Struct, frozen=True):
@@ -26,6 +27,18 @@ class WalWatermark(msgspec.Struct, frozen=True):
 def find_last_segment(wal_directory: Path) -> str:
     """Return the name of the newest segment, or "" if there is none."""
     return max((path.name for path in wal_directory.glob("*.wal")), default="")
+
+
+def is_header_only(wal_directory: Path) -> bool:
+    """Return whether etcd created the WAL and was killed before it saved an entry or a vote."""
+    segments = list(wal_directory.glob("*.wal"))
+    if len(segments) != 1:
+        return False
+    with segments[0].open("rb", buffering=0) as file:
+        offset = 0
+        for _ in range(_HEADER_FRAME_COUNT):
+            offset += _read_frame_size(file.fileno(), offset)
+        return _read_frame_size(file.fileno(), offset) == 0
 
 
 def advance_watermark(wal_directory: Path, watermark: WalWatermark) -> WalWatermark:
