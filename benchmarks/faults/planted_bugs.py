@@ -58,7 +58,9 @@ BUGS = {
         ["resend"],
         [
             Edit(
-                "commit/contributor.py", "self._submitted[0][0].sequence <= cursor.sequence", "True"
+                "commit/contributor.py",
+                "[0][0].sequence <= cursor.sequence",
+                "[0][0].sequence <= cursor.sequence + len(self._submitted[0][0].steps)",
             )
         ],
     ),
