@@ -56,7 +56,7 @@ async def probe_server(connection: Connection, error_times: list[float]) -> None
 
 
 async def run_outages(
-    cluster: LocalCluster, faults: ServerFaults, repeats: int
+    cluster: LocalCluster, faults: ServerFaults, kinds: tuple[str, ...]
 ) -> list[tuple[Fault, float]]:
     """Return each fault, and the longest time that a running server took to return an error."""
     error_times: list[list[float]] = [[] for _ in cluster.addresses]
@@ -67,7 +67,7 @@ async def run_outages(
         connection = Connection(index, cluster.addresses[index], options)
         probes.append(asyncio.create_task(probe_server(connection, error_times[index])))
     results = []
-    for kind in KINDS * repeats:
+    for kind in kinds:
         await asyncio.sleep(4)
         fault = await asyncio.to_thread(faults.run_fault, kind, OUTAGE_SECONDS)
         first_error_times = [
@@ -87,12 +87,21 @@ async def run_outages(
 @click.option("--clients", default=40)
 @click.option("--rate", default=2000.0, help="Samples per second.")
 @click.option("--repeats", default=3)
-def main(servers: int, server_cpus: str | None, clients: int, rate: float, repeats: int) -> None:
-    restart_in_private_network()
+@click.option("--fault", "kinds", multiple=True, default=KINDS, type=click.Choice(KINDS))
+def main(
+    servers: int,
+    server_cpus: str | None,
+    clients: int,
+    rate: float,
+    repeats: int,
+    kinds: tuple[str, ...],
+) -> None:
+    if "partition-all" in kinds:
+        restart_in_private_network()
     cpus = parse_cpu_list(server_cpus) if server_cpus else None
-    settings = LoadSettings(clients, SECONDS_PER_FAULT * len(KINDS) * repeats, rates=[rate])
+    settings = LoadSettings(clients, SECONDS_PER_FAULT * len(kinds) * repeats, rates=[rate])
     results: list[tuple[Fault, float]] = []
-    cluster_settings = ClusterSettings(servers, cpus=cpus, faults=KINDS)
+    cluster_settings = ClusterSettings(servers, cpus=cpus, faults=kinds)
     with (
         tempfile.TemporaryDirectory(prefix="cutlayer-") as directory,
         start_local_cluster(cluster_settings, Path(directory)) as (cluster, faults),
@@ -100,7 +109,7 @@ def main(servers: int, server_cpus: str | None, clients: int, rate: float, repea
 
         def inject_faults(_: object) -> list[Fault]:
             assert faults
-            results.extend(asyncio.run(run_outages(cluster, faults, repeats)))
+            results.extend(asyncio.run(run_outages(cluster, faults, kinds * repeats)))
             return [fault for fault, _ in results]
 
         events = run_load(cluster.admin, settings, Path(directory), scenario=inject_faults)
@@ -113,7 +122,7 @@ def main(servers: int, server_cpus: str | None, clients: int, rate: float, repea
         delays = steps.finished_at[(steps.started_at < end) & (steps.finished_at > end)] - end
         rows[fault.kind].append((error_seconds, delays.min(), delays.max()))
     titles = ["Fault", "Error after, s", "First client resumes, s", "Last client resumes, s"]
-    print_table(titles, {kind: zip(*rows[kind], strict=True) for kind in KINDS}, ".2f")
+    print_table(titles, {kind: zip(*rows[kind], strict=True) for kind in kinds}, ".2f")
     exit_with_violations([history])
 
 
