@@ -27,13 +27,15 @@ def run(*arguments):
 def test_example_trains_from_initial_weights_and_scores_14_findings(tmp_path):
     example = shutil.copytree(EXAMPLE, tmp_path / "example", ignore=shutil.ignore_patterns("*.s*"))
     torch.manual_seed(0)
-    source = resnet.build_head().state_dict()
+    source = resnet.build_head().to(memory_format=torch.contiguous_format).state_dict()
     source |= resnet.build_stage(256, 512).state_dict(prefix="layer4.")
     source["conv1.weight"] = source["conv1.weight"].repeat(1, 3, 1, 1)
     save_file(source, tmp_path / "imagenet")
     subprocess.check_call([sys.executable, example / "split_weights.py", tmp_path / "imagenet"])
     task_file = example / "task.toml"
-    task_file.write_text(task_file.read_text().replace("224", "64").replace("14, 14", "4, 4"))
+    task_file.write_text(
+        task_file.read_text().replace("size = 128", "size = 64").replace("8, 8", "4, 4")
+    )
     images, labels = write_scans(tmp_path, 12, ("No Finding", "Edema|Mass"))
 
     with LocalCluster(tmp_path / "cluster", task_file=task_file) as cluster:

@@ -4,6 +4,8 @@ from pathlib import Path
 
 import click
 import msgspec
+import torch
+from torch import nn
 
 from cutlayer.cli import clinic_input
 from cutlayer.cli.clinic_input import EXISTING_FILE, DatasetSource
@@ -18,8 +20,10 @@ from cutlayer.client.task_description import TaskDescription
 from cutlayer.client.tensor_file import read_safetensors
 from cutlayer.client.trainer import Trainer
 from cutlayer.protocol.files import write_atomically
+from cutlayer.protocol.runtime import tune_process
 
 _BYTES_PER_MEGABIT = 125_000
+_MAX_SINGLE_THREAD_PARAMETER_COUNT = 100_000
 
 
 @click.command("train")
@@ -64,6 +68,7 @@ def train_command(
         head_module = build_head(description, head)
         if head_weights:
             load_weights(head_module, read_safetensors(head_weights)[1], "head", head_weights)
+        _tune_process_for(head_module)
         trainer = Trainer(client, head_module)
         with source.open(state, description) as (inventory, cache):
             source.require_samples(inventory)
@@ -131,6 +136,14 @@ def finetune_command(
     header = ModelHeader(description, label_counts, trained_ids)
     OfflineModel(header, head_module, tail_module).save(output)
     click.echo(f"Wrote {output}. Pass it to `evaluate` or `predict` as --model.")
+
+
+def _tune_process_for(head: nn.Module) -> None:
+    """Give a small head one thread: on a busy machine, more are 2 to 4 times slower."""
+    thread_count = torch.get_num_threads()
+    tune_process()
+    if sum(map(torch.numel, head.parameters())) > _MAX_SINGLE_THREAD_PARAMETER_COUNT:
+        torch.set_num_threads(thread_count)
 
 
 def _load_description(state: Path, proxy: str | None) -> TaskDescription:

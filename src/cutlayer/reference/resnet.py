@@ -2,6 +2,7 @@
 
 from collections import OrderedDict
 
+import torch
 from torch import Tensor, nn
 
 
@@ -36,7 +37,7 @@ def build_stage(input_channels: int, output_channels: int) -> nn.Module:
 
 def build_head() -> nn.Module:
     """Build the stem and three stages: 1 x S x S images give 256 x S/16 x S/16 activations."""
-    return nn.Sequential(
+    head = nn.Sequential(
         OrderedDict(
             conv1=nn.Conv2d(1, 64, 7, 2, 3, bias=False),
             bn1=nn.BatchNorm2d(64),
@@ -47,3 +48,7 @@ def build_head() -> nn.Module:
             layer3=build_stage(128, 256),
         )
     )
+    for parameter in head.parameters():
+        if parameter.ndim == 4:  # A quarter faster on a CPU (journal/clinic-input.md).
+            parameter.data = parameter.data.to(memory_format=torch.channels_last)
+    return head
