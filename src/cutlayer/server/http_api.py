@@ -82,6 +82,7 @@ class HttpApi:
                 f"the body has {request.content_length} bytes; send at most {self._max_body_size}, "
                 f"which holds max_batch_size = {self._settings.max_batch_size} rows"
             )
+        started_at = time.monotonic()
         is_streamed = api.STREAM_CONTENT_TYPE in request.headers.get("Accept", "")
         reply = (StreamReply if is_streamed else PlainReply)(request)
         with self._reserve_upload(identity.name) as upload, self._open_request() as pending:
@@ -103,6 +104,7 @@ class HttpApi:
                     )
                 )
                 result = await self._answer_batch(pending, identity.name, step_id, batch, reply)
+                self._link.stage_times.seconds["step"].append(time.monotonic() - started_at)
                 return await reply.finish(result)
             except errors.CutlayerError as error:
                 return await reply.fail(error)

@@ -153,12 +153,12 @@ class Node:
         return [problem for problem in (self.driver.machine.problem, etcd_problem) if problem]
 
     def get_routing_weights(self) -> list[float]:
-        """Return each server's count of responsive workers, or 0 if it takes no batches."""
+        """Return each server's capacity, or 0 if it takes no batches."""
         machine = self.driver.machine
         heartbeats = machine.election.connected | {self.index: machine.create_heartbeat()}
         weights = [0.0] * len(self.servers)
         for index, heartbeat in heartbeats.items():
-            weights[index] = heartbeat.available * heartbeat.gauges.get("workers", 0.0)
+            weights[index] = heartbeat.available * heartbeat.gauges.get("capacity", 0.0)
         return weights
 
     def _start_worker(self, worker: WorkerHandle) -> None:
@@ -173,6 +173,7 @@ class Node:
         elif isinstance(message, Alive):
             worker.request_count = message.request_count
             self.driver.stage_times.add_all(message.stage_seconds)
+            self._steps.router.step_seconds += message.stage_seconds.get("step", [])
         else:
             self._steps.handle_message(worker, message)
 
@@ -191,8 +192,9 @@ class Node:
         for iteration in itertools.count():
             if iteration % 10 == 0:
                 self.gauges.update(self.driver.stage_times.summarize())
-            self.gauges["load"] = router.load
-            self.gauges["workers"] = 0 if self._steps.is_draining else len(self.pool.responsive)
+                router.adjust_capacity(self._steps.list_serving_peers().values())
+            worker_count = 0 if self._steps.is_draining else len(self.pool.responsive)
+            self.gauges.update(router.get_gauges(worker_count), workers=worker_count)
             started_at, sent_bytes = time.monotonic(), self.peers.sent_bytes
             await asyncio.sleep(GAUGE_SECONDS)
             router.decay(time.monotonic() - started_at, self.peers.sent_bytes - sent_bytes)

@@ -1,32 +1,61 @@
 """Spreads the clients over the servers, and over each server's workers. No I/O.
 
 A load is a byte count that decays exponentially. A server's load includes what it sends to its
-peers, so the coordinator ends up with fewer clients.
+peers, so the coordinator ends up with fewer clients. Its capacity is its worker count, reduced
+while its steps take longer than those of its peers (journal/load-balancing.md).
 """
 
 import math
 import random
+import statistics
 from collections import defaultdict
-from collections.abc import Collection, Mapping
+from collections.abc import Collection, Iterable, Mapping
 
 DECAY_SECONDS = 3.0
 SERVER_TOLERANCE = 0.04
 WORKER_TOLERANCE = 0.10
 MOVE_INTERVAL_SECONDS = 0.05
+LATENCY_TOLERANCE = 0.12
+MIN_LATENCY_SAMPLES = 10
+MIN_CAPACITY_FACTOR = 0.1
+CAPACITY_GAIN = 0.3
+
+Gauges = Mapping[str, float]
 
 
 class Router:
     def __init__(self, server_index: int) -> None:
+        self.step_seconds: list[float] = []
         self._server_index = server_index
+        self._capacity_factor = 1.0
+        self._latency = 0.0
         self._client_loads: dict[str, float] = defaultdict(float)
         self._worker_loads: dict[int, float] = defaultdict(float)
         self._peer_load = 0.0
         self._client_load = 0.0
         self._next_move_at = 0.0
 
-    @property
-    def load(self) -> float:
-        return self._client_load + self._peer_load
+    def get_gauges(self, worker_count: int) -> Gauges:
+        """Return what the peers' routers need to know of this server."""
+        return {
+            "load": self._client_load + self._peer_load,
+            "capacity": worker_count * self._capacity_factor,
+            "median_step_seconds": self._latency,
+        }
+
+    def adjust_capacity(self, peers: Iterable[Gauges]) -> None:
+        """Compare the median of `step_seconds` with the peers'. Call it once a second.
+
+        The median ignores the few clients whose own links are slow.
+        """
+        samples, self.step_seconds = self.step_seconds, []
+        self._latency = statistics.median(samples) if len(samples) >= MIN_LATENCY_SAMPLES else 0.0
+        others = [peer["median_step_seconds"] for peer in peers if peer["median_step_seconds"]]
+        ratio = 1 + LATENCY_TOLERANCE
+        if self._latency and others:
+            ratio *= statistics.median(others) / self._latency
+        factor = self._capacity_factor * min(1.2, max(0.6, ratio)) ** CAPACITY_GAIN
+        self._capacity_factor = min(1.0, max(MIN_CAPACITY_FACTOR, factor))
 
     def decay(self, seconds: float, peer_bytes: int) -> None:
         factor = math.exp(-seconds / DECAY_SECONDS)
@@ -57,16 +86,19 @@ class Router:
         client: str,
         worker: int,
         workers: Collection[int],
-        peers: Mapping[int, tuple[float, float]],
+        peers: Mapping[int, Gauges],
     ) -> int | None:
-        """Return the server to which `client` should reconnect, or None if it should stay.
-
-        `peers` maps the healthy peers to their (load, worker count).
-        """
+        """Return the server to which `client` should reconnect, or None if it should stay."""
         if now < self._next_move_at or worker not in workers:
             return None
         load = self._client_loads[client]
-        servers = {**peers, self._server_index: (self.load, len(workers))}
+        servers = {
+            index: (gauges["load"], gauges["capacity"])
+            for index, gauges in {
+                **peers,
+                self._server_index: self.get_gauges(len(workers)),
+            }.items()
+        }
         target = _choose_target(servers, self._server_index, load, SERVER_TOLERANCE)
         if target is not None:
             self._client_load = max(0.0, self._client_load - load)

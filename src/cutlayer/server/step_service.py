@@ -12,7 +12,7 @@ from cutlayer.commit.version import Tensors, Version
 from cutlayer.protocol.errors import CutlayerError, ErrorReply, UnavailableError
 from cutlayer.server.commit_driver import Answer, CommitDriver
 from cutlayer.server.receipts import create_receipt, read_receipt
-from cutlayer.server.routing import Router
+from cutlayer.server.routing import Gauges, Router
 from cutlayer.server.worker_messages import (
     Abandoned,
     AdmissionRequest,
@@ -40,6 +40,13 @@ class StepService:
         self._latest: NewVersion
         self._share_version(driver.version)
         driver.on_answer = self._handle_answer
+
+    def list_serving_peers(self) -> dict[int, Gauges]:
+        return {
+            peer: heartbeat.gauges
+            for peer, heartbeat in self._driver.machine.election.connected.items()
+            if heartbeat.available and heartbeat.gauges.get("capacity")
+        }
 
     def send_version(self, worker: WorkerHandle) -> None:
         worker.channel.send(self._latest)
@@ -106,13 +113,8 @@ class StepService:
         if is_new:
             worker.uncomputed_request_ids.add(request.request_id)
         self.router.record_batch(client, worker.index, request.byte_count)
-        peers = {
-            peer: (heartbeat.gauges["load"], heartbeat.gauges["workers"])
-            for peer, heartbeat in self._driver.machine.election.connected.items()
-            if heartbeat.available and heartbeat.gauges.get("workers")
-        }
         move_to = self.router.choose_move(
-            time.monotonic(), client, worker.index, self._pool.responsive, peers
+            time.monotonic(), client, worker.index, self._pool.responsive, self.list_serving_peers()
         )
         entry = answer.version.ledger.get(client, EMPTY_ENTRY)
         worker.channel.send(Admitted(request.request_id, is_new, entry, move_to))
