@@ -90,13 +90,16 @@ class CommitDriver:
         finally:
             self._is_flushing = False
 
-    async def read(self) -> Version:
-        """Return a version with every commit made before this call. Raises UnavailableError."""
+    async def read(self, min_version: int = 0) -> Version:
+        """Return a version with every commit made before this call. Raises UnavailableError.
+
+        `min_version` comes from a receipt. If the commit log is behind it, the alarm is raised.
+        """
         request_id = next(self._request_ids)
         error = UnavailableError("not applied: the commit log did not answer")
         return await self._wait_for_answer(
             request_id,
-            lambda machine: machine.add_request(Request(request_id)),
+            lambda machine: machine.add_request(Request(request_id, min_version=min_version)),
             READ_TIMEOUT_SECONDS,
             error,
         )

@@ -59,8 +59,7 @@ class HttpApi:
         self._batch_counts: Counter[str] = Counter()
 
     async def handle(self, request: web.BaseRequest) -> web.StreamResponse:
-        ssl_object = request.get_extra_info("ssl_object")
-        identity = self._directory.identify(ssl_object and ssl_object.getpeercert(True))
+        identity = self._directory.identify(_get_certificate(request))
         step_match = _STEP_PATH.fullmatch(request.path)
         try:
             if request.method == "POST" and (step_match or request.path == _PREDICTION_PATH):
@@ -92,14 +91,13 @@ class HttpApi:
                     batch = decode_batch(
                         await self._read_body(request, upload), self._settings, labeled=step_id > 0
                     )
-                receipt = request.headers.get(api.RECEIPT_HEADER, "")
                 self._link.send(
                     messages.AdmissionRequest(
                         request_id=pending.request_id,
                         identity=identity,
                         step_id=step_id,
                         digest=batch.digest,
-                        receipt=receipt if receipt.isascii() else "",
+                        receipt=_get_receipt(request),
                         byte_count=upload.byte_count,
                     )
                 )
@@ -167,7 +165,9 @@ class HttpApi:
         with self._open_request() as pending:
             path = request.path.encode(errors="replace").decode()
             self._link.send(
-                messages.ControlRequest(pending.request_id, identity, request.method, path, body)
+                messages.ControlRequest(
+                    pending.request_id, identity, request.method, path, body, _get_receipt(request)
+                )
             )
             reply = await pending.receive(messages.ControlReply)
         return web.Response(body=reply.body, content_type=reply.content_type)
@@ -225,6 +225,20 @@ class HttpApi:
         finally:
             self.request_count -= 1
             self._link.close_request(pending)
+
+
+def _get_certificate(request: web.BaseRequest) -> bytes | None:
+    """Return the caller's certificate, or None if it has none or the connection has ended."""
+    ssl_object = request.get_extra_info("ssl_object")
+    try:
+        return ssl_object.getpeercert(binary_form=True) if ssl_object else None
+    except ValueError:
+        return None
+
+
+def _get_receipt(request: web.BaseRequest) -> str:
+    receipt = request.headers.get(api.RECEIPT_HEADER, "")
+    return receipt if receipt.isascii() else ""
 
 
 def _parse_step_id(text: str) -> int:

@@ -28,6 +28,7 @@ from cutlayer.server.commit_driver import CommitDriver
 from cutlayer.server.control_api import ControlApi
 from cutlayer.server.etcd_member import DiskReport, EtcdMember
 from cutlayer.server.peers import PeerNetwork
+from cutlayer.server.receipts import read_receipt
 from cutlayer.server.step_service import StepService
 from cutlayer.server.worker_messages import Alive, CacheMessage, ControlRequest, ToNode
 from cutlayer.server.worker_pool import WorkerHandle, WorkerPool
@@ -178,6 +179,11 @@ class Node:
             self._steps.handle_message(worker, message)
 
     async def _answer_control_request(self, worker: WorkerHandle, request: ControlRequest) -> None:
+        min_version = read_receipt(self.directory.receipt_key, request.receipt)
+        if min_version > self.driver.version.number:
+            # If this fails, so does the handler's own read.
+            with contextlib.suppress(CutlayerError):
+                await self.driver.read(min_version)
         worker.channel.send(await self.api.answer(request))
 
     def _update_servers(self, previous: Version, version: Version) -> None:

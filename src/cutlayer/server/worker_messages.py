@@ -58,6 +58,7 @@ class ControlRequest(_Message, frozen=True):
     method: str
     path: str
     body: bytes
+    receipt: str
 
 
 class CacheMessage(_Message, frozen=True):
