@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import functools
 import itertools
+import shutil
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
@@ -20,6 +21,7 @@ from cutlayer.bench.recorded_client import RecordedClient
 from cutlayer.bench.workload import BatchSource
 from cutlayer.cli.main import main
 from cutlayer.protocol.task import load_task
+from cutlayer.server.backup import Backup
 
 COUNTING_TASK = load_task(COUNTING_TASK_FILE).task
 UNCHECKED_ROW = 1000
@@ -32,6 +34,23 @@ def run_command(cluster, command, *arguments, exit_code=0):
     result = CliRunner().invoke(main, list(map(str, arguments)), catch_exceptions=False)
     assert result.exit_code == exit_code, result.output
     return result.output
+
+
+def recover_cluster(cluster, backup_file, directory):
+    """Follow the recovery procedure of docs/operations.md."""
+    for index in range(cluster.server_count):
+        cluster.kill(index)
+    run_command(cluster, "recover", backup_file, directory)
+    for index in range(cluster.server_count):
+        shutil.rmtree(cluster.get_server_directory(index))
+        (directory / f"server-{index}").rename(cluster.get_server_directory(index))
+        cluster.start(index)
+    cluster.wait_until_healthy()
+
+
+def read_backup(cluster, path):
+    run_command(cluster, "backup", path)
+    return Backup.decode(path.read_bytes(), cluster.admin.async_admin.directory.config.cluster_id)
 
 
 def make_counting_batch(row=UNCHECKED_ROW):

@@ -1,7 +1,6 @@
 """The admin's requests. This module imports no tensor library."""
 
 import collections
-import contextlib
 import functools
 import math
 from collections.abc import Iterable
@@ -19,7 +18,7 @@ from cutlayer.protocol.certificates import (
     list_expiry_warnings,
     load_certificate,
 )
-from cutlayer.protocol.deployment import AdminDirectory, parse_address, write_config
+from cutlayer.protocol.deployment import AdminDirectory, parse_address, store_addresses
 from cutlayer.protocol.errors import InvalidRequestError
 from cutlayer.protocol.invitation import (
     Invitation,
@@ -91,12 +90,9 @@ class AsyncAdmin(Channel):
         directory = self.directory
         servers = tuple(parse_address(server.address) for server in status.servers)
         self.router.routes = [Route(address, 1.0) for address in servers]
-        directory.config = replace(
-            directory.config, servers=servers, servers_revision=status.servers_revision
+        directory.config = store_addresses(
+            directory.config_file, directory.config, servers, status.servers_revision
         )
-        # A read-only copy of the directory still works while one of its addresses does.
-        with contextlib.suppress(OSError):
-            write_config(directory.config_file, directory.config)
 
     async def export(self, *, timeout: float | None = EXPORT_TIMEOUT_SECONDS) -> bytes:
         """Return the latest committed tail's state_dict as safetensors."""

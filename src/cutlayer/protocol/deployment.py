@@ -1,5 +1,6 @@
 """The directories that `cutlayer init` writes: one for the admin and one for each server."""
 
+import contextlib
 import datetime
 import functools
 import ipaddress
@@ -77,6 +78,7 @@ class ServerConfig(AdminConfig, frozen=True, kw_only=True, forbid_unknown_fields
 
 
 ConfigT = TypeVar("ConfigT", bound=ConfigFile)
+AdminConfigT = TypeVar("AdminConfigT", bound=AdminConfig)
 
 
 def read_config(path: Path, config_type: type[ConfigT], hint: str) -> ConfigT:
@@ -97,6 +99,16 @@ def read_config(path: Path, config_type: type[ConfigT], hint: str) -> ConfigT:
 
 def write_config(path: Path, config: ConfigFile) -> None:
     write_atomically(path, msgspec.json.format(msgspec.json.encode(config)) + b"\n")
+
+
+def store_addresses(
+    path: Path, config: AdminConfigT, servers: tuple[ServerAddress, ...], servers_revision: int
+) -> AdminConfigT:
+    """Return `config` with new addresses, and write it to `path` unless that is read-only."""
+    config = msgspec.structs.replace(config, servers=servers, servers_revision=servers_revision)
+    with contextlib.suppress(OSError):
+        write_config(path, config)
+    return config
 
 
 class CredentialDirectory:

@@ -7,7 +7,7 @@ import time
 from cutlayer.commit import registry
 from cutlayer.commit.version import Version
 from cutlayer.protocol import operations
-from cutlayer.protocol.deployment import check_addresses
+from cutlayer.protocol.deployment import check_addresses, store_addresses
 from cutlayer.protocol.errors import InvalidRequestError
 from cutlayer.protocol.records import Identity
 from cutlayer.server.backup import Backup
@@ -20,6 +20,7 @@ class Administration:
     def __init__(self, node: Node) -> None:
         self._node = node
         self._driver = node.driver
+        node.driver.version_listeners.append(self._store_addresses)
         node.api.add_route("GET", "/admin/invitations", "admin", self._list_invitations)
         node.api.add_route("GET", "/admin/backup", "admin", self._create_backup)
         for path, handler, request_type in (
@@ -29,6 +30,14 @@ class Administration:
             ("/admin/restore", self._restore_backup, operations.RestoreRequest),
         ):
             node.api.add_route("POST", path, "admin", handler, request_type)
+
+    def _store_addresses(self, previous: Version, version: Version) -> None:
+        """Keep the addresses outside the data directory too, which may be lost."""
+        directory = self._node.directory
+        if version.servers_revision > directory.config.servers_revision:
+            directory.config = store_addresses(
+                directory.config_file, directory.config, version.servers, version.servers_revision
+            )
 
     async def _submit(self, command: registry.RegistryCommand, **details: object) -> Version:
         version = await self._driver.submit(command)

@@ -20,6 +20,11 @@ function formatAge(seconds) {
   return `${Math.floor(seconds / size)} ${unit} ago`;
 }
 
+function roundUp(value) {
+  const step = 10 ** Math.floor(Math.log10(value)) / 2;
+  return value && step * Math.ceil(value / step);
+}
+
 function getState(row) {
   return row.state ?? (row.healthy ? (row.coordinator ? "coordinator" : "healthy") : "down");
 }
@@ -62,7 +67,7 @@ function createElement(tag, attributes, ...children) {
 function createChart(title, units, points) {
   const keys = Object.keys(units);
   const values = points.flatMap((point) => keys.map((key) => point[key] ?? 0));
-  const [minimum, maximum] = [Math.min(0, ...values), 1.1 * Math.max(0, ...values) || 1];
+  const [minimum, maximum] = [0 - roundUp(-Math.min(0, ...values)), roundUp(Math.max(0, ...values)) || 1];
   const start = Math.min(points[0]?.time ?? data.time, data.time - 30);
   const getX = (time) => PLOT.left + ((PLOT.right - PLOT.left) * (time - start)) / (data.time - start);
   const getY = (value) => PLOT.bottom - ((PLOT.bottom - PLOT.top) * (value - minimum)) / (maximum - minimum);
