@@ -3,6 +3,7 @@
 import importlib
 from typing import TYPE_CHECKING
 
+from cutlayer.protocol.cache_records import ErasureReport
 from cutlayer.protocol.errors import (
     AuthenticationError,
     BatchTooLargeError,
@@ -21,6 +22,7 @@ if TYPE_CHECKING:
     from cutlayer.client.admin import Admin, AsyncAdmin
     from cutlayer.client.async_client import AsyncClient, StepResult
     from cutlayer.client.client import Client
+    from cutlayer.client.trainer import Trainer
 
 __all__ = [
     "Admin",
@@ -31,6 +33,7 @@ __all__ = [
     "Client",
     "ConfigurationError",
     "CutlayerError",
+    "ErasureReport",
     "FormatVersionError",
     "InvalidBatchError",
     "InvalidRequestError",
@@ -38,6 +41,7 @@ __all__ = [
     "StepConflictError",
     "StepGapError",
     "StepResult",
+    "Trainer",
     "UnavailableError",
 ]
 

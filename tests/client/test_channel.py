@@ -4,11 +4,12 @@ import asyncio
 import collections
 import itertools
 import socket
+import time
 
 import pytest
 
 from cutlayer import AuthenticationError, ConfigurationError, UnavailableError
-from cutlayer.client.call import generate_backoff_delays
+from cutlayer.client.call import Call, generate_backoff_delays
 from cutlayer.client.connection import LinkOptions, select_proxy
 from cutlayer.client.router import Router
 from cutlayer.protocol.api import Route
@@ -181,3 +182,25 @@ def test_proxy_selection(monkeypatch):
         assert select_proxy(ServerAddress(host, 7000), None) is None
     with pytest.raises(ConfigurationError, match="socks5"):
         select_proxy(remote, "socks5://proxy.example:1080")
+
+
+async def test_busy_event_loop_starts_no_second_probe(mock, monkeypatch):
+    """Each loop iteration takes 50 ms, so by the clock one probe outlasts the head start."""
+
+    async def block_loop():
+        while True:
+            time.sleep(0.05)
+            await asyncio.sleep(0)
+
+    def record_probe(index):
+        probed_indexes.append(index)
+        return mock.addresses[index]
+
+    router = Router([Route(address, 1) for address in mock.addresses], LinkOptions(False))
+    probed_indexes = []
+    monkeypatch.setattr(router, "get_address", record_probe)
+    blocker = asyncio.create_task(block_loop())
+    connection = await router.find_server(Call("the probe", 60), {0: 0, 1: 0.45})
+    blocker.cancel()
+    await connection.close()
+    assert probed_indexes == [0]

@@ -12,7 +12,6 @@ import click
 import msgspec
 
 from cutlayer.client.admin import EXPORT_TIMEOUT_SECONDS, Admin
-from cutlayer.client.scans.table import read_table
 from cutlayer.protocol.api import StatusReply
 from cutlayer.protocol.errors import ConfigurationError, InvalidRequestError, UnavailableError
 from cutlayer.protocol.files import write_atomically
@@ -47,6 +46,7 @@ def parse_duration(text: str) -> float:
 
 def read_names(path: Path) -> list[str]:
     """Return the column `name` of a CSV file or a workbook. Raises ConfigurationError."""
+    from cutlayer.client.scans.table import read_table
 
     def find_name_columns(cells: list[str]) -> list[int]:
         return [index for index, cell in enumerate(cells) if cell.casefold() == "name"]

@@ -19,11 +19,13 @@ from cutlayer.client.connection import (
     decode_message,
 )
 from cutlayer.client.enrollment import redeem_invitation
+from cutlayer.client.erasure import request_leave
 from cutlayer.client.session import Session
 from cutlayer.client.state import StateDirectory
 from cutlayer.client.unresolved_steps import UnresolvedSteps
 from cutlayer.protocol import errors
 from cutlayer.protocol.api import BatchResult, SessionReply
+from cutlayer.protocol.cache_records import ErasureReport
 from cutlayer.protocol.deployment import parse_address
 from cutlayer.protocol.invitation import Invitation
 from cutlayer.protocol.records import ServerAddress
@@ -183,6 +185,10 @@ class AsyncClient:
     ) -> torch.Tensor:
         """Return the committed tail's outputs. Nothing is trained or cached."""
         return await self.send_prediction(self.encode(activations, None), timeout=timeout)
+
+    async def leave(self, *, timeout: float | None = None) -> ErasureReport:
+        """Leave for good. Returns once this client's cached activations are unrecoverable."""
+        return await request_leave(self._channel, timeout)
 
     def encode(self, activations: torch.Tensor, labels: torch.Tensor | None) -> EncodedBatch:
         body = encode_batch(activations, labels, self.wire_format)

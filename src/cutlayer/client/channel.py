@@ -31,6 +31,7 @@ _TRANSFER_SHARE = 0.5
 _FAILOVER_FACTOR = 2.0
 _CONTROL_SILENCE_SECONDS = 5.0
 _SAME_SERVER_DELAY_SECONDS = 2.0
+_READ_DELAY_SECONDS = 0.045
 _RECHECK_SECONDS = 0.1
 
 ResultT = TypeVar("ResultT")
@@ -221,6 +222,8 @@ class Channel:
             delays[connection.index] = _SAME_SERVER_DELAY_SECONDS
         else:
             delays = self.router.schedule_probes(connection.index)
+        # Bytes that wait in the socket of a busy process are read before the first probe starts.
+        delays = {index: _READ_DELAY_SECONDS + delay for index, delay in delays.items()}
         call.problems_by_server[str(connection.address)] = "no answer"
         search = asyncio.create_task(
             self.router.find_server(call, delays, requires_majority=request.requires_majority)

@@ -10,6 +10,7 @@ import torch
 from cutlayer.client.async_client import AsyncClient, ClientOptions, StepResult
 from cutlayer.client.blocking import BlockingWrapper, run_blocking
 from cutlayer.protocol.api import SessionReply
+from cutlayer.protocol.cache_records import ErasureReport
 
 ResultT = TypeVar("ResultT")
 
@@ -69,6 +70,10 @@ class Client(BlockingWrapper[AsyncClient]):
         client = self._get_instance()
         batch = client.encode(activations, None)
         return run_blocking(client.send_prediction(batch, timeout=timeout))
+
+    def leave(self, *, timeout: float | None = None) -> ErasureReport:
+        """Leave for good. Returns once this client's cached activations are unrecoverable."""
+        return run_blocking(self._get_instance().leave(timeout=timeout))
 
     def get_session(self, *, timeout: float | None = None) -> SessionReply:
         """Return the task and this client's ledger entry, as of now."""

@@ -24,7 +24,9 @@ from cutlayer.protocol.records import ServerAddress
 
 _HEALTH_REQUEST = Request("GET", "/health", max_reply_size=MAX_MESSAGE_SIZE)
 _HEAD_START_SECONDS = 0.3
-_STAGGER_SECONDS = 0.04
+_STAGGER_SECONDS = 0.06
+_TICK_SECONDS = 0.015
+_TIMEOUT_TICK_SECONDS = 0.1
 _UNAVAILABLE_PENALTY_SECONDS = 0.3
 _WARNING_DELAY_SECONDS = 2.0
 _MIN_WEIGHT = 1e-6
@@ -99,6 +101,32 @@ class Router:
                 await race.outcome.close()
 
 
+async def _sleep_in_ticks(seconds: float, tick_seconds: float = _TICK_SECONDS) -> None:
+    """Sleep for at least one event loop iteration per tick.
+
+    On a busy loop every probe is slow. Wall-clock timers would then start and abandon ever more
+    handshakes, until none completes.
+    """
+    for _ in range(round(seconds / tick_seconds)):
+        await asyncio.sleep(tick_seconds)
+
+
+async def _request_health(connection: Connection) -> HealthReply:
+    """Raises TimeoutError."""
+
+    async def expire_timeout() -> None:
+        await _sleep_in_ticks(draw_uniform(*_PROBE_TIMEOUT_RANGE_SECONDS), _TIMEOUT_TICK_SECONDS)
+        timeout.reschedule(0)
+
+    async with asyncio.timeout(None) as timeout:
+        timer = asyncio.create_task(expire_timeout())
+        try:
+            reply = await connection.exchange(_HEALTH_REQUEST)
+        finally:
+            timer.cancel()
+    return decode_message(reply.body, HealthReply)
+
+
 class _Race:
     """The probes of one search. Each owns its connection unless that is the `outcome`."""
 
@@ -112,7 +140,7 @@ class _Race:
 
     async def probe(self, index: int, delay: float) -> None:
         """Poll server `index`, starting after `delay` seconds."""
-        await asyncio.sleep(delay)
+        await _sleep_in_ticks(delay)
         async with contextlib.AsyncExitStack() as cleanup:
             try:
                 connection = Connection(
@@ -137,9 +165,7 @@ class _Race:
     async def _poll_health(self, connection: Connection) -> None:
         for delay in generate_backoff_delays():
             try:
-                async with asyncio.timeout(draw_uniform(*_PROBE_TIMEOUT_RANGE_SECONDS)):
-                    reply = await connection.exchange(_HEALTH_REQUEST)
-                if decode_message(reply.body, HealthReply).available:
+                if (await _request_health(connection)).available:
                     return
                 if not self._requires_majority:
                     await asyncio.sleep(_UNAVAILABLE_PENALTY_SECONDS)
