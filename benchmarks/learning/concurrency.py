@@ -39,13 +39,13 @@ def run_experiment(variant: str, seed: int, scale: float, settings: Overrides) -
     else:
         stages = _train_sequentially(learners, step_counts, method, seed)
     curve = []
-    for merge_count, scores in stages:
+    for batches_per_merge, scores in stages:
         sample_count = sum(learner.step_count * learner.batch_size for learner in learners)
         curve.append((sample_count, fmean(scores)))
         summary = {
             "accuracy": fmean(scores),
             "worst_client": min(scores),
-            "batches_per_merge": sum(learner.step_count for learner in learners) / merge_count,
+            "batches_per_merge": batches_per_merge,
         }
         print(variant, sample_count, summary, flush=True)
     return {"summary": summary, "curve": curve}
@@ -53,7 +53,7 @@ def run_experiment(variant: str, seed: int, scale: float, settings: Overrides) -
 
 def _train_on_cluster(
     learners: list[Learner], step_counts: list[int], method: str, settings: Overrides
-) -> Iterator[tuple[int, list[float]]]:
+) -> Iterator[tuple[float, list[float]]]:
     with start_harness(
         {**PEAK_MERGE_RATE, **_CLUSTER_SETTINGS[method], **settings},
         server_count=3,
@@ -62,18 +62,18 @@ def _train_on_cluster(
     ) as harness:
         for step_count in step_counts:
             [snapshot] = harness.train(learners, step_count)
-            yield snapshot.version, harness.score(learners, [snapshot], TEST_COUNT)[0]
+            yield harness.batches_per_merge, harness.score(learners, [snapshot], TEST_COUNT)[0]
 
 
 def _train_sequentially(
     learners: list[Learner], step_counts: list[int], method: str, seed: int
-) -> Iterator[tuple[int, list[float]]]:
+) -> Iterator[tuple[float, list[float]]]:
     learning_rate = _SEQUENTIAL_LEARNING_RATES[method]
     tail = SequentialTail(seed, learning_rate, len(learners) * sum(step_counts))
     for step_count in step_counts:
         tail.train(learners, step_count)
         scores = [learner.score_tails([tail.module], TEST_COUNT)[0] for learner in learners]
-        yield tail.scheduler.last_epoch, scores
+        yield 1.0, scores
 
 
 command = create_command(

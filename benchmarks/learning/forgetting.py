@@ -96,7 +96,7 @@ def run_experiment(variant: str, seed: int, scale: float, settings: Overrides) -
             "max_worst": max(point["worst"] for point in curve),
             "joiners": fmean(joiner_scores),
             "evaluation_count": len(curve) - 1,
-            "batches_per_merge": snapshots[-1].batch_count / snapshots[-1].version,
+            "batches_per_merge": harness.batches_per_merge,
         }
         for _ in range(4):
             step_count = scale_steps(scenario.return_step_count // 4)

@@ -27,7 +27,7 @@ from cutlayer.protocol.tensors import WireFormat
 Overrides = Mapping[str, object]
 """Changes to the reference task, such as {"replay.ratio": 0}."""
 
-PEAK_MERGE_RATE: Overrides = {"merge.max_write_mib_per_second": 1.5}
+PEAK_MERGE_RATE: Overrides = {"merge.max_write_mib_per_second": 0.5}
 """Slows the merges of a small machine until each holds as many batches as at the peak load."""
 
 _MODEL_DIRECTORY = Path(__file__).parent
@@ -55,6 +55,8 @@ class Harness:
         self._task = task
         self._wire_format = wire_format
         self._state_directories: dict[int, Path] = {}
+        self.batches_per_merge = 0.0
+        """The mean during the last call of `train`."""
 
     def train(
         self, learners: Sequence[Learner], step_count: int, *, min_interval: float = 1e6
@@ -68,6 +70,7 @@ class Harness:
         if new_seeds:
             directories = self._cluster.join_clients(map(str, new_seeds))
             self._state_directories.update(zip(new_seeds, directories, strict=True))
+        start = self._take_snapshot()
         groups = _split_learners(learners)
         # Plain pickles, because the pool's own pickler opens a descriptor for every tensor.
         futures = [
@@ -89,6 +92,8 @@ class Harness:
             snapshot = self._take_snapshot()
             if not snapshots or snapshot.content != snapshots[-1].content:
                 snapshots.append(snapshot)
+        batch_count = snapshot.batch_count - start.batch_count
+        self.batches_per_merge = batch_count / max(1, snapshot.version - start.version)
         for group, future in zip(groups, futures, strict=True):
             for learner, trained in zip(group, pickle.loads(future.result()), strict=True):
                 vars(learner).update(vars(trained))
