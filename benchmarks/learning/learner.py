@@ -1,6 +1,7 @@
 """One client of an experiment: its data, its head, its training loop and its score."""
 
 import asyncio
+import math
 import time
 from collections.abc import Sequence
 from dataclasses import dataclass, field
@@ -32,6 +33,7 @@ class Learner:
     """A client's whole state, which moves between the experiment's processes.
 
     A learner with a `step_period` of k takes one step in the time in which others take k.
+    With `planned_step_count`, the head's learning rate also follows a cosine to 0 at that step.
     """
 
     seed: int
@@ -39,6 +41,7 @@ class Learner:
     head: nn.Module
     batch_size: int = 32
     step_period: float = 1.0
+    planned_step_count: int | None = None
     step_count: int = 0
     optimizer: torch.optim.Optimizer = field(init=False)
 
@@ -59,7 +62,10 @@ class Learner:
             activations = self.head(images)
             activations.backward((await connection.train_step(activations, labels)).gradient)
             self.step_count += 1
-            step_head_optimizer(self.optimizer, self.step_count)
+            progress = self.step_count / (self.planned_step_count or math.inf)
+            step_head_optimizer(
+                self.optimizer, self.step_count, math.cos(progress * math.pi / 2) ** 2
+            )
             await asyncio.sleep((self.step_period - 1) * (time.monotonic() - start_time))
 
     @torch.no_grad()

@@ -1,12 +1,10 @@
 """The six-client Fashion-MNIST experiments of the P-SL paper (arXiv 2212.00250), on its model."""
 
-from dataclasses import dataclass
 from itertools import pairwise
 from statistics import fmean
 
 import numpy as np
 import torch
-from torch.nn import functional
 
 from benchmarks.learning.datasets import ALL_CLASSES, ClientData, Indices, find_class, load_fashion
 from benchmarks.learning.harness import Overrides, start_harness
@@ -15,7 +13,7 @@ from benchmarks.learning.paper_model import build_head
 from benchmarks.learning.results import Result, create_command
 from cutlayer.reference.images import Samples
 
-EPOCH_COUNT = 40
+EPOCH_COUNTS = {"imbalanced": 50, "five_classes": 20}
 STEPS_PER_EPOCH = 64
 SHARES = (0.01, 0.03, 0.09, 0.19, 0.30, 0.38)
 HELD_CLASSES = (
@@ -30,53 +28,49 @@ HELD_CLASSES = (
 _TASK: Overrides = {
     "task.tail": "paper_model:build_tail",
     "task.activation_shape": (32, 14, 14),
+    "merge.min_decay_factor": 0.1,
     "replay.ratio": 0,
 }
 
 
-@dataclass(frozen=True)
 class PaperFashion:
-    """Fashion-MNIST scaled to [0, 1]. `augment` mirrors half the images and shifts by one pixel."""
-
-    augment: bool
+    """Fashion-MNIST at its own size, scaled to [0, 1]."""
 
     def generate_samples(self, indices: Indices) -> Samples:
-        images, labels = (tensor[indices] for tensor in load_fashion("train"))
-        if self.augment:
-            top, left = torch.randint(3, (2,))
-            images = functional.pad(images, (1, 1, 1, 1))[..., top : top + 28, left : left + 28]
-            images[::2] = images[::2].flip(-1)
-        return Samples(images / 255, labels)
+        images, labels = load_fashion("train")
+        return Samples(images[indices] / 255, labels[indices])
 
     def generate_test_samples(self, count: int) -> Samples:
         images, labels = load_fashion("t10k")
         return Samples(images[:count] / 255, labels[:count])
 
 
-def create_paper_learners(variant: str, seed: int) -> list[Learner]:
+def create_paper_learners(variant: str, seed: int, epoch_count: int) -> list[Learner]:
     """Partition the training set. Batch sizes and pauses make all clients' epochs equally long."""
     generator = np.random.default_rng(seed)
-    if variant.startswith("imbalanced"):
+    if variant == "imbalanced":
         boundaries = (60_000 * np.cumsum(SHARES[:-1])).round().astype(int)
         partitions = np.split(generator.permutation(60_000), boundaries)
     else:
         thirds = [np.split(generator.permutation(find_class("train", c)), 3) for c in ALL_CLASSES]
         partitions = [np.concatenate([thirds[c].pop() for c in held]) for held in HELD_CLASSES]
     torch.manual_seed(seed)
-    source = PaperFashion(augment=variant.endswith("augmented"))
     learners = []
     for index, indices in enumerate(partitions):
         batch_size = max(32, len(indices) // STEPS_PER_EPOCH)
         step_period = max(1.0, STEPS_PER_EPOCH * batch_size / len(indices))
-        data = ClientData(source, indices)
-        learners.append(Learner(10 * seed + index, data, build_head(), batch_size, step_period))
+        data = ClientData(PaperFashion(), indices)
+        step_count = round(epoch_count * STEPS_PER_EPOCH / step_period)
+        learners.append(
+            Learner(10 * seed + index, data, build_head(), batch_size, step_period, step_count)
+        )
     return learners
 
 
 def run_experiment(variant: str, seed: int, scale: float, settings: Overrides) -> Result:
     """Train six clients, and test each head on all 10,000 test images and all ten classes."""
-    learners = create_paper_learners(variant, seed)
-    epoch_count = max(1, round(EPOCH_COUNT * scale))
+    epoch_count = max(1, round(EPOCH_COUNTS[variant] * scale))
+    learners = create_paper_learners(variant, seed, epoch_count)
     curve = []
     with start_harness({**_TASK, **settings}, server_count=1, worker_count=6) as harness:
         for start, stop in pairwise([*range(0, epoch_count, 5), epoch_count]):
@@ -88,6 +82,4 @@ def run_experiment(variant: str, seed: int, scale: float, settings: Overrides) -
     return {"summary": summary | {"mean": fmean(scores), "epochs": epoch_count}, "curve": curve}
 
 
-command = create_command(
-    "paper", ["imbalanced", "imbalanced_augmented", "five_classes"], run_experiment
-)
+command = create_command("paper", EPOCH_COUNTS, run_experiment)

@@ -26,7 +26,9 @@ def create_command(name: str, variants: Iterable[str], experiment: Experiment) -
     @click.argument("selected", nargs=-1, type=click.Choice(choices), metavar="[VARIANT]...")
     @click.option("--seed", "seeds", type=click.IntRange(0), multiple=True, default=(1, 2))
     @click.option("--scale", type=click.FloatRange(0, min_open=True), default=1.0)
-    @click.option("--set", "settings", type=(str, float), multiple=True, metavar="TABLE.KEY VALUE")
+    @click.option(
+        "--set", "settings", type=(str, json.loads), multiple=True, metavar="TABLE.KEY VALUE"
+    )
     @click.option("--output-directory", type=click.Path(path_type=Path), default=RESULT_DIRECTORY)
     def run_command(
         selected: tuple[str, ...],

@@ -64,6 +64,8 @@ class MergeSettings(Settings, frozen=True):
     rule: Literal["muon", "mean", "sum"] = "muon"
     learning_rate: PositiveFloat = 1e-3
     local_learning_rate: NonNegativeFloat = 0.1
+    decay_start_samples: PositiveInt = 320_000
+    min_decay_factor: Annotated[float, Meta(gt=0, le=1)] = 0.3
     max_gradient_norm: Limit = 2.0
     weight_decay: NonNegativeFloat = 0.01
     max_write_mib_per_second: Limit = 32.0

@@ -5,15 +5,13 @@ import math
 from cutlayer.protocol.task import MergeSettings
 
 REFERENCE_BATCH_SIZE = 32
-DECAY_START_SAMPLE_COUNT = 320_000
-MIN_DECAY_FACTOR = 0.3
 
 
 def get_decay_factor(settings: MergeSettings, merged_sample_count: int) -> float:
-    """Return the multiplier of both learning rates."""
-    if settings.rule != "muon" or merged_sample_count <= DECAY_START_SAMPLE_COUNT:
+    """Return the multiplier of both learning rates, which falls as 1 / merged_sample_count."""
+    if settings.rule != "muon" or merged_sample_count <= settings.decay_start_samples:
         return 1.0
-    return max(MIN_DECAY_FACTOR, DECAY_START_SAMPLE_COUNT / merged_sample_count)
+    return max(settings.min_decay_factor, settings.decay_start_samples / merged_sample_count)
 
 
 def get_batch_weight(settings: MergeSettings, row_count: int) -> float:
