@@ -9,7 +9,7 @@ import types
 import msgspec
 import pytest
 from click.testing import CliRunner
-from cutlayer.client.enrolment import write_identity
+from cutlayer.client.enrollment import write_identity
 
 from cutlayer.bench.ports import reserve_port_block
 from cutlayer.cli.main import main
