@@ -13,7 +13,7 @@ from benchmarks.learning.paper_model import build_head
 from benchmarks.learning.results import Result, create_command
 from cutlayer.reference.images import Samples
 
-EPOCH_COUNTS = {"imbalanced": 50, "five_classes": 20}
+EPOCH_COUNTS = {"imbalanced": 35, "five_classes": 20}
 STEPS_PER_EPOCH = 64
 SHARES = (0.01, 0.03, 0.09, 0.19, 0.30, 0.38)
 HELD_CLASSES = (

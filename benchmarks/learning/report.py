@@ -1,4 +1,4 @@
-"""Tables and plots of the saved results."""
+"""Tables and plots of the saved results: `python -m benchmarks.learning.report`."""
 
 import json
 from collections import defaultdict
@@ -17,10 +17,10 @@ Runs = dict[str, list[Result]]
 _PAPER_SCORES = {"imbalanced": (91.8, 88.8), "five_classes": (58.5,)}
 
 
-@click.command("report")
+@click.command()
 @click.option("--result-directory", type=click.Path(path_type=Path), default=RESULT_DIRECTORY)
 @click.option("--plot-directory", type=click.Path(path_type=Path), default="docs/plots")
-def command(result_directory: Path, plot_directory: Path) -> None:
+def report_results(result_directory: Path, plot_directory: Path) -> None:
     """Print every result as Markdown, with one value per seed, and draw the plots."""
     experiments: dict[str, Runs] = defaultdict(lambda: defaultdict(list))
     for path in sorted(result_directory.glob("*.json")):
@@ -137,3 +137,7 @@ def _plot_paper(runs: Runs) -> Figure:
         panel.set(title=name, xlabel="epochs", ylabel="accuracy, %")
         panel.legend(fontsize="small")
     return figure
+
+
+if __name__ == "__main__":
+    report_results()
