@@ -11,7 +11,7 @@ from cutlayer.server.worker_messages import WeightsRef
 from cutlayer.tail.model import FlatArray
 
 RING_LENGTH = 8
-SLOT_BYTES_PER_WORKER = 128 << 20
+SLOT_BYTES_PER_WORKER = 1 << 30
 
 
 def create_arrays(array_count: int, size: int) -> int:

@@ -1,0 +1,56 @@
+import random
+from collections import Counter
+
+import pytest
+
+from cutlayer.server.routing import DECAY_SECONDS, Router
+
+TICK = 0.1
+WORKERS = range(4)
+
+
+def simulate(client_servers, get_step_seconds, seconds=60):
+    """Every client sends one batch a tick.
+
+    Returns each server's final client count, and the moves made once the loads had built up.
+    """
+    random.seed(0)
+    routers = [Router(index) for index in range(3)]
+    placements = {
+        str(client): (server, routers[server].choose_worker(WORKERS))
+        for client, server in enumerate(client_servers)
+    }
+    move_count = 0
+    for tick in range(int(seconds / TICK)):
+        counts = Counter(server for server, _ in placements.values())
+        gauges = {index: router.get_gauges(len(WORKERS)) for index, router in enumerate(routers)}
+        for client, (server, worker) in random.sample(list(placements.items()), len(placements)):
+            router = routers[server]
+            router.record_batch(client, worker, 1_000_000)
+            router.step_seconds.append(get_step_seconds(server, counts[server]))
+            peers = {index: each for index, each in gauges.items() if index != server}
+            target = router.choose_move(tick * TICK, client, worker, WORKERS, peers)
+            if target is not None:
+                placements[client] = (target, routers[target].choose_worker(WORKERS))
+                move_count += tick * TICK > DECAY_SECONDS
+        for index, router in enumerate(routers):
+            router.decay(TICK, 0)
+            if tick % 10 == 0:
+                router.adjust_capacity(each for peer, each in gauges.items() if peer != index)
+    counts = Counter(server for server, _ in placements.values())
+    return [counts[index] for index in range(3)], move_count
+
+
+def test_a_returned_server_gets_its_share():
+    counts, _ = simulate([0, 1] * 60, lambda server, client_count: 0.2, seconds=20)
+    assert counts == pytest.approx([40, 40, 40], abs=4)
+
+
+def test_a_server_of_half_the_speed_gets_about_half_the_clients():
+    counts, _ = simulate([0, 1, 2] * 40, lambda server, count: count * (2 if server == 0 else 1))
+    assert counts == pytest.approx([26, 47, 47], abs=5)
+
+
+@pytest.mark.parametrize("client_servers", [[0], [0, 1, 2] * 4])
+def test_a_balanced_or_lone_client_is_not_moved(client_servers):
+    assert simulate(client_servers, lambda server, client_count: 0.2)[1] == 0
