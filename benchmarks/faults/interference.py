@@ -3,7 +3,8 @@
     python -m benchmarks.faults.interference throughput
     python -m benchmarks.faults.interference storm
 
-Quiet and disturbed intervals alternate within one run. Every reply and the ledger are checked.
+Quiet and disturbed intervals alternate within one run, and each disturbed one is compared with the
+mean of its two neighbors. Every reply and the ledger are checked.
 """
 
 import contextlib
@@ -18,7 +19,11 @@ import click
 
 from benchmarks.faults.output import exit_with_violations, print_table
 from cutlayer.bench.cpus import parse_cpu_list, split_cpus
-from cutlayer.bench.disturbances import STALLED_CONNECTIONS_PER_CLIENT, STORM_CUT_SECONDS
+from cutlayer.bench.disturbances import (
+    STALL_SETUP_SECONDS,
+    STALLED_CONNECTIONS_PER_CLIENT,
+    STORM_CUT_SECONDS,
+)
 from cutlayer.bench.history import History, Phase
 from cutlayer.bench.load import LoadGenerator, LoadSettings
 from cutlayer.bench.run import ClusterSettings, start_local_cluster
@@ -34,7 +39,7 @@ class Interval(NamedTuple):
 
     disturbance: str | None
     seconds: float
-    gap_seconds: float = 3.0
+    gap_seconds: float = 2.0
 
 
 CLIENT_COUNTS = {
@@ -45,14 +50,17 @@ CLIENT_COUNTS = {
 }
 SCHEDULES = {
     "throughput": [
-        Interval(None, 20),
-        Interval("slow-link", 20),
-        Interval("stalled-connections", 20),
-        Interval("every-server", 20),
+        Interval(None, 10),
+        Interval("slow-link", 45),
+        Interval(None, 10),
+        Interval("stalled-connections", 10, STALL_SETUP_SECONDS),
+        Interval(None, 10),
+        Interval("every-server", 10),
     ],
     "storm": [
         Interval(None, 20),
         Interval("reconnect-storm", 60, STORM_CUT_SECONDS),
+        Interval(None, 20),
         Interval("reconnect-storm", 1, STORM_CUT_SECONDS),
     ],
 }
@@ -91,18 +99,20 @@ def print_results(
     histories: dict[str | None, History], schedule: list[Interval], phases: list[Phase]
 ) -> None:
     steps = {kind: Steps(history) for kind, history in histories.items()}
+    bounds = [(phase.started_at, phase.finished_at + AFTERMATH_SECONDS) for phase in phases]
+    others = [steps[None].measure_interval(*interval_bounds) for interval_bounds in bounds]
     results = defaultdict(list)
-    for interval, phase in zip(schedule, phases, strict=True):
-        bounds = phase.started_at, phase.finished_at + AFTERMATH_SECONDS
-        others, own = (steps[k].measure_interval(*bounds) for k in (None, interval.disturbance))
-        results[interval].append(
-            (others["samples_per_second"], others["latency_p99_ms"], own["steps"])
-        )
-    rows = {
-        f"{interval.disturbance or 'none'}, {interval.seconds} s": zip(*values, strict=True)
-        for interval, values in results.items()
-    }
-    print_table(["Disturbance", "Others' samples/s", "Others' p99, ms", "Own steps"], rows, ",.0f")
+    for index, (kind, seconds, _) in enumerate(schedule):
+        if kind:
+            row = []
+            for key in ("samples_per_second", "latency_p99_ms"):
+                quiet = (others[index - 1][key] + others[index + 1][key]) / 2
+                row += [quiet, 100 * others[index][key] / quiet]
+            row.append(steps[kind].measure_interval(*bounds[index])["steps"])
+            results[f"{kind}, {seconds} s"].append(row)
+    titles = ["Quiet samples/s", "Disturbed, %", "Quiet p99, ms", "Disturbed, %", "Own steps"]
+    columns = {name: zip(*rows, strict=True) for name, rows in results.items()}
+    print_table(["Disturbance", *titles], columns, ",.0f")
 
 
 @click.command(context_settings={"show_default": True})
@@ -122,7 +132,7 @@ def main(
     rate: float | None,
     repeats: int,
 ) -> None:
-    schedule = SCHEDULES[name] * repeats
+    schedule = SCHEDULES[name] * repeats + SCHEDULES[name][:1]
     settings = LoadSettings(clients, rates=[rate])
     with contextlib.ExitStack() as stack:
         directory = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="cutlayer-")))

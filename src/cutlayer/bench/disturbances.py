@@ -15,6 +15,9 @@ from cutlayer.protocol.api import API_PREFIX
 from cutlayer.protocol.records import ServerAddress
 
 STALLED_CONNECTIONS_PER_CLIENT = 20
+STALL_SETUP_SECONDS = 8.0
+"""The stalled connections are opened during this time before their phase."""
+
 STORM_CUT_SECONDS = 10.0
 """A storm's clients lose their connections one by one during this time before its phase."""
 
@@ -60,7 +63,7 @@ async def hold_stalled_connections(
     client: RecordedClient, servers: Sequence[ServerAddress], phase: Phase
 ) -> None:
     """Stall before the handshake, in the headers, in the body, and in reading the reply."""
-    await sleep_until(phase.started_at)
+    await sleep_until(phase.started_at - random.uniform(0.5, 1) * STALL_SETUP_SECONDS)
     batch = client.make_batch(_SAMPLE_COUNT)
     step_id = (await client.train_batch(batch)).step_id
     body = client.client.encode_step(batch.activations, batch.labels).body

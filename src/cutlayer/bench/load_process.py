@@ -14,6 +14,7 @@ import sys
 import time
 from collections.abc import Awaitable, Callable, Sequence
 from pathlib import Path
+from typing import Any
 
 import msgspec
 import uvloop
@@ -149,7 +150,14 @@ async def _join_client(invitation: str, state_directory: Path) -> None:
     await client.close()
 
 
+def _report_loop_error(loop: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:
+    # uvloop logs a TLS read that it had scheduled on a connection that was then aborted.
+    if "the handler is closed" not in str(context.get("exception")):
+        loop.default_exception_handler(context)
+
+
 async def _run_plan(plan: LoadPlan, record: Recorder) -> None:
+    asyncio.get_running_loop().set_exception_handler(_report_loop_error)
     directories = [Path(plan.directory, str(participant.row)) for participant in plan.participants]
     await asyncio.gather(*map(_join_client, plan.invitations, directories))
     async with AsyncClient(directories[0]) as first_client:

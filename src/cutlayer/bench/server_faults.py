@@ -18,6 +18,7 @@ from cutlayer.bench.network import Endpoints, PrivateNetwork
 from cutlayer.protocol.errors import ConfigurationError, UnavailableError
 
 _CRASH_TIMEOUT_SECONDS = 15.0
+_SLOW_RECOVERY_SECONDS = 20.0
 _RECOVERY_TIMEOUT_SECONDS = 120.0
 _CLOCK_OFFSETS = ("-400d", "-1h", "-10", "+10", "+1h", "+400d")
 
@@ -72,14 +73,18 @@ class ServerFaults:
                 finished_at = time.time()
         except (UnavailableError, TimeoutError) as error:
             return Fault(kind, (), time.time(), time.time(), None, detail=str(error)[:200])
+        servers, detail, has_majority = injected
         recovery_seconds = None
-        while time.time() < finished_at + _RECOVERY_TIMEOUT_SECONDS and not recovery_seconds:
+        while recovery_seconds is None and time.time() < finished_at + _RECOVERY_TIMEOUT_SECONDS:
             for index in self._servers:
                 self._cluster.start(index)
             with contextlib.suppress(UnavailableError):
-                if all(server.healthy for server in self._cluster.wait_until_healthy(5).servers):
+                status = self._cluster.wait_until_available(5)
+                if all(server.healthy for server in status.servers):
                     recovery_seconds = time.time() - finished_at
-        servers, detail, has_majority = injected
+                elif time.time() > finished_at + _SLOW_RECOVERY_SECONDS:
+                    detail = f"{injected.detail} (slow: {'; '.join(status.warnings)})"
+            time.sleep(0.1)
         return Fault(
             kind, tuple(servers), started_at, finished_at, recovery_seconds, has_majority, detail
         )
