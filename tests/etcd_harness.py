@@ -158,6 +158,11 @@ class EtcdHarness:
         status = await self.gateway.call(index, "maintenance/status", {}, timeout=30)
         return status.get("leader") == status["header"]["member_id"]
 
+    async def move_leadership_to_first_member(self):
+        async with asyncio.timeout(60):
+            while not await self.is_leader(0):
+                await self.log.prefer_local_leader()
+
     def get_disk_id(self, index):
         """The disk ID changes exactly when the supervisor discards its member."""
         return self.members[index].get_report(index).stamp.disk_id

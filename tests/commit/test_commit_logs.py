@@ -7,7 +7,7 @@ import os
 import pytest
 from msgspec.structs import replace
 
-from cutlayer.commit import etcd_log, record_codec
+from cutlayer.commit import embedded_log, etcd_log
 from cutlayer.commit.embedded_log import PAGE_SIZE, EmbeddedLog
 from cutlayer.protocol.errors import ConfigurationError, FormatVersionError, OutcomeUnknownError
 from tests.etcd_harness import INITIAL, EtcdHarness, make_record, swap_until_known
@@ -101,7 +101,7 @@ async def test_embedded_log_refuses_a_damaged_file(tmp_path, content):
 
 async def test_embedded_log_refuses_another_format_version(tmp_path, monkeypatch):
     await write_records(tmp_path, 1)
-    monkeypatch.setattr(record_codec, "FORMAT_VERSION", 2)
+    monkeypatch.setattr(embedded_log, "FORMAT_VERSION", 2)
     with pytest.raises(FormatVersionError, match="format version 1"):
         EmbeddedLog(tmp_path, INITIAL)
 
@@ -124,9 +124,7 @@ async def test_etcd_log_passes_a_paused_member_and_never_reads_without_a_quorum(
 ):
     async with EtcdHarness(tmp_path, 3) as harness:
         await harness.start_all()
-        async with asyncio.timeout(60):
-            while not await harness.is_leader(0):
-                await harness.log.prefer_local_leader()
+        await harness.move_leadership_to_first_member()
         await harness.commit()
         harness.find_process(0).suspend()
         await harness.commit(3)

@@ -4,12 +4,12 @@ import asyncio
 import random
 import shutil
 import socket
+import time
 
 import pytest
 
 from cutlayer.commit import etcd_log
 from cutlayer.commit.etcd_gateway import EtcdError
-from cutlayer.commit.record_codec import encode_record
 from cutlayer.protocol.errors import ConfigurationError, OutcomeUnknownError
 from cutlayer.server import disk_identity, etcd_member, etcd_process
 from cutlayer.server.etcd_cluster import EtcdCluster
@@ -140,7 +140,7 @@ def flip_bit_in_wal(harness, member_directory):
 
 
 def change_value_in_database(harness, member_directory):
-    path, value = member_directory / "snap" / "db", encode_record(harness.record)
+    path, value = member_directory / "snap" / "db", etcd_log.encode_record(harness.record)
     assert value in path.read_bytes()
     path.write_bytes(path.read_bytes().replace(value, bytes(len(value))))
 
@@ -151,7 +151,7 @@ async def test_damaged_member_is_replaced(harness, damage):
     await wait_for_marker_write(harness, 0)
     member_directory = harness.data_directories[0] / "etcd" / "member"
     database = member_directory / "snap" / "db"
-    await wait_until(lambda: encode_record(harness.record) in database.read_bytes())
+    await wait_until(lambda: etcd_log.encode_record(harness.record) in database.read_bytes())
     await harness.kill(0)
     damage(harness, member_directory)
     harness.start(0)
@@ -178,6 +178,20 @@ async def test_port_in_use_a_kill_and_a_hang_discard_nothing(harness, monkeypatc
     await wait_until(lambda: not hung_process.is_running())
     await harness.wait_until_healthy()
     assert harness.get_disk_id(0) == disk_id
+
+
+async def test_member_with_a_slow_disk_gives_up_the_leadership(harness, monkeypatch):
+    write_marker = disk_identity.write_marker
+
+    def write_marker_slowly(data_directory, marker):
+        time.sleep(0.25 * (data_directory == harness.data_directories[0]))
+        write_marker(data_directory, marker)
+
+    await harness.move_leadership_to_first_member()
+    monkeypatch.setattr(disk_identity, "write_marker", write_marker_slowly)
+    async with asyncio.timeout(60):
+        while not harness.members[0].has_slow_disk or await harness.is_leader(0):
+            await harness.commit()
 
 
 def test_full_disk_is_no_damage():

@@ -189,7 +189,7 @@ class World:
         return False
 
 
-_SERVER_COUNTS = (1, 2, *[3] * 12, 4, *[5] * 5)
+_SERVER_COUNTS = (1, 1, 2, 2, *[3] * 25, 4, 4, *[5] * 8, 9)
 _SMALL_CHAIN_LIMITS = {
     "DELTAS_PER_SNAPSHOT": 3,
     "MAX_PENDING_WRITES": 2,

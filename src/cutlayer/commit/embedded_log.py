@@ -2,19 +2,19 @@
 
 import asyncio
 import os
-import struct
-import zlib
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+import msgspec
+
+from cutlayer.commit.checked_format import decode_checked, encode_checked
 from cutlayer.commit.log import CommitRecord
-from cutlayer.commit.record_codec import decode_record, encode_record
 from cutlayer.protocol.errors import ConfigurationError
 from cutlayer.protocol.files import sync_directory, write_atomically
 
+FORMAT_VERSION = 1
 PAGE_SIZE = 4096
-_CHECKSUM = struct.Struct("<I")
-_HEADER = struct.Struct("<QH")  # Write sequence number, record length.
+_CONTENT_SIZE = PAGE_SIZE - len(encode_checked(b"", FORMAT_VERSION))
 
 
 class EmbeddedLog:
@@ -62,11 +62,8 @@ class EmbeddedLog:
 
 
 def _encode_page(sequence: int, record: CommitRecord) -> bytes:
-    encoded = encode_record(record)
-    content = (_HEADER.pack(sequence, len(encoded)) + encoded).ljust(
-        PAGE_SIZE - _CHECKSUM.size, b"\0"
-    )
-    return _CHECKSUM.pack(zlib.crc32(content)) + content
+    content = msgspec.json.encode((sequence, record)).ljust(_CONTENT_SIZE)
+    return encode_checked(content, FORMAT_VERSION)
 
 
 def _read_file(path: Path) -> tuple[int, CommitRecord] | None:
@@ -74,12 +71,11 @@ def _read_file(path: Path) -> tuple[int, CommitRecord] | None:
     if not path.exists():
         return None
     pages = path.read_bytes()
-    entries = []
-    for page in (pages[:PAGE_SIZE], pages[PAGE_SIZE:]):
-        checksum, content = page[: _CHECKSUM.size], page[_CHECKSUM.size :]
-        if len(page) == PAGE_SIZE and checksum == _CHECKSUM.pack(zlib.crc32(content)):
-            sequence, length = _HEADER.unpack_from(content)
-            entries.append((sequence, decode_record(content[_HEADER.size :][:length])))
+    entries = [
+        msgspec.json.decode(content, type=tuple[int, CommitRecord])
+        for page in (pages[:PAGE_SIZE], pages[PAGE_SIZE:])
+        if (content := decode_checked(page, FORMAT_VERSION, path))
+    ]
     if not entries:
         raise ConfigurationError(
             f"the commit log {path} is damaged: both copies of its record fail their checksum; "

@@ -8,12 +8,15 @@ import ssl
 import time
 from collections.abc import Mapping, Sequence
 
+import msgspec
+
+from cutlayer.commit.checked_format import decode_checked, encode_checked
 from cutlayer.commit.etcd_gateway import EtcdError, EtcdGateway, cancel_calls
 from cutlayer.commit.log import CommitRecord
-from cutlayer.commit.record_codec import decode_record, encode_record
 from cutlayer.protocol.errors import OutcomeUnknownError
 from cutlayer.protocol.records import ServerAddress
 
+FORMAT_VERSION = 1
 RECORD_KEY = b"cutlayer/record"
 SWAP_TIMEOUT = 1.5
 _RESEND_INTERVAL = 0.1
@@ -131,7 +134,13 @@ class EtcdLog:
         entries = reply["responses"][-1]["response_range"].get("kvs")
         if not entries:
             return self._initial
-        try:
-            return decode_record(base64.b64decode(entries[0].get("value", "")))
-        except ValueError as error:
-            raise EtcdError(f"the etcd member of server {index} is damaged: {error}") from error
+        encoded = base64.b64decode(entries[0].get("value", ""))
+        content = decode_checked(encoded, FORMAT_VERSION, "the commit record in etcd")
+        if content is None:
+            raise EtcdError(f"the commit record in the etcd member of server {index} is damaged")
+        return msgspec.msgpack.decode(content, type=CommitRecord)
+
+
+def encode_record(record: CommitRecord) -> bytes:
+    """Equal records have equal bytes, which is what etcd compares."""
+    return encode_checked(msgspec.msgpack.encode(record), FORMAT_VERSION)

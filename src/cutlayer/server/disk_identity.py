@@ -10,7 +10,6 @@ import ctypes
 import os
 import secrets
 import struct
-import zlib
 from collections.abc import Iterator
 from pathlib import Path
 from typing import Literal
@@ -18,7 +17,8 @@ from typing import Literal
 import filelock
 import msgspec
 
-from cutlayer.protocol.errors import ConfigurationError, FormatVersionError
+from cutlayer.commit.checked_format import decode_checked, encode_checked
+from cutlayer.protocol.errors import ConfigurationError
 from cutlayer.protocol.files import sync_directory
 from cutlayer.server.etcd_wal import WalWatermark, find_last_segment, verify_watermark
 
@@ -27,7 +27,6 @@ MARKER_NAME = "disk-marker"
 
 DiskState = Literal["empty", "founding", "joining", "member"]
 
-_CHECKSUM = struct.Struct("<I")
 _AT_EMPTY_PATH = 0x1000
 _STATX_BTIME = 0x800
 _STATX = struct.Struct("=I76xqI164x")  # stx_mask, stx_btime.tv_sec, stx_btime.tv_nsec
@@ -120,8 +119,7 @@ def write_marker(data_directory: Path, marker: DiskMarker) -> None:
     temporary_path.unlink(missing_ok=True)
     with temporary_path.open("xb") as file:
         marker = msgspec.structs.replace(marker, file_identity=_get_file_identity(temporary_path))
-        content = bytes([FORMAT_VERSION]) + msgspec.json.encode(marker)
-        file.write(_CHECKSUM.pack(zlib.crc32(content)) + content)
+        file.write(encode_checked(msgspec.json.encode(marker), FORMAT_VERSION))
         file.flush()
         os.fsync(file.fileno())
     temporary_path.replace(data_directory / MARKER_NAME)
@@ -143,15 +141,8 @@ def trust_disk(data_directory: Path) -> None:
 
 def _read_marker(path: Path) -> DiskMarker | None:
     """Return None if the file is missing or fails its checksum."""
-    encoded = path.read_bytes() if path.exists() else b""
-    checksum, content = encoded[: _CHECKSUM.size], encoded[_CHECKSUM.size :]
-    if not content or checksum != _CHECKSUM.pack(zlib.crc32(content)):
-        return None
-    if content[0] != FORMAT_VERSION:
-        raise FormatVersionError(
-            f"{path} has format version {content[0]}; this release reads {FORMAT_VERSION}"
-        )
-    return msgspec.json.decode(content[1:], type=DiskMarker)
+    content = decode_checked(path.read_bytes(), FORMAT_VERSION, path) if path.exists() else None
+    return None if content is None else msgspec.json.decode(content, type=DiskMarker)
 
 
 def _get_file_identity(path: Path) -> str:

@@ -19,7 +19,7 @@ from cutlayer.server import etcd_process
 
 _BARRIER_KEY = b"cutlayer/barrier"
 _ALL_KEYS = {"key": b"\0", "range_end": b"\0"}
-_LEARNER_TIMEOUT = 10.0
+_PEER_FETCH_TIMEOUT = 10.0
 _MAINTENANCE_TIMEOUT = 60.0
 
 
@@ -46,6 +46,11 @@ class EtcdCluster:
         self._gateway = gateway
         self._own_index = own_index
         self._blocking_learner = ("", 0.0)
+
+    @property
+    def join_timeout(self) -> float:
+        """A joining etcd asks the peers for the member list in turn, and waits for a paused one."""
+        return _PEER_FETCH_TIMEOUT * (self._get_majority() - 1)
 
     async def commit_barrier(self, index: int) -> int:
         """Commit a write through server `index`, and return its revision."""
@@ -89,7 +94,7 @@ class EtcdCluster:
         for learner in (member for member in members if member.is_learner):
             if self._blocking_learner[0] != learner.member_id:
                 self._blocking_learner = (learner.member_id, time.monotonic())
-            is_stuck = time.monotonic() - self._blocking_learner[1] > _LEARNER_TIMEOUT
+            is_stuck = time.monotonic() - self._blocking_learner[1] > self.join_timeout
             if not is_stuck and learner.index != self._own_index:
                 raise EtcdError(f"server {learner.index} is rejoining first")
             await self._remove_member(peer_index, learner)
@@ -120,6 +125,18 @@ class EtcdCluster:
             if member.index == self._own_index and member.peer_urls != (peer_url,):
                 request = {"ID": member.member_id, "peerURLs": [peer_url]}
                 await self._gateway.call(self._own_index, "cluster/member/update", request)
+
+    async def yield_leadership(self) -> bool:
+        """Pass the leadership to the peer that commits first. Return False on a follower."""
+        status = await self._get_own_status()
+        if status.get("leader") != status["header"]["member_id"]:
+            return False
+        peer_status = await self._gateway.call(
+            await self.find_quorum_peer(), "maintenance/status", {}
+        )
+        request = {"targetID": peer_status["header"]["member_id"]}
+        await self._gateway.call(self._own_index, "maintenance/transfer-leadership", request)
+        return True
 
     async def has_diverged(self) -> bool:
         """Return whether a majority of the servers agrees on other contents than this member.

@@ -38,6 +38,9 @@ _DIVERGENCE_CHECK_INTERVAL = 60.0
 _STABLE_RUN_TIME = 30.0
 _CRASH_LIMIT = 3
 _STALL_TIMEOUT = 20.0
+_SLOW_WRITE_TIME = 0.2
+_SLOW_WRITE_COUNT = 3
+_YIELD_INTERVAL = 30.0
 
 
 class DiskReport(msgspec.Struct, frozen=True):
@@ -76,12 +79,18 @@ class EtcdMember:
         self._gateway = EtcdGateway(servers, server_directory.create_peer_client_context())
         self._cluster = EtcdCluster(self._gateway, self._index)
         self._crash_count = 0
+        self._slow_write_count = 0
         self._marker_lock = asyncio.Lock()
         data_directory.mkdir(parents=True, exist_ok=True)
         server_name = f"server {self._index} of cluster {server_directory.config.cluster_id}"
         self._marker = disk_identity.inspect_disk(data_directory, server_name)
         self._peer_stamps = dict(self._marker.peer_stamps)
         disk_identity.write_marker(data_directory, self._marker)
+
+    @property
+    def has_slow_disk(self) -> bool:
+        """Such a member should not lead etcd, because every swap waits for the leader's disk."""
+        return self._slow_write_count >= _SLOW_WRITE_COUNT
 
     def set_servers(self, servers: Sequence[ServerAddress]) -> None:
         """Use new addresses for the same number of servers."""
@@ -246,7 +255,8 @@ class EtcdMember:
 
     async def _monitor_member(self) -> None:
         """Complete the founding or joining. Return if the member is stuck or has diverged."""
-        deadline = time.monotonic() + _STALL_TIMEOUT
+        join_timeout = self._cluster.join_timeout if self._marker.state == "joining" else 0.0
+        deadline = time.monotonic() + _STALL_TIMEOUT + join_timeout
         next_check_at = 0.0
         while True:
             try:
@@ -275,22 +285,29 @@ class EtcdMember:
                 await asyncio.sleep(_POLL_INTERVAL)
 
     async def _watch_peers(self) -> None:
-        """Remember the peers' stamps and keep etcd under its quota, until a fault is found."""
+        """Remember the peers' stamps and do etcd's maintenance, until a fault is found."""
+        next_yield_at = 0.0
         while not self._marker.fault:
             await asyncio.sleep(_MONITOR_INTERVAL)
             await self._collect_reports()
             with contextlib.suppress(EtcdError):
                 await self._cluster.reclaim_space()
+                if self.has_slow_disk and time.monotonic() >= next_yield_at:
+                    has_yielded = await self._cluster.yield_leadership()
+                    next_yield_at = time.monotonic() + _YIELD_INTERVAL * has_yielded
 
     async def _refresh_marker(self) -> None:
         """Make every copy of the marker out of date as soon as etcd has written after it."""
         while not self._marker.fault:
             await asyncio.sleep(_MARKER_INTERVAL)
+            started_at = time.monotonic()
             watermark = await asyncio.to_thread(
                 etcd_wal.advance_watermark, self._wal_directory, self._marker.watermark
             )
             if watermark != self._marker.watermark:
                 await self._update_marker(watermark=watermark)
+                is_slow = time.monotonic() - started_at > _SLOW_WRITE_TIME
+                self._slow_write_count = self._slow_write_count + 1 if is_slow else 0
 
     async def _collect_reports(self) -> Mapping[int, DiskReport]:
         reports = await self._query_peers()
@@ -331,7 +348,8 @@ class EtcdMember:
 
     def _set_problem(self, problem: str) -> None:
         if problem != self.problem:
-            logger.info("etcd member: %s", problem)
+            level = logging.WARNING if self._marker.state == "member" else logging.INFO
+            logger.log(level, "etcd member: %s", problem)
         self.problem = problem
 
 

@@ -1,0 +1,97 @@
+# Servers that lose their disks
+
+## The problem
+
+Raft assumes that a disk keeps what it has synced. In the prototype, one wiped or rolled-back disk of
+three lost an acknowledged write in 7 of 7 tries: stop B, commit on L and A, stop L, wipe A, start A and
+B. They elect a leader without the write, and when L returns the members diverge without an error.
+
+`test_the_same_schedule_loses_the_record_if_the_copy_votes` reproduces the loss by trusting the copy.
+`test_lost_disk_forms_no_quorum_with_a_stale_member` runs the same schedule with the protection on.
+
+The two possible mistakes cost differently. Missing a restore loses data. Taking a normal restart for a
+restore is harmless on one server, but a cause that hits all of them, such as a reboot, stops the cluster.
+
+## Telling a copy from the original
+
+These options were reasoned about; only the last was built.
+
+| Identity | Why not |
+|---|---|
+| Device and inode number | Device numbers change at a reboot. ext4 hands a deleted inode number out again. |
+| Change time of a fixed file | `chown -R`, which container platforms run at every mount, and a hard-link backup would condemn every disk at once. |
+| Creation time of a fixed file | `rsync` skips a file that has not changed, and `cp -a` over it keeps the inode. |
+| **A marker that is replaced as the WAL grows, and holds its own creation time** | Chosen. A new file has another creation time, and old content in the current file names an earlier one. |
+
+Python 3.11 has no `st_birthtime` on Linux, so the code calls `statx`. The remaining gap is an in-place
+overwrite from a copy taken after the marker's last write, which is 0.25 s at most. Closing it would put
+two more fsyncs on every commit.
+
+Peers remember each marker's write count, which catches block-level snapshots. It cannot replace the
+file identity: in the schedule above, B was down and remembers nothing. A restarting server asks a
+majority before it starts etcd. That costs no availability, as etcd needs the same majority.
+
+## Damage
+
+etcd treats a truncated or partly zeroed last WAL segment as a torn write, drops the rest, and starts.
+That is a rollback without any copy. So the marker records the length and CRC-32 of the segment's complete
+frames, after an fsync of our own. A power loss therefore never invalidates it.
+
+A crash loop is only a suspicion. A port in use, a full disk and a signal are recognized and never count.
+For anything else the data is discarded after three crashes, and only if the others commit without it;
+otherwise etcd is started again, so a cause that affects all servers destroys nothing.
+
+The first plan for silent damage to the database was `--experimental-initial-corrupt-check`. It ends
+whichever member starts later, healthy or not. Instead each member compares its keys at one revision with
+its peers', and gives way only to a majority.
+
+## Rejoining
+
+Prove a quorum through a peer, remove the old member, add a learner, promote it. 3.4.23 promotes a learner
+that has received nothing, so the supervisor compares revisions first, and the server is ready only after
+a write through its own member.
+
+**A trap in the standard procedure**, found by reading etcd's join code and not reproduced: a joining
+member takes the ID that the first peer to answer lists for its URL. A peer that missed the removal lists
+the old voter's ID, and the empty member then votes under it. Checking the peers first is a race. Instead
+the URL is unique for each disk, `https://INDEX.DISK_ID@HOST:PORT`, so a stale list does not match and
+etcd exits. The index also identifies a learner that never started, which has no name, even at an old
+address.
+
+**Does a smaller membership weaken the quorum?** With k of 2m+1 members removed, a record may be on fewer
+than m+1 machines. But only failed machines are removed, and they count as failed until they have applied
+the whole log. With k + f ≤ m failures in all, the m+1 or more that remain are a majority of the 2m+1-k
+voters, so Raft still has every record. Versions need a majority of the configured machines in any case.
+Two alternatives were rejected. Removing one member at a time lets a server that dies in mid-repair block
+the next. Adding the new voter before removing the old raises the quorum, and a crash in that window stops
+a cluster that has an intact majority.
+
+etcd admits one learner. Removing a learner is always safe, so a server that is kept waiting removes it.
+The first timeout was a flat 10 s, but a joining etcd waits 10 s for each paused peer, so two joiners of a
+large cluster could have removed each other for ever. The timeout now grows with the minority.
+
+A machine that was replaced and then resumed would have removed its successor's member, found in review.
+Membership changes now need disk reports from a majority, which peers send only to the current address.
+
+Time from the start of the wiped servers until all are ready, median / worst of 5, on the busy machine of
+[etcd.md](etcd.md): 1 of 3 in 0.57 / 0.62 s; 2 of 5 in 3.2 / 3.4 s; 4 of 9 in 6.1 / 7.9 s. The prototype
+took 3.5, 9.1 and 24.7 s with etcd's strict reconfiguration check, and 3.2 to 6.0 s for 2 of 5 without it.
+
+## Forming a cluster
+
+"Start as new when all peers are empty" deadlocks: the first server to start is no longer empty, and a slow
+one cannot tell itself from a wiped one. So every empty disk has a random ID. Server 0 records the IDs of
+all of them as the founders, after two equal rounds of reports, which prove that all were empty at one
+instant. A disk that finds its ID among any peer's founders starts as a founder, however late. A wiped disk
+has a new ID, and must join.
+
+## Random crashes
+
+A script killed random subsets of the supervisors during bootstrap, and wiped one of them.
+
+- **2 of 60 bootstraps of three servers never finished.** etcd creates its WAL before it saves the initial
+  membership. Killed in between, it restarts with no members and waits for ever. The window was assumed to
+  be too short to matter. Such a member has never voted, so its directory is now deleted and it starts
+  again. After that, 100 of 100 finished, the slowest in 2.7 s.
+- Under continuous swaps, 120 rounds of kills with wiped and restored disks lost no record: 55 lost disks
+  and 3,298 commits on three servers, 83 and 3,312 on five.

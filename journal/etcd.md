@@ -1,0 +1,112 @@
+# etcd as the commit log
+
+## The problem
+
+A commit is one compare-and-swap of (epoch, number, digest, coordinator), 10 to 100 times a second.
+It must be linearizable, and must work again within about a second of losing a minority, because no
+step may take over 2 s. [disk-loss.md](disk-loss.md) covers members that lose their disks.
+
+Figures marked *prototype* come from scripts written before the product. The others were measured
+with `tests/etcd_harness.py`: etcd 3.4.23 on loopback with mutual TLS, on a 32-core AMD EPYC virtual
+machine with a load average of 25 to 45 from other jobs. They are upper bounds, and differences under
+25% mean nothing.
+
+## Why etcd
+
+The Raft libraries on PyPI were read, not run. pysyncobj and raftos do not fsync their logs or votes.
+raftify can make itself leader without an election, and has no crash tests. Writing our own would put
+the least tested code under the strongest promise. etcd costs a second program, so a single server
+uses an embedded log behind the same interface, and one contract test runs against both.
+
+## Which client
+
+Prototype, swaps through a follower, p50/p99 in ms:
+
+| Members | JSON gateway on aiohttp | aetcd (gRPC) | etcd-client-py |
+|---|---|---|---|
+| 3 | 6.3/13.2 | 4.8/12.1 | 4.5/11.2 |
+| 9 | 8.5/21.1 | 6.9/19.0 | 6.6/26.3 |
+
+The gateway costs 1.5 ms. It was chosen because neither library's client does mutual TLS, each has one
+maintainer, and aiohttp is a dependency anyway.
+
+## No reads
+
+3.4.23 can return a stale linearizable read after a pause. In the prototype, 3 of 20 writes that timed
+out and then read as absent committed later. So `EtcdLog` has one operation: a transaction with a put
+in it, which etcd sends through the Raft log whichever branch it takes. A read is a swap of a record
+for itself. The range at the end of the same transaction is the result. An absent key stands for the
+initial record, so a new cluster needs no first write that could race.
+
+etcd's database has no checksums, so the value carries one. A member that returns a bad value counts
+as failed.
+
+## Failover
+
+A proposal that was forwarded to a dead leader is never answered; etcd's own timeout is about 6 s, and
+a paused member never answers at all (prototype). Options:
+
+| Option | Verdict |
+|---|---|
+| A 150 ms deadline, then the next member (the prototype) | A cluster whose commits take over 150 ms never commits. Four paused members of nine cost 600 ms more. |
+| Ask etcd to fail fast without a leader | Not built: a proposal that waits in a leaderless member is forwarded at the moment of the election, which beats polling. |
+| **Keep the attempt open, and every 100 ms resend to the same member and to the next** | Chosen. Slow commits still finish, within 1.5 s. |
+
+Resending is safe because records never repeat. Its price: a result other than `new` does not prove
+that the register never held `new`. The simulation applies swaps twice for that reason.
+
+The member that answered is preferred for 5 s, and then the local one is tried again.
+
+Heartbeat and election timeout of 50 and 500 ms stopped writes for at most 860 ms, and 30 and 300 ms
+for at most 681 ms (prototype). 40 and 400 ms leave more of the 2 s to the rest of the failover.
+
+| Median / worst, in ms | 3 members | 5 | 9 |
+|---|---|---|---|
+| Swap through the leader (p50 / p99 of 300) | 7.8 / 20 | 15.0 / 49 | 13.3 / 33 |
+| Swap through a follower (p50 / p99 of 300) | 9.3 / 28 | 16.3 / 81 | 14.3 / 42 |
+| First swap after killing the largest minority, with the leader (10 runs) | 635 / 764 | 555 / 664 | 447 / 647 |
+| The same, paused (10 runs) | 556 / 735 | 469 / 610 | 430 / 568 |
+| New cluster, until every member is ready (5 runs) | 404 / 522 | 832 / 1,123 | 1,468 / 1,904 |
+| All killed and restarted, until a swap (5 runs) | 451 / 662 | 559 / 686 | 1,106 / 1,251 |
+
+The embedded log takes 0.6 ms (p99 1.9 ms).
+
+## Leadership
+
+The coordinator pulls etcd's leadership to its own member. On loopback that gains 1.0 to 1.5 ms, which
+is inside the noise; between machines it saves one round trip per commit.
+
+That rule alone would pin the leadership to a coordinator with a slow disk, and every swap waits for
+the leader's disk. Swap latency cannot tell whose disk is slow. The supervisor's own fsyncs can: after
+three marker updates in a row of over 0.2 s, the member hands the leadership to the peer that commits
+first, at most once in 30 s.
+
+## Growth
+
+With defaults and 11 KB values, the 2 GiB quota filled in 72 minutes at 40 writes a second. Periodic
+compaction with one minute of retention and a snapshot every 2,000 entries held the database at 61 MiB
+(prototype). The product's record is under 100 bytes. The quota can still be reached after a clock jump
+stops the compactor, so the supervisor compacts, defragments and disarms. Any member disarms every
+NOSPACE alarm, because the member that raised one may be dead.
+
+## The embedded log
+
+Alternating between two slots survives a torn write, but damage to the newer slot then silently brings
+back the older record, and the two cases look the same. Writing the same record to two pages under one
+fsync has no such case: a power loss tears at most one sector, and later damage to one page leaves the
+other. The file is rewritten at start-up, because the last process may have died between the write and
+the fsync.
+
+## Versions
+
+Only 3.4.23 was available to run. The flags, the gateway's field names, the handling of peer URLs, the
+WAL's frame format and the error texts that the supervisor matches were checked against the source of
+3.6.14; the flags and error texts against 3.5.33 too. 3.7 removes
+`--experimental-peer-skip-client-san-verification`.
+
+## Mistakes
+
+- aiohttp's own total timeout left "exception was never retrieved" errors behind when it coincided with
+  the cancellation of a resent attempt. Calls now use `asyncio.timeout`, and abandoned ones are drained.
+- The first supervisor restarted etcd only when it exited. A member that hung stayed hung, and the
+  cluster ran without slack. It now commits a probe every 3 s.
