@@ -1,7 +1,9 @@
 """Managing clients and the tail on one server under load. Certificates last a few seconds."""
 
+import datetime
 import functools
 import json
+import shutil
 import time
 
 import numpy as np
@@ -19,8 +21,8 @@ from cutlayer.bench.monitor import export_counts
 from cutlayer.client.blocking import run_blocking
 from cutlayer.client.state import StateDirectory
 from cutlayer.protocol import operations
-from cutlayer.protocol.certificates import load_certificate
-from cutlayer.protocol.deployment import AdminConfig
+from cutlayer.protocol.certificates import encode_certificate, load_certificate, load_key
+from cutlayer.protocol.deployment import AdminConfig, AdminDirectory, ServerDirectory
 from cutlayer.protocol.errors import InvalidRequestError
 from cutlayer.server import backup as backup_module
 from cutlayer.server import initialize
@@ -209,6 +211,26 @@ def test_server_log_is_json_and_records_commands(cluster, client):
     assert any(record.get("client") == client.name and record["timestamp"] for record in records)
 
 
+def shorten_certificate(directory, authority, server_host=None):
+    key, lifetime = load_key(directory.key_file).public_key(), datetime.timedelta(days=1)
+    certificate = authority.issue_certificate("short-lived", key, lifetime, server_host)
+    directory.certificate_file.write_bytes(encode_certificate(certificate))
+
+
+def test_status_warns_before_server_and_admin_certificates_expire(cluster, tmp_path):
+    assert "expires on" not in run_command(cluster, "status")
+    admin = AdminDirectory(shutil.copytree(cluster.admin_directory, tmp_path / "admin"))
+    shorten_certificate(admin, admin.load_authority("admin"))
+    server = ServerDirectory(cluster.get_server_directory(0))
+    shorten_certificate(server, admin.load_authority("server"), "127.0.0.1")
+    cluster.kill(0)
+    cluster.start(0)
+    cluster.wait_until_healthy()
+    output = run_command(cluster, "status", "--admin", admin.path)
+    assert "a certificate of the admin expires on" in output
+    assert f"a certificate of server 0 ({cluster.addresses[0]}) expires on" in output
+
+
 def test_lost_recovery_raises_the_alarm_and_is_repeated(cluster, client, tmp_path):
     run_command(cluster, "backup", tmp_path / "backup")
     recover_cluster(cluster, tmp_path / "backup", tmp_path / "first")
@@ -222,6 +244,6 @@ def test_lost_recovery_raises_the_alarm_and_is_repeated(cluster, client, tmp_pat
     assert "ALARM" in run_command(cluster, "status", exit_code=1)
     assert cluster.admin.get_status().servers[0].report.has_alarm
     recover_cluster(cluster, tmp_path / "backup", tmp_path / "second")
-    result = client.train_step(*make_counting_batch())
+    result = client.train_step(*make_counting_batch(), timeout=30)
     assert (result.step_id, result.duplicate) == (1, False)
     assert result.version > seen_version

@@ -1,5 +1,6 @@
 """Restarting, replacing and recovering the servers of one replicated cluster, under load."""
 
+import asyncio
 import json
 import shutil
 
@@ -11,8 +12,11 @@ from cutlayer.bench.counting.tail import COUNTING_TASK_FILE
 from cutlayer.bench.monitor import export_counts
 from cutlayer.bench.ports import reserve_port_block
 from cutlayer.client.state import StateDirectory
-from cutlayer.protocol.deployment import AdminDirectory
+from cutlayer.commit.messages import Synced
+from cutlayer.protocol.deployment import AdminDirectory, ServerDirectory
 from cutlayer.protocol.records import ServerAddress
+from cutlayer.server.initialize import create_cluster_directory
+from cutlayer.server.peers import PeerNetwork
 from tests.operations.harness import (
     Load,
     get_client_status,
@@ -86,6 +90,30 @@ def test_server_is_replaced_at_a_new_address(cluster, port, tmp_path):
     run_command(cluster, "status", "--admin", other_admin)
     assert AdminDirectory(other_admin).config.servers[2] == address
     cluster.wait_until_healthy()
+
+
+async def test_peers_ignore_a_replaced_machine(tmp_path):
+    with reserve_port_block() as own, reserve_port_block() as old, reserve_port_block() as new:
+        old_servers, new_servers = (
+            [ServerAddress("127.0.0.1", port) for port in ports]
+            for ports in ((own, old), (own, new))
+        )
+        create_cluster_directory(tmp_path, old_servers)
+        receiver, old_machine, new_machine = networks = [
+            PeerNetwork(ServerDirectory(tmp_path / f"server-{index}"), servers)
+            for index, servers in ((0, new_servers), (1, old_servers), (1, new_servers))
+        ]
+        received = []
+        receiver.on_message = lambda sender, message: received.append(message.digest)
+        async with asyncio.timeout(60), asyncio.TaskGroup() as tasks:
+            running = [tasks.create_task(network.run("127.0.0.1")) for network in networks]
+            while len(received) < 50:
+                old_machine.send([0], Synced(b"old"))
+                new_machine.send([0], Synced(b"new"))
+                await asyncio.sleep(0.01)
+            for task in running:
+                task.cancel()
+    assert set(received) == {b"new"}
 
 
 def test_recovery_after_a_majority_of_the_disks_is_lost(cluster, tmp_path):
