@@ -139,7 +139,6 @@ def main(
     cpus, client_cpus = split_cpus(parse_cpu_list(server_cpus))
     peers = {f"gRPC, {count} threads": (cpus, [f"--threads={count}"]) for count in thread_counts}
     peers["gRPC, one core"] = (cpus[:1], [])
-    peers["gRPC, one core, our kernels"] = (cpus[:1], ["--generated-kernels"])
     results = defaultdict(list)
     context = multiprocessing.get_context("spawn")
     with (

@@ -17,7 +17,6 @@ from torch.nn import functional
 from cutlayer.protocol.deployment import ServerDirectory
 from cutlayer.protocol.runtime import tune_process
 from cutlayer.reference.model import build_tail
-from cutlayer.tail.kernels.layers import install_kernels
 
 SERVICE, METHOD = "tail.Tail", "Train"
 CHANNEL_OPTIONS = [
@@ -31,13 +30,10 @@ HANDLER_THREAD_COUNT = 4
 @click.command()
 @click.argument("server_directory", type=Path)
 @click.option("--threads", "thread_count", default=1, help="PyTorch's threads.")
-@click.option("--generated-kernels", is_flag=True, help="Use cutlayer's single-thread kernels.")
-def main(server_directory: Path, thread_count: int, generated_kernels: bool) -> None:
+def main(server_directory: Path, thread_count: int) -> None:
     """Serve on a free loopback port, and print that port."""
     tune_process()
     tail = build_tail()
-    if generated_kernels:
-        install_kernels(tail)
     optimizer = torch.optim.Adam(tail.parameters(), fused=True)
     # One compute thread orders the steps and keeps one OpenMP team.
     compute_thread = ThreadPoolExecutor(

@@ -21,8 +21,6 @@ from cutlayer.protocol.runtime import tune_process
 from cutlayer.protocol.task import REFERENCE_TASK_FILE, load_task
 from cutlayer.protocol.tensors import decode_batch, encode_batch, encode_tensor
 from cutlayer.reference.model import ACTIVATION_SHAPE, CLASS_COUNT, build_tail
-from cutlayer.tail.kernels.layers import install_kernels
-from cutlayer.tail.kernels.operations import multiply_matrices
 from cutlayer.tail.merge import create_merge_rule
 from cutlayer.tail.replica import Replica
 
@@ -76,15 +74,14 @@ def create_server_stages(row_count: int) -> dict[str, Callable[[], object]]:
 @click.option("--compile", "with_compile", is_flag=True, help="Add torch.compile; needs g++.")
 def main(row_count: int, round_count: int, with_compile: bool) -> None:
     tune_process()
-    matrix, fast_tail = torch.rand(192, 192), build_tail()
-    install_kernels(fast_tail)
-    product_count = round(row_count * FLOPS_PER_SAMPLE / (2 * 192**3))
+    # A 1x1 convolution is oneDNN's matrix product. These operands fit in the L2 cache.
+    image, weight = torch.rand(2, 12, 12, 192).permute(0, 3, 1, 2), torch.rand(192, 192, 1, 1)
+    product_count = round(row_count * FLOPS_PER_SAMPLE / (2 * 192 * image.numel()))
     variants = {
-        "roofline": lambda: [multiply_matrices(matrix, matrix).shape for _ in range(product_count)],
+        "roofline": lambda: [torch.conv2d(image, weight).shape for _ in range(product_count)],
         "PyTorch": create_pass(build_tail(), row_count),
         "channels-last": create_pass(build_tail().to(memory_format=torch.channels_last), row_count),
         "bfloat16 autocast": create_pass(build_tail(), row_count, bfloat16=True),
-        "generated kernels": create_pass(fast_tail, row_count),
     }
     if with_compile:
         variants["torch.compile"] = create_pass(torch.compile(build_tail()), row_count)

@@ -34,7 +34,6 @@ class TaskSettings(Settings, frozen=True):
     max_activation: Limit = 1e6
     max_label_values: PositiveInt = 4096
     balance_labels: bool = True
-    generated_kernels: bool = True
     class_names: tuple[str, ...] = ()
 
     def __post_init__(self) -> None:
@@ -53,6 +52,9 @@ class ClinicSettings(Settings, frozen=True):
 
     head: str = "reference"
     image_size: Annotated[int, Meta(gt=0, le=2048)] = 64
+    # "fixed" uses pixel_mean and pixel_std and keeps absolute brightness; choose it only if that is
+    # diagnostic. With uneven exposure it lost 18 points (journal/clinic-input.md).
+    normalization: Literal["per_image", "fixed"] = "per_image"
     pixel_mean: Annotated[float, Meta(ge=0, le=1)] = 0.5
     pixel_std: PositiveFloat = 0.25
     head_learning_rate_scale: PositiveFloat = 1.0

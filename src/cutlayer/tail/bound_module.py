@@ -10,8 +10,6 @@ from torch import Tensor, nn
 from torch.nn.modules.batchnorm import _BatchNorm, _NormBase
 
 from cutlayer.protocol.task import Task
-from cutlayer.tail.kernels import codegen
-from cutlayer.tail.kernels.layers import install_kernels
 from cutlayer.tail.model import FlatArray, Layout, build_tail
 
 # The most that one batch may change running statistics (journal/merge-rule.md).
@@ -30,8 +28,6 @@ class BoundModule:
         self.layout = layout = Layout(self.module)
         self.flat = torch.tensor(layout.flatten_state(self.module.state_dict()), device=device)
         self.module.to(device).train()
-        if task.task.generated_kernels and device.type == "cpu" and codegen.is_supported():
-            install_kernels(self.module)
         self.parameters = [self.module.get_parameter(entry.names[0]) for entry in layout.parameters]
         self.buffers = self.flat[layout.buffer_span]
         self._buffer_views: list[tuple[nn.Module, str, Tensor]] = []

@@ -3,9 +3,7 @@
 import math
 
 import torch
-from torch import Tensor
 
-from cutlayer.tail.kernels import codegen, layers, operations
 from cutlayer.tail.model import FlatArray
 
 COEFFICIENTS = (3.4445, -4.775, 2.0315)
@@ -23,20 +21,14 @@ def orthogonalize(matrix: FlatArray) -> FlatArray:
         return orthogonalize(matrix.T).T
     linear, cubic, quintic = COEFFICIENTS
     wide = torch.from_numpy(matrix)
-    gram = _multiply(wide, wide.T)
+    gram = wide @ wide.T
     norm = math.sqrt(gram.trace().item()) + 1e-12
     gram /= norm * norm
     transform = torch.eye(len(gram)) * (ROOT_MEAN_SQUARE * math.sqrt(matrix.shape[1]) / norm)
     for iteration in range(ITERATION_COUNT):
-        factor = _multiply(gram, gram).mul_(quintic).add_(gram, alpha=cubic)
+        factor = torch.addmm(gram, gram, gram, beta=cubic, alpha=quintic)
         factor.diagonal().add_(linear)
-        transform = _multiply(factor, transform)
+        transform = factor @ transform
         if iteration < ITERATION_COUNT - 1:
-            gram = _multiply(_multiply(factor, gram), factor)
-    return _multiply(transform, wide).numpy()
-
-
-def _multiply(left: Tensor, right: Tensor) -> Tensor:
-    if codegen.is_supported() and right.nbytes <= layers.MAX_WEIGHT_BYTES:
-        return operations.multiply_matrices(left, right)
-    return left @ right
+            gram = factor @ gram @ factor
+    return (transform @ wide).numpy()
