@@ -1,0 +1,131 @@
+"""Real NodeCaches with real files, on fake nodes that commit instantly."""
+
+import asyncio
+from types import SimpleNamespace
+
+import msgspec
+from msgspec.structs import replace
+
+from cutlayer.commit.registry import RegistryChanges
+from cutlayer.commit.version import Version, apply_changes
+from cutlayer.protocol.cache_records import CacheCommand, ErasureReport
+from cutlayer.protocol.errors import UnavailableError
+from cutlayer.protocol.records import ClientRecord, Identity, ServerAddress
+from cutlayer.replay.admission import NewBlock
+from cutlayer.replay.quota import EMPTY_ENTRY, update_cache
+from cutlayer.server.cache_messages import CacheUpdate, NodeInstruction
+from cutlayer.server.cache_node import NodeCache
+from cutlayer.server.control_api import ControlApi
+from cutlayer.server.worker_messages import ControlRequest, Failed
+
+ROW_SIZE = 100
+
+
+async def wait_until(condition):
+    async with asyncio.timeout(30):
+        while not condition():
+            await asyncio.sleep(0.01)
+
+
+class FakeNode:
+    """It is also its own driver, peer network and worker channel."""
+
+    def __init__(self, cluster, index):
+        self.cluster = cluster
+        self.index = index
+        self.data_directory = cluster.directory / str(index)
+        self.directory = SimpleNamespace(task=SimpleNamespace(replay=cluster.settings))
+        self.driver = self.peers = self.channel = self
+        self.machine = SimpleNamespace(election=SimpleNamespace(connected=range(9)))
+        self.pool = SimpleNamespace(workers={0: self})
+        self.version = cluster.version
+        self.is_connected = self.answers_peers = True
+        self.start()
+
+    def start(self):
+        self.api, self.gauges, self.version_listeners, self.worker_view = ControlApi(), {}, [], {}
+        self.cache = NodeCache(self)
+        self.task = asyncio.create_task(self.cache.run())
+
+    def restart(self):
+        self.task.cancel()
+        self.start()
+
+    def publish(self):
+        if self.is_connected:
+            previous, self.version = self.version, self.cluster.version
+            for listener in self.version_listeners:
+                listener(previous, self.version)
+
+    async def read(self):
+        if not self.is_connected:
+            raise UnavailableError("no majority")
+        self.publish()
+
+    async def submit(self, command):
+        await self.read()
+        self.cluster.commit(command)
+
+    def register(self, method, handler):
+        self.handler = handler
+
+    async def call(self, index, method, payload, timeout):
+        peer = self.cluster.nodes[index]
+        if not (self.is_connected and peer.is_connected and peer.answers_peers):
+            raise UnavailableError("unreachable")
+        self.cluster.call_count += 1
+        return await peer.handler(self.index, payload)
+
+    def send(self, message):
+        instruction = msgspec.msgpack.decode(message.payload, type=NodeInstruction)
+        if isinstance(instruction, CacheUpdate):
+            self.worker_view |= instruction.clients
+
+    def add_block(self, client, step_id=1, row_count=4):
+        block = NewBlock(client, step_id, row_count, bytes(row_count * ROW_SIZE))
+        self.on_cache_message(self, msgspec.msgpack.encode(block))
+
+    def count_readable_blocks(self, client):
+        view = self.worker_view.get(client)
+        return len(view.readable_blocks) if view else 0
+
+    def list_files(self, kind="*"):
+        return sorted(self.data_directory.glob(f"cache/{kind}/*"))
+
+    async def send_admin_request(self, operation, name):
+        body = msgspec.json.encode({"name": name})
+        request = ControlRequest(1, Identity("admin"), "POST", f"/v1/admin/{operation}", body)
+        reply = await self.api.answer(request)
+        if isinstance(reply, Failed):
+            raise reply.error.to_error()
+        return msgspec.json.decode(reply.body, type=ErasureReport)
+
+
+class FakeCluster:
+    def __init__(self, directory, server_count, settings, client_names):
+        self.directory = directory
+        self.settings = settings
+        self.call_count = 0
+        servers = tuple(ServerAddress("host", port) for port in range(server_count))
+        clients = {name: ClientRecord("active", "", 0.0) for name in client_names}
+        self.version = Version(0, b"", {}, servers, clients=clients)
+        self.nodes = [FakeNode(self, index) for index in range(server_count)]
+
+    def commit(self, command):
+        version, registry = self.version, RegistryChanges(self.version)
+        commands = [command] if isinstance(command, CacheCommand) else []
+        if not commands:
+            registry.apply(command)
+        clients = apply_changes(version.clients, registry.clients)
+        changes = update_cache(self.settings, version.cache, clients, commands)
+        cache = apply_changes(version.cache, changes)
+        self.version = replace(version, number=version.number + 1, clients=clients, cache=cache)
+        for node in self.nodes:
+            node.publish()
+
+    def get_blocks(self, client):
+        return self.version.cache.get(client, EMPTY_ENTRY).blocks
+
+    async def wait_until_readable(self, client, block_count=1):
+        nodes = [node for node in self.nodes if node.is_connected]
+        await wait_until(lambda: all(n.count_readable_blocks(client) == block_count for n in nodes))
