@@ -34,6 +34,7 @@ class Holding:
 
     keys: dict[str, SharedKey] = field(default_factory=dict)
     stored_ids: set[str] = field(default_factory=set)
+    byte_count: int = 0
 
 
 class LocalCache:
@@ -52,6 +53,7 @@ class LocalCache:
         self.changed_clients: set[str] = set()
         self._server_index = server_index
         self._current_until = 0.0
+        self._incomplete_clients: set[str] = set()
         self._unlisted_since: dict[str, float] = {}
         self._disk_thread = ThreadPoolExecutor(1, "cache-disk")
         self.blocks.prepare_directory()
@@ -70,6 +72,7 @@ class LocalCache:
             for client, block in self.list_blocks():
                 if block.block_id in self._initial_block_ids:
                     self.holdings[client].stored_ids.add(block.block_id)
+                    self.changed_clients.add(client)
             self._initial_block_ids.clear()
 
     def has_left(self, client: str) -> bool:
@@ -93,12 +96,26 @@ class LocalCache:
     def is_stored(self, client: str, item_id: str) -> bool:
         return item_id in self.holdings[client].stored_ids
 
-    def count_stored_bytes(self) -> int:
-        return sum(
-            block.byte_count
-            for client, block in self.list_blocks()
-            if self.is_stored(client, block.block_id)
-        )
+    def list_incomplete_blocks(self) -> list[tuple[str, BlockRef]]:
+        """Return the blocks of the clients that lacked a key, share or block when last reviewed."""
+        clients = self._incomplete_clients
+        return [(client, block) for client in clients for block in self.get_blocks(client)]
+
+    def review_changed_clients(self) -> set[str]:
+        """Empty and return `changed_clients`, so that no periodic pass need scan every block."""
+        clients, self.changed_clients = self.changed_clients, set()
+        for client in clients:
+            holding, blocks = self.holdings[client], self.get_blocks(client)
+            holding.byte_count = sum(
+                block.byte_count for block in blocks if block.block_id in holding.stored_ids
+            )
+            self._incomplete_clients.discard(client)
+            for block in blocks:
+                if block.key_id not in holding.keys or not holding.stored_ids.issuperset(
+                    (block.key_id, block.block_id)
+                ):
+                    self._incomplete_clients.add(client)
+        return clients
 
     def add_key(self, client: str, key: SharedKey) -> None:
         """Hold a key in memory."""
@@ -118,6 +135,7 @@ class LocalCache:
         if key.key_id not in holding.stored_ids:
             await self._run_on_disk_thread(lambda: self.shares.write_share(client, key))
             holding.stored_ids.add(key.key_id)
+            self.changed_clients.add(client)
 
     async def store_block(self, client: str, block: BlockRef, content: bytes) -> None:
         """Fsync a block."""

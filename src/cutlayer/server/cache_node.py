@@ -126,15 +126,14 @@ class NodeCache:
         self._absent_clients = absent
         self._send_changes()
         self._node.gauges.update(
-            cache_bytes=local.count_stored_bytes(),
+            cache_bytes=sum(holding.byte_count for holding in local.holdings.values()),
             cache_keys=sum(len(holding.keys) for holding in local.holdings.values()),
             cache_queued_bytes=self._replicator.queue.byte_count,
         )
 
     def _send_changes(self) -> None:
-        if clients := self._local.changed_clients:
+        if clients := self._local.review_changed_clients():
             self._send_instruction(self._build_update(clients), self._node.pool.workers.values())
-            clients.clear()
 
     def _send_instruction(self, message: NodeInstruction, workers: Iterable[WorkerHandle]) -> None:
         encoded = CacheMessage(msgspec.msgpack.encode(message))

@@ -37,12 +37,12 @@ class Repairer:
             return
         owners = {
             block.key_id: client
-            for client, block in local.list_blocks()
+            for client, block in local.list_incomplete_blocks()
             if not local.get_key(client, block.key_id)
         }
         if owners:
             await self._rebuild_keys(owners)
-        for client, block in local.list_blocks():
+        for client, block in local.list_incomplete_blocks():
             key = local.get_key(client, block.key_id)
             if key and not local.is_stored(client, block.key_id):
                 await local.store_key(client, key)
@@ -52,7 +52,7 @@ class Repairer:
         local = self._local
         missing = [
             (client, block)
-            for client, block in local.list_blocks()
+            for client, block in local.list_incomplete_blocks()
             if not local.is_stored(client, block.block_id)
         ]
         previous_ids = self._missing_block_ids
@@ -89,7 +89,7 @@ class Repairer:
                     await asyncio.sleep(0)  # Combining takes up to 3 ms.
         if len(replies) == server_count:
             lost = defaultdict(list)
-            for client, block in self._local.list_blocks():
+            for client, block in self._local.list_incomplete_blocks():
                 if block.key_id in missing:
                     lost[client].append(block.block_id)
             await asyncio.gather(*(self._unlist_blocks(*item) for item in lost.items()))
