@@ -14,7 +14,7 @@ BLOCK_ROW_COUNT = 32
 REFRESH_PROBABILITY = 0.05
 NEWCOMER_SAMPLE_COUNT = 512
 """Up to this many samples a client's rows are all admitted, because its head changes fast."""
-RARE_PREVALENCE = 1 / BLOCK_ROW_COUNT
+RARE_PREVALENCE = 1 / 16
 _RARE_ROWS_PER_FINDING = 2
 _MIN_REFRESH_ROW_COUNT = 8
 _DISCARD_SECONDS = 300.0
