@@ -14,6 +14,7 @@ import shutil
 import tempfile
 import time
 from collections.abc import Iterable
+from functools import partial
 from pathlib import Path
 
 import click
@@ -32,17 +33,18 @@ from cutlayer.protocol.cache_records import ErasureReport
 ROW_COUNT = 32
 SHARE_SIZE = 16
 MAX_SHARE_FILE_SIZE = 64
+ZERO_CHUNK = bytes(2**20)
 
 Disk = dict[Path, bytes]
 
 
 def read_disk(*directories: Path) -> Disk:
+    """Return every file's content, less the zeros that etcd preallocates."""
     disk = {}
     for path in itertools.chain(*(directory.rglob("*") for directory in directories)):
-        with contextlib.suppress(OSError):
-            disk[path] = path.read_bytes()
-            if len(disk[path]) > 2**24:
-                disk[path] = disk[path].rstrip(b"\0")  # etcd preallocates its log.
+        with contextlib.suppress(FileNotFoundError, IsADirectoryError), path.open("rb") as file:
+            chunks = iter(partial(file.read, len(ZERO_CHUNK)), b"")
+            disk[path] = b"".join(chunk for chunk in chunks if chunk != ZERO_CHUNK)
     return disk
 
 

@@ -94,7 +94,7 @@ class FakeNode:
 
     async def send_admin_request(self, operation, name):
         body = msgspec.json.encode({"name": name})
-        request = ControlRequest(1, Identity("admin"), "POST", f"/v1/admin/{operation}", body)
+        request = ControlRequest(1, Identity("admin"), "POST", f"/v1/admin/{operation}", body, "")
         reply = await self.api.answer(request)
         if isinstance(reply, Failed):
             raise reply.error.to_error()

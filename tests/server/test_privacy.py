@@ -13,7 +13,7 @@ from click.testing import CliRunner
 from PIL import Image
 
 from benchmarks.erasure import read_disk
-from cutlayer.bench.cluster import wait_until
+from cutlayer.bench.cluster import LocalCluster, wait_until
 from cutlayer.cli.main import main
 from tests.scan_files import write_dicom
 from tests.server.raw_http import send_request
@@ -46,6 +46,13 @@ class Recorder:
 
     def find_markers(self, content):
         return {marker for marker in self.markers if len(set(marker)) > 4 and marker in content}
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    """Not the shared cluster, whose files would take long to search."""
+    with LocalCluster(tmp_path_factory.mktemp("privacy")) as local_cluster:
+        yield local_cluster
 
 
 @pytest.fixture
