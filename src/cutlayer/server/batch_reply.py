@@ -10,6 +10,9 @@ from cutlayer.protocol import api
 from cutlayer.protocol.api import FrameKind
 from cutlayer.protocol.errors import CutlayerError, ErrorReply
 
+CHUNK_BYTES = 1 << 18
+"""Encrypting and copying a reply in pieces of this size keeps them in the core's cache."""
+
 
 def create_error_response(request: web.BaseRequest, error: CutlayerError) -> web.Response:
     response = web.Response(
@@ -79,10 +82,12 @@ class StreamReply(PlainReply):
             if self._is_finished:
                 return
             self._is_finished = kind in (FrameKind.RESULT, FrameKind.ERROR)
-            frame = api.FRAME_HEADER.pack(kind, len(payload)) + payload
+            start = api.FRAME_HEADER.pack(kind, len(payload)) + payload[:CHUNK_BYTES]
             with contextlib.suppress(OSError):
                 await self._response.prepare(self._request)
                 if self._is_finished:
-                    await self._response.write_eof(frame)
-                else:
-                    await self._response.write(frame)
+                    await self._response.write_eof(start + payload[CHUNK_BYTES:])
+                    return
+                await self._response.write(start)
+                for offset in range(CHUNK_BYTES, len(payload), CHUNK_BYTES):
+                    await self._response.write(memoryview(payload)[offset : offset + CHUNK_BYTES])

@@ -129,7 +129,7 @@ class Node:
                 if self._etcd:
                     tasks.create_task(self.peers.run(self._listen_host))
                     tasks.create_task(self._etcd[0].run())
-                    tasks.create_task(self._keep_etcd_leadership(self._etcd[1]))
+                    tasks.create_task(self._keep_etcd_leadership(*self._etcd))
         finally:
             listener.close()
             await self._log.close()
@@ -205,11 +205,11 @@ class Node:
             await asyncio.sleep(GAUGE_SECONDS)
             router.decay(time.monotonic() - started_at, self.peers.sent_bytes - sent_bytes)
 
-    async def _keep_etcd_leadership(self, log: EtcdLog) -> None:
+    async def _keep_etcd_leadership(self, member: EtcdMember, log: EtcdLog) -> None:
         """A swap takes one round trip fewer when the coordinator's member leads etcd."""
         while True:
             await asyncio.sleep(LEADER_CHECK_SECONDS)
-            if self.driver.machine.election.coordinator == self.index:
+            if self.driver.machine.election.coordinator == self.index and not member.has_slow_disk:
                 await log.prefer_local_leader()
 
     async def _query_disk_reports(self) -> dict[int, DiskReport]:

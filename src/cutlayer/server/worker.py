@@ -33,7 +33,6 @@ FIRST_REQUEST_SECONDS = 30.0
 IDLE_SECONDS = 3600.0
 SEND_STALL_SECONDS = 30.0
 READ_BUFFER_BYTES = 1 << 20
-NICENESS = 4
 
 logger = logging.getLogger("cutlayer.server.worker")
 
@@ -136,8 +135,6 @@ def main() -> None:
     signal.signal(signal.SIGTERM, signal.SIG_IGN)
     configure_logging(f"worker-{os.getpid()}")
     tune_process()
-    # Every step waits for the node and etcd, so they get a busy machine's cores first.
-    os.nice(NICENESS)
     uvloop.run(_run_worker(msgspec.json.decode(sys.argv[1], type=WorkerOptions)))
 
 
