@@ -167,10 +167,16 @@ class FaultInjector:
         self._undo_later(setattr, server, "write_seconds", normal_seconds)
 
     def race_commit_with_disk_loss(self, _server):
-        """Hold a coordinator's swap back, and destroy a disk that has acknowledged its version."""
+        """Leave a version on a bare majority, hold its swap back, and destroy one of its copies."""
+        world = self._world
+        coordinator = world.servers[world.log.record.coordinator]
+        peers = [server.index for server in world.servers if server is not coordinator]
+        self._cut(
+            {(coordinator.index, peer) for peer in self._random.sample(peers, len(peers) // 2)}
+        )
 
         def hold_swap_and_lose_disk(server):
-            self.isolate_from_log(self._world.servers[self._world.log.record.coordinator])
+            self.isolate_from_log(coordinator)
             self.lose_disk(server)
 
         self._set_trigger(messages.Synced, hold_swap_and_lose_disk)
