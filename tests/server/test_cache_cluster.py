@@ -9,9 +9,11 @@ import itertools
 import pytest
 import safetensors.torch
 import torch
+from click.testing import CliRunner
 
 from cutlayer import Client
 from cutlayer.bench.cluster import LocalCluster, wait_until
+from cutlayer.cli.main import main
 from cutlayer.replay.owned_files import get_owner_tag
 
 FEATURE_COUNT = 16
@@ -74,6 +76,12 @@ class Network:
             self.train(self.busy, 128)
         return not torch.equal(self.export_weights()[:, feature], before)
 
+    def run_admin_command(self, *arguments):
+        result = CliRunner().invoke(
+            main, [*arguments, "--admin", str(self.cluster.admin_directory)]
+        )
+        assert result.exit_code == 0, result.output
+
     def export_weights(self):
         return safetensors.torch.load(self.cluster.admin.export())["weight"]
 
@@ -119,8 +127,12 @@ def test_batches_of_1_and_of_200_get_the_same_quota(network):
         network.wait_for_rows(client, row_count)
 
 
-def test_absent_client_is_replayed_until_it_leaves(network):
+def test_absent_client_is_replayed_unless_it_is_suspended_or_has_left(network):
     client = network.add_absent_client()
+    wait_until(lambda: network.is_replayed(client.feature))
+    network.run_admin_command("suspend", client.name)
+    wait_until(lambda: not network.is_replayed(client.feature))
+    network.run_admin_command("resume", client.name)
     wait_until(lambda: network.is_replayed(client.feature))
     client.leave()
     wait_until(lambda: not client.leave().pending_servers)

@@ -1,0 +1,71 @@
+# Erasure
+
+## Problem
+
+A clinic's cached activations must be gone within 10 minutes of its request, while a server may be
+off for a week. Deleting files cannot do that. A key on each server's disk cannot either. So blocks
+are encrypted, and each server stores one Shamir share of the key, with a majority as the threshold.
+
+## Who creates a key
+
+Two servers can admit a client's first rows at the same time.
+
+| Option | Verdict |
+|---|---|
+| Commit the key's ID first; the loser drops its block | One more commit, a lost block, and a special case when a key is lost |
+| One key per block | No race, but four times the shares, and a share to fsync and destroy with every block. Rebuilding a key takes 1.3 to 2.5 ms on 9 servers. |
+| **Each block names its key; a server reuses the client's newest or creates one** | A race makes two valid keys, and one expires with its blocks. A lost key is simply replaced. |
+
+The key travels with each block, so a server that stores a block needs no other message.
+
+## Reissuing a share
+
+Splitting the key again gives a new polynomial, whose shares do not combine with the old ones. All
+servers would have to switch together, or keep generations, and a crash in between could leave no
+majority of either. pycryptodome has no call that evaluates the old polynomial at another point, but
+`combine` evaluates it at 0, and subtraction in GF(2^128) is XOR. Passing `(x_i XOR x_j, y_i)`
+returns share j. So a share never changes: after each of three disks is lost in turn, the files are
+identical (`test_successive_disk_losses_keep_the_same_shares`).
+
+A server asks each peer once for all the keys that it lacks. After a restart of 3 servers with 1,000
+clients, all keys were back before the workers had started.
+
+## When a leave is confirmed
+
+With N servers and a threshold of `N // 2 + 1`, the same number of erasures leaves fewer than the
+threshold, for even N too. For even N one erasure fewer would do, but a leave needs a majority to
+commit anyway.
+
+Confirmations are commands in the version, not replies to a call. So `audit` can answer on any
+server, years later, and the server that took the request may crash without losing anything.
+
+A confirmation is only true if nothing is written after it. All writes and deletions run on one
+thread in the order in which the event loop decided them, and a write is refused after the
+tombstone. A restarted server may have an older version, so it writes nothing until a fresh read of
+the commit log. Files are named by a hash of their owner, so an erasure also finds blocks and shares
+that were never listed.
+
+Shares are not written by the usual temporary file and rename, since a crash would leave a copy
+under a name that no erasure looks for. They carry a checksum instead.
+
+## How long a server without a majority keeps its keys
+
+Dropping at once would force a rebuild after every brief outage, and would lose the one copy that
+can reissue a share when a key has only a bare majority of them. 45 s is inside T10's 60 s. Measured
+on 3 servers: 41 s after the other two were killed.
+
+## The cost in availability
+
+A block that was listed while a minority was off has shares on a bare majority until that minority
+returns. If one of those disks is lost before then, and the others restart or go 45 s without a
+majority, the key is gone. That takes more than a minority failing at once, and it is the same
+arithmetic that makes erasure work.
+
+## Checking the checks
+
+| Planted bug | Result |
+|---|---|
+| Shares unlinked without the overwrite | `benchmarks.erasure` recovers 32 of 32 rows through its hard links |
+| A leave confirmed by 2 of 4 servers | `test_leave_on_four_servers_needs_three_erasures` fails |
+| A block listed after 2 of 5 fsyncs | `test_block_is_listed_only_after_a_majority_has_stored_it` fails |
+| A key declared lost before every server answered | `test_block_is_unlisted_only_when_every_server_lacks_it` fails |

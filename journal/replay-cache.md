@@ -1,0 +1,99 @@
+# The replay cache
+
+Timings are from a 32-core AMD EPYC virtual machine with a load average of 30 to 50.
+
+## Problem
+
+A tail that only sees the clients that are online forgets the others. Keeping every activation would
+take over 1 TB, and an absent client's rows cannot be replaced.
+
+## What to store
+
+Prototype results: a simulation on Fashion-MNIST in which 24 clients go absent and 32 join with 3 of
+the 10 classes.
+
+| Policy | Points lost: mean, worst client |
+|---|---|
+| No cache | 64.8, 86.4 |
+| One FIFO for all clients | 65.8, 87.6 |
+| Recent rows per client, labels only | 4.3, 8.5 |
+| Unbounded, labels only | 1.5, 3.8 |
+| **128 rows per client, CutMix views with stored outputs** | **-0.1, 0.8** |
+
+Replaying only absent clients lost 61 points before absence was detected, and computing the views
+2,000 steps after the client had gone lost 51 for good. So all clients are replayed, and a block's
+teacher outputs are computed when it closes, not when its turn on the network comes.
+
+## Admission by row, not by batch
+
+The prototype admitted whole batches of 32 as blocks. With batches of 1 that gives blocks without a
+CutMix partner, and with 200 one batch replaces the whole quota. Workers now sample rows into a
+buffer per client. Batches of 1, 7, 32 and 200 all fill in 128 rows and refresh 26 to 35 blocks per
+20,000 rows (`tests/replay/test_admission.py`).
+
+A client that stops after three rows must still be cached, so a partial block closes when its client
+is idle. With a fixed timeout, a slow client with batches of 1 would make 128 blocks of one row. The
+timeout is therefore 1 s plus 1 s per listed block, and a client at its quota needs 8 rows.
+
+## Rare positives
+
+14 findings with prevalences from 0.2 to 18%, 5,800 steps of 32 through the real collector, two
+seeds. The figures are the share of steps at which the cache lacked a positive.
+
+| Rule | The rarest finding | Any finding |
+|---|---|---|
+| Uniform rows | 66%, 76% | 100%, 99.7% |
+| Latest 2 positives in every block, for prevalence up to 1/32 | 0, 0 | 0.2%, 0.7% |
+| **The same up to 1/16** | **0, 0** | **0, 0** |
+
+1/32 was a wrong guess: a finding just above it is left to chance, and about 112 rows miss it 3% of
+the time. The cost is oversampling: the 0.2% finding is 6.3% of the cached rows. That does not
+change the distillation targets, but it does bias the label term toward positives.
+
+Not built: a higher admission probability for rare rows, which leaves a chance of a miss; and never
+evicting the only block with a finding, which with 14 findings and 4 blocks would pin stale blocks.
+
+## Eviction to the row
+
+When the budget binds, the quota is rarely a multiple of 32. Evicting whole blocks would leave a
+client with 32 rows of a quota of 59, and with none of a quota of 31; the simulated year reports
+that as a planted bug. Rewriting blocks would need every key and a copy to every server at each join.
+
+Instead each row is encrypted by itself, a version lists a prefix of a block, and servers truncate
+the file. A view needs its partner, so partners are not random as in the prototype: one view uses
+the previous row, and three use rows of the same group of 8. Every prefix then has a view for each
+row, and most have all four. The simulated year uses 98% of the budget on its last day.
+
+## No plaintext arena
+
+The alternative was a decrypted copy of the cache in shared memory: as much RAM as the budget, and
+one more place to erase. Workers instead read and decrypt the two rows of each view from the page
+cache. Warm, a row costs 5.6 µs to read and 2.2 µs to decrypt, and 32 views cost about 2 ms in all,
+of which mixing is 0.6 ms. An arena would save about a quarter, which is 0.13 ms a live batch.
+
+| Change | By itself |
+|---|---|
+| Dequantize with torch's in-place operations instead of numpy's | 210 to 96 µs per 32 rows. A draw, alternating: 2.55, 2.29, 2.73 ms before; 2.06, 2.03, 2.14 after. |
+| `torch.addcmul` for the same | 379 µs; rejected |
+| `os.pread` instead of a file object | 5.6 to 3.5 µs a row; not worth a second read path |
+
+## Bounded replication
+
+Every block goes to every server. At 40,000 samples/s a 5% admission is 33 MB/s into each, on links
+that the batches already fill. Each node paces its blocks to 1/N of the limit, so no server sends or
+receives more than the limit, with no coordination. The cost is that an idle server's part goes
+unused. The queue is in the node because a limit per worker would waste far more under uneven load.
+The node tells its workers what is queued, so they do not compute views that would be dropped.
+
+## Repair
+
+The first version scanned every listed block in each periodic pass, about 14 times a second, on the
+event loop that also commits. With 10,000 clients that is 40,000 blocks a scan. It now reviews only
+the clients that changed. This was changed on the estimate, not after a measurement.
+
+Verifying all blocks at a start would hold replay back for seconds while joiners train. Existing
+files are trusted instead: each row authenticates itself when it is read.
+
+A block is unlisted as lost only when every server has answered. Reading treats only a missing file
+and an I/O error as missing: the first version treated any `OSError` so, and a single server that
+ran out of descriptors would have unlisted rows that cannot be replaced.
