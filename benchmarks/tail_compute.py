@@ -74,11 +74,12 @@ def create_server_stages(row_count: int) -> dict[str, Callable[[], object]]:
 @click.option("--compile", "with_compile", is_flag=True, help="Add torch.compile; needs g++.")
 def main(row_count: int, round_count: int, with_compile: bool) -> None:
     tune_process()
-    # A 1x1 convolution is oneDNN's matrix product. These operands fit in the L2 cache.
-    image, weight = torch.rand(2, 12, 12, 192).permute(0, 3, 1, 2), torch.rand(192, 192, 1, 1)
-    product_count = round(row_count * FLOPS_PER_SAMPLE / (2 * 192 * image.numel()))
+    # The same number of operations as oneDNN matrix products whose operands fit in the L2 cache.
+    matrix = torch.rand(192, 192)
+    multiply = partial(torch.ops.mkldnn._linear_pointwise, matrix, matrix, None, "none", [], "")
+    product_count = round(row_count * FLOPS_PER_SAMPLE / (2 * 192**3))
     variants = {
-        "roofline": lambda: [torch.conv2d(image, weight).shape for _ in range(product_count)],
+        "roofline": lambda: [multiply().shape for _ in range(product_count)],
         "PyTorch": create_pass(build_tail(), row_count),
         "channels-last": create_pass(build_tail().to(memory_format=torch.channels_last), row_count),
         "bfloat16 autocast": create_pass(build_tail(), row_count, bfloat16=True),

@@ -3,6 +3,7 @@ import math
 import numpy as np
 import pytest
 import torch
+from msgspec.structs import replace
 from torch.nn import functional
 
 from cutlayer.protocol.errors import ConfigurationError, InvalidBatchError
@@ -171,3 +172,16 @@ def test_running_statistics_reach_a_distant_scale():
 def test_unavailable_device_is_a_configuration_error():
     with pytest.raises(ConfigurationError, match="device is 'cuda:99'"):
         Harness(create_task(), "cuda:99")
+
+
+@pytest.mark.parametrize("device", DEVICES)
+@pytest.mark.parametrize("tail", ["build_plain", "build_batch_norm"])
+def test_bfloat16_precision_approximates_float32(tail, device):
+    task, batch = create_task(tail), create_batch(32)
+    fast_task = replace(task, task=replace(task.task, precision="bfloat16"))
+    expected_output, _ = Harness(task).train(batch, create_replay_batch())
+    output, slot = Harness(fast_task, device).train(batch, create_replay_batch())
+    error = (output.gradient - expected_output.gradient).norm() / expected_output.gradient.norm()
+    assert output.gradient.dtype == torch.float32
+    assert 1e-4 < error < 0.15
+    assert np.isfinite(slot).all()

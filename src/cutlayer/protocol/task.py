@@ -34,6 +34,9 @@ class TaskSettings(Settings, frozen=True):
     max_activation: Limit = 1e6
     max_label_values: PositiveInt = 4096
     balance_labels: bool = True
+    # "bfloat16" cuts the reference tail's compute by a quarter on a CPU with bfloat16 instructions,
+    # and suits GPUs. It is off because other CPUs are 17 times slower (journal/tail-compute.md).
+    precision: Literal["float32", "bfloat16"] = "float32"
     class_names: tuple[str, ...] = ()
 
     def __post_init__(self) -> None:

@@ -10,7 +10,7 @@ from torch import Tensor, nn
 from torch.nn.modules.batchnorm import _BatchNorm, _NormBase
 
 from cutlayer.protocol.task import Task
-from cutlayer.tail.model import FlatArray, Layout, build_tail
+from cutlayer.tail.model import MATRIX_LAYERS, FlatArray, Layout, build_tail
 
 # The most that one batch may change running statistics (journal/merge-rule.md).
 MAX_VARIANCE_GROWTH = 1.5
@@ -29,6 +29,8 @@ class BoundModule:
         self.flat = torch.tensor(layout.flatten_state(self.module.state_dict()), device=device)
         self.module.to(device).train()
         self.parameters = [self.module.get_parameter(entry.names[0]) for entry in layout.parameters]
+        self._may_change_inputs = _may_change_inputs(self.module)
+        self._uses_bfloat16 = task.task.precision == "bfloat16"
         self.buffers = self.flat[layout.buffer_span]
         self._buffer_views: list[tuple[nn.Module, str, Tensor]] = []
         self._byte_entries = [entry for entry in layout.entries if entry.dtype != torch.float32]
@@ -56,12 +58,14 @@ class BoundModule:
                 getattr(*self._find_owner(name)).data = entry.read(self.flat)
 
     def forward(self, activations: Tensor, *, training: bool) -> Tensor:
-        """Run the tail on a copy of `activations`, which an in-place layer may overwrite."""
+        """Run the tail. `activations` stay unchanged, even if its first layer works in place."""
         if self.module.training != training:
             self.module.train(training)
+        inputs = activations.to(self.flat.device)
         try:
-            outputs: Tensor = self.module(activations.to(self.flat.device, copy=True))
-            return outputs
+            with torch.autocast(inputs.device.type, torch.bfloat16, enabled=self._uses_bfloat16):
+                outputs: Tensor = self.module(inputs.clone() if self._may_change_inputs else inputs)
+            return outputs.float() if self._uses_bfloat16 else outputs
         finally:
             while self._layers_in_fallback:
                 self._layers_in_fallback.pop().training = True
@@ -110,3 +114,10 @@ class BoundModule:
         if layer.training and inputs[0].numel() == inputs[0].shape[1]:
             layer.training = False
             self._layers_in_fallback.append(layer)
+
+
+def _may_change_inputs(module: nn.Module) -> bool:
+    """Return False only if the first layer is known to leave its input alone."""
+    while type(module) is nn.Sequential and len(module):
+        module = module[0]
+    return type(module) not in MATRIX_LAYERS

@@ -15,7 +15,7 @@ from cutlayer.protocol.task import Task, import_function
 
 FlatArray = NDArray[np.float32]
 
-_MATRIX_LAYERS = (nn.Linear, nn.Conv1d, nn.Conv2d, nn.Conv3d)
+MATRIX_LAYERS = (nn.Linear, nn.Conv1d, nn.Conv2d, nn.Conv3d)
 
 
 def build_tail(task: Task, task_directory: Path) -> nn.Module:
@@ -92,7 +92,7 @@ class Layout:
             return tuple(self._append(tensors.pop(id(tensor))) for tensor in selected)
 
         trainable = [parameter for parameter in module.parameters() if parameter.requires_grad]
-        layers = [layer for layer in module.modules() if isinstance(layer, _MATRIX_LAYERS)]
+        layers = [layer for layer in module.modules() if isinstance(layer, MATRIX_LAYERS)]
         weights = [dict(layer.named_parameters(recurse=False)).get("weight") for layer in layers]
         hidden_ids = set(map(id, weights[:-1])) - set(map(id, weights[-1:]))
         self.hidden_matrices = take_entries([p for p in trainable if id(p) in hidden_ids])

@@ -89,16 +89,19 @@ class Replica:
             local.limit_running_statistics(previous_buffers)
             self._write_buffers(slot, previous_buffers, row_count)
             new_buffers = local.buffers.clone()
-        step = self._flatten_gradients(parameter_gradients)
+        slot_gradient = torch.from_numpy(slot[: layout.parameter_count])
+        step = slot_gradient if self._parameters.is_cpu else torch.empty_like(self._parameters)
+        _flatten_gradients(parameter_gradients, step)
         norm = _get_finite_norm("the tail's gradient", step)
         limit = schedule.get_gradient_limit(settings, row_count)
         batch_weight = schedule.get_batch_weight(settings, row_count)
-        step *= batch_weight * (limit / norm if norm > limit else 1.0)
+        if (factor := batch_weight * (limit / norm if norm > limit else 1.0)) != 1:
+            step *= factor
         if replay is not None:
             self._add_replay_gradient(step, replay)
 
         slot[layout.batch_weight_index] = batch_weight
-        torch.from_numpy(slot[: layout.parameter_count]).copy_(step)
+        slot_gradient.copy_(step)  # Does nothing on the CPU, where they are one tensor.
         local.buffers.copy_(new_buffers)
         self._take_local_step(step)
         return StepOutput(gradient, loss, norm > limit, label_counts)
@@ -160,7 +163,8 @@ class Replica:
             with local.preserve_buffers(), _reject_batch_on_error():
                 outputs = local.forward(replay.activations, training=False)
                 loss = compute_replay_loss(self._loss, outputs, replay)
-                gradient = self._flatten_gradients(_differentiate(loss, local.parameters))
+                gradient = torch.empty_like(step)
+                _flatten_gradients(_differentiate(loss, local.parameters), gradient)
             norm = _get_finite_norm("the replay gradient", gradient)
         except InvalidBatchError as error:
             logger.warning("skipped a replay batch: %s", error)
@@ -169,12 +173,6 @@ class Replica:
         rows_per_batch = max(1.0, self._task.replay.ratio * schedule.REFERENCE_BATCH_SIZE)
         limit = self._task.merge.max_gradient_norm * math.sqrt(len(outputs) / rows_per_batch)
         step.add_(gradient, alpha=limit / norm if norm > limit else 1.0)
-
-    def _flatten_gradients(self, gradients: Sequence[Tensor]) -> Tensor:
-        flat = torch.empty_like(self._parameters)
-        for entry, gradient in zip(self.layout.parameters, gradients, strict=True):
-            entry.read(flat).copy_(gradient)
-        return flat
 
     def _write_buffers(self, slot: FlatArray, previous_buffers: Tensor, row_count: int) -> None:
         """Write the buffers that this batch changed, weighted by its row count."""
@@ -207,6 +205,11 @@ def _differentiate(loss: Tensor, inputs: Sequence[Tensor]) -> list[Tensor]:
         return [torch.zeros_like(tensor) for tensor in inputs]
     gradients = torch.autograd.grad(loss, inputs, materialize_grads=True)
     return [gradient.to_dense() for gradient in gradients]
+
+
+def _flatten_gradients(gradients: Sequence[Tensor], output: Tensor) -> None:
+    if gradients:
+        torch.cat([gradient.reshape(-1) for gradient in gradients], out=output)
 
 
 @contextmanager
