@@ -1,7 +1,7 @@
 """What slow, stalled, duplicating and reconnecting clients cost the others (P12, T7).
 
-    python -m benchmarks.faults.interference throughput
-    python -m benchmarks.faults.interference storm
+    python -m benchmarks.faults.interference slow-link stalled-connections every-server
+    python -m benchmarks.faults.interference storm-minute storm-second --rate 2000
 
 Quiet and disturbed intervals alternate within one run, and each disturbed one is compared with the
 mean of its two neighbors. Every reply and the ledger are checked.
@@ -48,21 +48,13 @@ CLIENT_COUNTS = {
     "stalled-connections": 500 // STALLED_CONNECTIONS_PER_CLIENT,
     "reconnect-storm": 200,
 }
-SCHEDULES = {
-    "throughput": [
-        Interval(None, 10),
-        Interval("slow-link", 45),
-        Interval(None, 10),
-        Interval("stalled-connections", 10, STALL_SETUP_SECONDS),
-        Interval(None, 10),
-        Interval("every-server", 10),
-    ],
-    "storm": [
-        Interval(None, 20),
-        Interval("reconnect-storm", 60, STORM_CUT_SECONDS),
-        Interval(None, 20),
-        Interval("reconnect-storm", 1, STORM_CUT_SECONDS),
-    ],
+QUIET_INTERVAL = Interval(None, 10)
+INTERVALS = {
+    "slow-link": Interval("slow-link", 45),
+    "stalled-connections": Interval("stalled-connections", 10, STALL_SETUP_SECONDS),
+    "every-server": Interval("every-server", 10),
+    "storm-minute": Interval("reconnect-storm", 60, STORM_CUT_SECONDS),
+    "storm-second": Interval("reconnect-storm", 1, STORM_CUT_SECONDS),
 }
 
 
@@ -116,7 +108,7 @@ def print_results(
 
 
 @click.command(context_settings={"show_default": True})
-@click.argument("name", type=click.Choice(list(SCHEDULES)))
+@click.argument("names", nargs=-1, required=True, type=click.Choice(list(INTERVALS)))
 @click.option("--admin", type=click.Path(path_type=Path), help="Use this running cluster.")
 @click.option("--servers", default=3)
 @click.option("--server-cpus", help="Cores of the local servers, such as 0-7.")
@@ -124,7 +116,7 @@ def print_results(
 @click.option("--rate", type=float, help="Their samples per second. Unpaced by default.")
 @click.option("--repeats", default=3)
 def main(
-    name: str,
+    names: tuple[str, ...],
     admin: Path | None,
     servers: int,
     server_cpus: str | None,
@@ -132,7 +124,9 @@ def main(
     rate: float | None,
     repeats: int,
 ) -> None:
-    schedule = SCHEDULES[name] * repeats + SCHEDULES[name][:1]
+    schedule = [QUIET_INTERVAL]
+    for name in names * repeats:
+        schedule += [INTERVALS[name], QUIET_INTERVAL]
     settings = LoadSettings(clients, rates=[rate])
     with contextlib.ExitStack() as stack:
         directory = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="cutlayer-")))
