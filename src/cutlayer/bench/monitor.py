@@ -58,26 +58,34 @@ def export_counts(admin: Admin, timeout: float = 60.0) -> tuple[np.ndarray, list
 
 
 def observe_usage(cluster: LocalCluster) -> list[Event]:
-    now = time.time()
     interfaces = psutil.net_io_counters(pernic=True).values()
-    events: list[Event] = [NetworkUsage(now, sum(nic.bytes_sent for nic in interfaces))]
+    events: list[Event] = [NetworkUsage(time.time(), sum(nic.bytes_sent for nic in interfaces))]
     for index in range(cluster.server_count):
-        # A sample is dropped if a process or file of it disappears meanwhile.
-        with contextlib.suppress(psutil.Error, OSError):
-            if processes := cluster.list_processes(index):
-                events.append(
-                    ServerUsage(
-                        index=index,
-                        time=now,
-                        uptime_seconds=now - processes[0].create_time(),
-                        cpu_seconds=sum(sum(p.cpu_times()[:2]) for p in processes),
-                        written_bytes=sum(p.io_counters().write_bytes for p in processes),
-                        memory_bytes=sum(p.memory_info().rss for p in processes),
-                        disk_bytes=_measure_disk_bytes(cluster.get_data_directory(index)),
-                        descriptor_count=sum(p.num_fds() for p in processes),
-                    )
-                )
+        events += measure_server_usage(
+            index, cluster.list_processes(index), cluster.get_data_directory(index)
+        )
     return events
+
+
+def measure_server_usage(
+    index: int, processes: Sequence[psutil.Process], data_directory: Path
+) -> list[ServerUsage]:
+    """Return one sample; none if there are no `processes`, or if one exits meanwhile."""
+    now = time.time()
+    with contextlib.suppress(psutil.Error, OSError):
+        if processes:
+            usage = ServerUsage(
+                index=index,
+                time=now,
+                uptime_seconds=now - processes[0].create_time(),
+                cpu_seconds=sum(sum(p.cpu_times()[:2]) for p in processes),
+                written_bytes=sum(p.io_counters().write_bytes for p in processes),
+                memory_bytes=sum(p.memory_info().rss for p in processes),
+                disk_bytes=_measure_disk_bytes(data_directory),
+                descriptor_count=sum(p.num_fds() for p in processes),
+            )
+            return [usage]
+    return []
 
 
 def _measure_disk_bytes(directory: Path) -> int:

@@ -150,6 +150,8 @@ def _measure_cost(history: History, phase: Phase, rate: float) -> Figures:
     if len(network) < 2 or not rate:
         return {}
     duration = network[-1].time - network[0].time
+    # Each network sample is followed at once by one sample of each server.
+    start, end = network[0].time, network[-1].time + 0.5
     servers = [usage for usage in history.select(ServerUsage) if start <= usage.time <= end]
     cpu_seconds = written_bytes = 0.0
     for old, new in itertools.pairwise(sorted(servers, key=lambda u: (u.index, u.time))):
