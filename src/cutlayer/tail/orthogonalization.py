@@ -1,8 +1,9 @@
 """Muon's Newton-Schulz iteration."""
 
+import functools
 import math
 
-import torch
+import numpy as np
 
 from cutlayer.tail.model import FlatArray
 
@@ -20,15 +21,19 @@ def orthogonalize(matrix: FlatArray) -> FlatArray:
     if matrix.shape[0] > matrix.shape[1]:
         return orthogonalize(matrix.T).T
     linear, cubic, quintic = COEFFICIENTS
-    wide = torch.from_numpy(matrix)
-    gram = wide @ wide.T
-    norm = math.sqrt(gram.trace().item()) + 1e-12
+    gram = matrix @ matrix.T
+    norm = math.sqrt(gram.trace()) + 1e-12
     gram /= norm * norm
-    transform = torch.eye(len(gram)) * (ROOT_MEAN_SQUARE * math.sqrt(matrix.shape[1]) / norm)
+    linear_term = linear * np.eye(len(gram), dtype=np.float32)
+    factors = []
     for iteration in range(ITERATION_COUNT):
-        factor = torch.addmm(gram, gram, gram, beta=cubic, alpha=quintic)
-        factor.diagonal().add_(linear)
-        transform = factor @ transform
+        factor = gram @ gram
+        factor *= quintic
+        factor += cubic * gram
+        factor += linear_term
+        factors.append(factor)
         if iteration < ITERATION_COUNT - 1:
             gram = factor @ gram @ factor
-    return (transform @ wide).numpy()
+    transform: FlatArray = functools.reduce(np.matmul, reversed(factors))
+    transform *= ROOT_MEAN_SQUARE * math.sqrt(matrix.shape[1]) / norm
+    return transform @ matrix
