@@ -5,7 +5,7 @@ import sys
 import psutil
 
 from cutlayer.bench.cluster import wait_until
-from cutlayer.bench.ports import reserve_port_block
+from cutlayer.bench.ports import list_first_ports, reserve_port_block
 from cutlayer.bench.processes import has_exited
 
 PARENT_PROGRAM = """
@@ -23,6 +23,12 @@ def test_child_dies_with_its_killed_parent():
         assert not has_exited(child)
         parent.kill()
     wait_until(lambda: has_exited(child), 30)
+
+
+def test_port_blocks_avoid_the_ephemeral_range():
+    ports = {port + offset for port in list_first_ports("16386\t32767\n") for offset in range(4)}
+    assert ports.isdisjoint(range(16386, 32768))
+    assert {16383, 32768, 65535} < ports
 
 
 def test_reserved_port_blocks_are_distinct():

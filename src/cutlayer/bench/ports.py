@@ -4,12 +4,20 @@ import contextlib
 import random
 import socket
 from collections.abc import Iterator
+from pathlib import Path
 
 from cutlayer.protocol.errors import ConfigurationError
 
 _BLOCK_SIZE = 4
-# Below Linux's ephemeral range, so no outgoing connection takes the port of a stopped server.
-_FIRST_PORTS = range(12000, 32000, _BLOCK_SIZE)
+_FIRST_PORTS = range(10000, 65536, _BLOCK_SIZE)
+_EPHEMERAL_RANGE_FILE = Path("/proc/sys/net/ipv4/ip_local_port_range")
+
+
+def list_first_ports(ephemeral_range: str) -> list[int]:
+    """Return the blocks that no outgoing connection can take while their server is down."""
+    low, high = map(int, ephemeral_range.split())
+    outside = [port for port in _FIRST_PORTS if port + _BLOCK_SIZE <= low or port > high]
+    return outside or list(_FIRST_PORTS)
 
 
 @contextlib.contextmanager
@@ -18,7 +26,8 @@ def reserve_port_block() -> Iterator[int]:
 
     The reservation is an abstract Unix socket, so it spans processes and ends with its owner.
     """
-    for port in random.SystemRandom().sample(_FIRST_PORTS, 100):
+    first_ports = list_first_ports(_EPHEMERAL_RANGE_FILE.read_text())
+    for port in random.SystemRandom().choices(first_ports, k=100):
         with socket.socket(socket.AF_UNIX) as reservation:
             try:
                 reservation.bind(f"\0cutlayer-port-{port}")

@@ -5,6 +5,7 @@ import random
 import shutil
 import sys
 import time
+from collections import Counter
 from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
 from typing import NamedTuple
@@ -52,6 +53,8 @@ class ServerFaults:
         self._random = random.Random(seed)
         self._servers = list(range(cluster.server_count))
         self._candidates = [index for index in self._servers if index != spared_index]
+        self._merge_point_counts: Counter[str] = Counter()
+        self._recovery_point_counts: Counter[str] = Counter()
         self._minority_size = (cluster.server_count - 1) // 2
         for index in self._servers:
             directory = self._get_trigger_directory(index)
@@ -242,9 +245,14 @@ class ServerFaults:
     def _get_trigger_directory(self, index: int) -> Path:
         return self._cluster.directory / f"triggers-{index}"
 
-    def _crash_server(self, index: int, points: Sequence[str]) -> Injected:
-        """Start server `index` if it is down, and wait until it reaches one of `points`."""
-        trigger = self._get_trigger_directory(index) / self._random.choice(points)
+    def _crash_server(
+        self, index: int, points: Sequence[str], point_counts: Counter[str]
+    ) -> Injected:
+        """Start server `index` if it is down, and crash it at the least used of `points`."""
+        points = self._random.sample(points, len(points))
+        point = min(points, key=point_counts.__getitem__)
+        point_counts[point] += 1
+        trigger = self._get_trigger_directory(index) / point
         trigger.touch()
         self._cluster.start(index)
         try:
@@ -258,12 +266,14 @@ class ServerFaults:
         (index,) = self._choose_servers(1)
         is_coordinator = index == self._cluster.get_coordinator()
         points = crash_points.COORDINATOR_POINTS if is_coordinator else crash_points.FOLLOWER_POINTS
-        yield self._crash_server(index, (*points, *crash_points.NODE_POINTS))
+        yield self._crash_server(
+            index, (*points, *crash_points.NODE_POINTS), self._merge_point_counts
+        )
 
     def _inject_crash_in_recovery(self) -> Injection:
         (index,) = self._choose_servers(1)
         self._random.choice([self._cluster.kill, self._cluster.wipe])(index)
-        yield self._crash_server(index, crash_points.RECOVERY_POINTS)
+        yield self._crash_server(index, crash_points.RECOVERY_POINTS, self._recovery_point_counts)
 
     def _set_clock_offset(self, index: int, offset: str) -> Path:
         path = self._get_trigger_directory(index) / "clock"
