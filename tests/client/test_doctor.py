@@ -9,12 +9,12 @@ import types
 import msgspec
 import pytest
 from click.testing import CliRunner
-from cutlayer.client.enrollment import write_identity
 
 from cutlayer.bench.ports import reserve_port_block
 from cutlayer.cli.main import main
 from cutlayer.client import doctor
 from cutlayer.client.channel import create_caller_context
+from cutlayer.client.enrollment import write_identity
 from cutlayer.client.state import StateDirectory
 from cutlayer.protocol import certificates
 from cutlayer.protocol.certificates import Authority

@@ -13,11 +13,16 @@ from cutlayer.client.scans.images import WHITE
 from cutlayer.client.scans.samples import Sample
 from cutlayer.protocol.task import ClinicSettings
 
+_MIN_DEVIATION = 1e-4
+
 
 def preprocess_pixels(pixels: NDArray[np.uint16], settings: ClinicSettings) -> Tensor:
     """Return a head's input for one decoded image: float32 (1, image_size, image_size)."""
     brightness = pixels[None].astype(np.float32) / WHITE
-    return torch.from_numpy((brightness - settings.pixel_mean) / settings.pixel_std)
+    mean, deviation = settings.pixel_mean, settings.pixel_std
+    if settings.normalization == "per_image":
+        mean, deviation = float(brightness.mean()), max(float(brightness.std()), _MIN_DEVIATION)
+    return torch.from_numpy((brightness - mean) / deviation)
 
 
 class ScanDataset(Dataset[tuple[Tensor, Tensor]]):
