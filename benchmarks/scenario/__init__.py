@@ -1,0 +1,1 @@
+"""The whole network in one scripted scenario. See docs/scale.md."""
