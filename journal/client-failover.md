@@ -1,0 +1,103 @@
+# Client failover
+
+All figures come from one shared 32-core AMD EPYC machine at a load average of 20 to 55.
+
+## Problem
+
+No step may take over 2 s when a minority is paused or black-holed (T5), and neither sends a reset.
+Yet one 32-row step needs 17 s on a 2 Mbit/s link, and lossy TCP is silent for seconds (P12). No
+fixed timeout serves both. The client must also know whether any attempt can have been applied (P8).
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| A timeout on the whole step | Rejected on paper: under 2 s for T5, over 17 s for the slow link. |
+| A timeout on silence, with progress frames | Needed, but it cannot tell a silent server from a silent link. |
+| Hedging: send the batch to a second server | Rejected on paper. The ledger makes it safe, but it doubles the traffic on the link that is already the problem. |
+| After a failure, connect to the next server | Rejected on paper: with 4 of 9 paused, the worst case is 4 × 0.6 s. |
+| **On silence, probe the others and keep the attempt open** | Chosen. A probe that answers proves the link, and its connection carries the resend. |
+
+Every connection starts as a probe. That costs one round trip, and has three gains: connecting past
+dead servers is the same code as failover; no batch is sent to a server that knows it has no
+majority, so an outage gives `UnavailableError` and not an unknown outcome; and an outage is polled
+on open connections, with no handshakes.
+
+`python -m benchmarks.client_failover --rounds 4`, 9 servers, 18 clients, slowest step in seconds:
+
+| | Round 1 | 2 | 3 | 4 |
+|---|---|---|---|---|
+| All healthy | 0.74 | 0.27 | 0.28 | 0.26 |
+| 4 paused, with the coordinator | 1.21 | 0.99 | 1.05 | 1.19 |
+| Connecting while they are paused | 0.69 | 0.69 | 0.82 | 0.78 |
+| After a paused majority resumes | 0.99 | 1.05 | 1.11 | 1.07 |
+
+## Widening the silence limit
+
+A probe can succeed while the step's own connection waits for a retransmission. Two rules limit such
+false failovers: the limit is at least half of the transfer's duration, since a failover repeats the
+transfer; and it doubles with each failover of a call.
+
+The kernel had no netem, so `benchmarks/client_link.py` delays real TCP packets behind a TUN device.
+At 2 Mbit/s, 100 ms each way, a 2 s queue, 3% loss and CUBIC, with 8 steps of 8 rows, one run each:
+
+| Rules | False failovers | Bytes uploaded per payload byte | Mean step |
+|---|---|---|---|
+| Neither | 2 | 1.29 | 25.6 s |
+| Doubling alone | 4 | 1.33 | 22.0 s |
+| Duration alone | 0 | 1.10 | 26.2 s |
+| Both | 0 | 1.10 | 26.9 s |
+
+The guess that the client would make no progress without these rules was wrong: probes suffer the
+same loss, so few win. The duration rule saves about 15% of the upload. It shows no gain in time:
+single steps ranged from 11 to 38 s, set by CUBIC's window. Doubling gains nothing on this link. It
+stays for a server that is always silent for a little over the limit, where without it the call
+never ends (`test_silence_limit_widens_until_a_late_reply_arrives`).
+
+With BBR and 1% loss, 32 rows took 17.8 to 19.8 s against the link's 16.8 s.
+
+## Failure: a handshake livelock
+
+The first version staggered probes by 40 ms and timed them out after 2 to 8 s, by the clock. It
+passed every test with one client. A profile of bulk enrollment then showed the client process in
+`do_handshake`. With 300 clients in one process, an event loop iteration outlasted the stagger, so
+every client probed every server. Iterations then outlasted the probe timeout, and each handshake
+was abandoned before it finished.
+
+The timers now count short sleeps, so they stretch with the loop as the probes do. Probes after a
+silence also wait three iterations, so that bytes already in the socket are read first. The three
+changes, and a stagger of 60 ms, were measured only together. On 5 servers:
+
+| | Connections per join (2 needed) | 300 joins | 300 simultaneous connects |
+|---|---|---|---|
+| By the clock | 10.1 | 35 s | not done after 9 minutes |
+| In loop iterations | 2.0 | 16-17 s | 3.7 s, one connection each |
+
+## Knowing the outcome
+
+An attempt is certainly not applied if the server answered 503, or if the last chunk of the body was
+never handed to the socket. The flag is set before that write, and an abandoned connection is
+aborted before the flag is read. Sockets close with `SO_LINGER` 0, so the kernel drops an abandoned
+upload and does not send it in competition with its retry.
+
+A conflict after an unknown attempt settles it: the ID belongs to another payload. `invalid_batch`
+does not, because an overflow depends on the replica's weights. The client then validates the batch
+itself. If that fails, no server can have accepted it; otherwise the outcome stays unknown.
+
+Nine bugs planted in this logic, such as never marking an attempt unknown, always marking it, and
+accepting an older version, each failed a test in `tests/client`.
+
+## CPU per step
+
+CPU milliseconds in the client for 32 rows, 2 MiB each way. The machine's load inflates all of them.
+
+| | CPU |
+|---|---|
+| Floor: a blocking TLS socket, `recv_into` one buffer, the same tensor codec | 8.9-9.4 |
+| The library on uvloop, alternated with the floor | 12.1-12.4 |
+| The library on asyncio's loop (a separate run, in which uvloop took 12.0-13.2) | 13.1-14.1 |
+
+Upload chunks of 64 KiB, 256 KiB and 4 MiB were within noise of each other. The 3 ms above the floor
+are mostly the event loop and the copies in its TLS layer and in aiohttp's reader. Removing them
+needs a hand-written HTTP client with CONNECT support, which was not built. The blocking client uses
+asyncio's loop, which exists on every platform; the load generator uses uvloop.
