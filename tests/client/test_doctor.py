@@ -20,6 +20,7 @@ from cutlayer.protocol import certificates
 from cutlayer.protocol.certificates import Authority
 from cutlayer.protocol.deployment import ServerDirectory
 from cutlayer.protocol.records import ServerAddress
+from tests.scan_files import write_scans
 
 DAY = datetime.timedelta(days=1)
 
@@ -99,6 +100,31 @@ async def test_proxy(cluster, state, status, expected):
 
     async with serve(handle_connect) as port:
         assert await list_problems(state, f"http://user:secret@127.0.0.1:{port}") == expected
+
+
+async def test_training_passes_through_a_proxy(cluster, state, tmp_path):
+    async def handle_connect(reader, writer):
+        await reader.readuntil(b"\r\n\r\n")
+        writer.write(b"HTTP/1.1 200 OK\r\n\r\n")
+        tunnels.append(writer)
+        await relay(reader, writer, cluster.addresses[0].port)
+
+    tunnels = []
+    images, labels = write_scans(tmp_path, 4)
+    async with serve(handle_connect) as port:
+        options = {"state": state.path, "images": images, "labels": labels, "epochs": 1}
+        arguments = [f"--{name}={value}" for name, value in options.items()]
+        arguments = ["train", *arguments, f"--proxy=127.0.0.1:{port}"]
+        result = await asyncio.to_thread(CliRunner().invoke, main, arguments)
+    assert result.exit_code == 0 and tunnels
+    assert "epoch 1/1: loss" in result.stderr
+
+
+@pytest.mark.parametrize(("command", "expected"), [("suspend", "suspended"), ("remove", "left")])
+def test_inactive_clinic(cluster, state, client_name, command, expected):
+    arguments = [command, client_name, "--admin", str(cluster.admin_directory)]
+    assert CliRunner().invoke(main, arguments, input="y\n").exit_code == 0
+    assert asyncio.run(list_problems(state)) == [expected]
 
 
 async def test_unreachable_proxy(state):

@@ -154,8 +154,13 @@ def show_log() -> Iterator[None]:
     """Print the library's messages to standard error, above any progress bar."""
     logger = logging.getLogger("cutlayer.client")
     logger.setLevel(logging.INFO)
-    with logging_redirect_tqdm([logger]):
-        yield
+    handler = logging.StreamHandler()
+    logger.addHandler(handler)
+    try:
+        with logging_redirect_tqdm([logger]):
+            yield
+    finally:
+        logger.removeHandler(handler)
 
 
 @contextlib.contextmanager

@@ -22,7 +22,7 @@ from cutlayer.client.connection import (
     select_proxy,
 )
 from cutlayer.client.state import StateDirectory
-from cutlayer.protocol.api import HealthReply
+from cutlayer.protocol.api import HealthReply, SessionReply
 from cutlayer.protocol.certificates import load_certificate
 from cutlayer.protocol.errors import AuthenticationError, CutlayerError
 from cutlayer.protocol.records import ServerAddress
@@ -116,10 +116,9 @@ class _ServerProbe:
     async def check_identity(self, context: ssl.SSLContext) -> Diagnosis | None:
         """Return a problem with this clinic's certificate, given that `check_health` passed."""
         try:
-            await self._fetch("/session", context)
+            session = decode_message(await self._fetch("/session", context), SessionReply)
         except AuthenticationError as error:
-            fix = "Ask the operator to resume this clinic, or for a new invitation."
-            return Diagnosis("certificate", "rejected_certificate", str(error), fix)
+            return Diagnosis("certificate", "rejected_certificate", str(error), _REJOIN_FIX)
         except (CutlayerError, TimeoutError) as error:
             cause = f"server {self.address} opened no session: {describe_error(error)}"
             return Diagnosis("session", "unavailable", cause, "Try again, then tell the operator.")
@@ -129,6 +128,12 @@ class _ServerProbe:
                 "it is a foreign certificate, which this cluster did not issue"
             )
             return Diagnosis("certificate", "foreign_certificate", cause, _REJOIN_FIX)
+        if session.state == "suspended":
+            fix = "Ask the operator to run `cutlayer resume`."
+            return Diagnosis("clinic", "suspended", "the operator has suspended this clinic", fix)
+        if session.state == "left":
+            fix = "To train again, ask the operator for an invitation under a new name."
+            return Diagnosis("clinic", "left", "this clinic has left the network", fix)
         return None
 
     async def _fetch(self, path: str, context: ssl.SSLContext | bool) -> bytes:

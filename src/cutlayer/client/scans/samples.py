@@ -8,7 +8,7 @@ from pathlib import Path
 
 import xxhash
 
-from cutlayer.client.scans.image_cache import ImageCache
+from cutlayer.client.scans.image_cache import CachedImage, ImageCache
 from cutlayer.client.scans.image_directory import ImageDirectory
 from cutlayer.client.scans.images import DecodeFailure
 from cutlayer.client.scans.labels import POSITIVE, Label, LabelFile, LabelRow
@@ -77,6 +77,9 @@ def collect_samples(
             accepted_rows[name] = rows[0]
     cache.remove_deleted_files()
     images = cache.update([directory.paths[name] for name in accepted_rows])
+    # An anonymizer may give every file the same PatientID, which then identifies nobody.
+    header_ids = {image.patient for image in images.values() if isinstance(image, CachedImage)}
+    uses_header_ids = len(header_ids - {""}) > 1
     samples = []
     for name, row in accepted_rows.items():
         path = directory.paths[name]
@@ -84,7 +87,8 @@ def collect_samples(
         if isinstance(image, DecodeFailure):
             problems.append(Problem(row.number, image.reason, f"image {name!r}: {image.detail}"))
             continue
-        patient = row.patient or image.patient or "".join(_PATIENT_DIRECTORY.findall(name)[:1])
+        header_id = image.patient if uses_header_ids else ""
+        patient = row.patient or header_id or "".join(_PATIENT_DIRECTORY.findall(name)[:1])
         samples.append(Sample(name, path, row.label, patient, f"{path.name!a} {image.digest}"))
     notes = list(label_file.notes)
     if anonymous_count := sum(not sample.patient for sample in samples):
