@@ -36,7 +36,7 @@ def simulate(client_servers, get_step_seconds, seconds=60):
         for index, router in enumerate(routers):
             router.decay(TICK, 0)
             if tick % 10 == 0:
-                router.adjust_capacity(each for peer, each in gauges.items() if peer != index)
+                router.adjust_capacity([gauges[peer] for peer in gauges if peer != index], False)
     counts = Counter(server for server, _ in placements.values())
     return [counts[index] for index in range(3)], move_count
 

@@ -8,6 +8,8 @@ import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 
+import torch
+
 from cutlayer.commit import actions
 from cutlayer.commit.admission import Request
 from cutlayer.commit.log import CommitLog
@@ -22,6 +24,9 @@ from cutlayer.server.stage_times import StageTimes
 TICK_SECONDS = 0.01
 READ_TIMEOUT_SECONDS = 2.0
 COMMAND_TIMEOUT_SECONDS = 15.0
+SMALL_STATE_BYTES = 8 << 20
+BYTES_PER_TIME_SCALE = 24 << 20
+LARGE_MERGE_THREAD_COUNT = 4
 
 Answer = actions.Publish | actions.AllowTraining | actions.AllowRead | actions.Refuse
 
@@ -33,6 +38,9 @@ class CommitDriver:
 
     `on_answer` receives every Publish, and the answers to the workers' requests. Each listener
     in `version_listeners` is called with the previous and the new committed version.
+
+    Applying, sending and writing a version take time in proportion to its size. The machine's
+    clock therefore runs slower for a large tail, which stretches all its timeouts alike.
     """
 
     def __init__(
@@ -44,13 +52,20 @@ class CommitDriver:
         self.version_listeners: list[Callable[[Version, Version], None]] = []
         self.stage_times = StageTimes()
         self._proposed_at = 0.0
+        state_bytes = sum(map(len, self.version.tensors.values()))
+        self._is_state_small = state_bytes <= SMALL_STATE_BYTES
+        self._time_scale = max(1.0, state_bytes / BYTES_PER_TIME_SCALE)
+        self._started_at = time.monotonic()
+        machine.context.max_write_bytes_per_second *= self._time_scale
         self._store = store
         self._log = log
         self._peers = peers
         self._futures: dict[int, asyncio.Future[Version]] = {}
         self._request_ids = itertools.count(-1, -1)
         self._disk_thread = ThreadPoolExecutor(1, "disk")
-        self._merge_thread = ThreadPoolExecutor(1, "merge")
+        self._merge_thread = ThreadPoolExecutor(
+            1, "merge", torch.set_num_threads, (LARGE_MERGE_THREAD_COUNT,)
+        )
         self._tasks = asyncio.TaskGroup()
         self._is_running = False
         self._is_flushing = False
@@ -78,7 +93,7 @@ class CommitDriver:
     @contextlib.contextmanager
     def update(self) -> Iterator[CommitMachine]:
         """Pass events to the machine inside this block. Its actions are carried out at the end."""
-        self.machine.context.now = time.monotonic()
+        self.machine.context.now = (time.monotonic() - self._started_at) / self._time_scale
         yield self.machine
         if self._is_flushing:
             return
@@ -199,7 +214,11 @@ class CommitDriver:
     async def _merge(self, merge: actions.RunMerge) -> None:
         loop = asyncio.get_running_loop()
         with self.stage_times.measure("merge"):
-            result = await loop.run_in_executor(self._merge_thread, merge.compute)
+            if self._is_state_small:
+                # In a thread, a short merge spends more time waiting for the GIL than computing.
+                result = merge.compute()
+            else:
+                result = await loop.run_in_executor(self._merge_thread, merge.compute)
         self._proposed_at = time.monotonic()
         with self.update() as machine:
             machine.finish_merge(merge, result)

@@ -68,7 +68,7 @@ class ComputeQueue:
             while not self._free_slots:
                 self._slot_freed.clear()
                 await self._slot_freed.wait()
-            await self._rebase()
+            await self._rebase(row_count)
             request.raise_if_failed()
             slot_index = self._free_slots.pop()
             try:
@@ -114,7 +114,7 @@ class ComputeQueue:
             self._slot_freed.set()
             self._base = None
 
-    async def _rebase(self) -> None:
+    async def _rebase(self, row_count: int) -> None:
         """Make the replica the latest version plus the local steps that are still unmerged."""
         while (version := self._link.version) is not self._base:
             rebase = partial(
@@ -122,10 +122,11 @@ class ComputeQueue:
                 unmerged_slots=[self._slots[index] for index in self._unmerged_slots.values()],
                 merged_sample_count=version.sample_count,
             )
-            if self._weights.read(version.training_weights, rebase):
-                self._base = version
-            else:
-                await self._link.wait_for_version_after(version)
+            self._base = version
+            read = partial(self._weights.read, version.training_weights, rebase)
+            if await self._run(row_count, read):
+                return
+            await self._link.wait_for_version_after(version)
 
     async def _run(
         self, row_count: int, compute: Callable[[], ResultT], is_training: bool = False

@@ -79,7 +79,6 @@ class Node:
             merge_rule=self.merge_rule,
             update_cache=functools.partial(update_cache, task.replay),
             max_write_bytes_per_second=task.merge.max_write_mib_per_second * 2**20,
-            now=time.monotonic(),
         )
         machine = CommitMachine(
             context, initial, snapshot or first, candidates, secrets.randbits(32)
@@ -198,7 +197,8 @@ class Node:
         for iteration in itertools.count():
             if iteration % 10 == 0:
                 self.gauges.update(self.driver.stage_times.summarize())
-                router.adjust_capacity(self._steps.list_serving_peers().values())
+                is_coordinator = self.driver.machine.election.coordinator == self.index
+                router.adjust_capacity(self._steps.list_serving_peers().values(), is_coordinator)
             worker_count = 0 if self._steps.is_draining else len(self.pool.responsive)
             self.gauges.update(router.get_gauges(worker_count), workers=worker_count)
             started_at, sent_bytes = time.monotonic(), self.peers.sent_bytes

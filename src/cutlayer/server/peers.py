@@ -25,6 +25,7 @@ from cutlayer.server.channel import STREAM_BUFFER_BYTES, Channel, encode_frame, 
 PEER_PROTOCOL_VERSION = 1
 CONNECT_TIMEOUT_SECONDS = 1.0
 RECONNECT_SECONDS = 0.1
+WRITE_BYTES = 1 << 20
 STALL_TIMEOUT_SECONDS = 3.0
 
 Lane = Literal["control", "bulk", "call"]
@@ -188,8 +189,9 @@ class PeerNetwork:
                 if outbox.frames:
                     frame = outbox.sending = outbox.frames.popleft()
                     self.sent_bytes += len(frame)
-                    writer.write(frame)
-                    await writer.drain()
+                    for offset in range(0, len(frame), WRITE_BYTES):
+                        writer.write(memoryview(frame)[offset : offset + WRITE_BYTES])
+                        await writer.drain()
                     outbox.sending = None
                 else:
                     outbox.has_frames.clear()

@@ -9,7 +9,7 @@ import math
 import random
 import statistics
 from collections import defaultdict
-from collections.abc import Collection, Iterable, Mapping
+from collections.abc import Collection, Mapping
 
 DECAY_SECONDS = 3.0
 SERVER_TOLERANCE = 0.04
@@ -19,6 +19,7 @@ LATENCY_TOLERANCE = 0.12
 MIN_LATENCY_SAMPLES = 10
 MIN_CAPACITY_FACTOR = 0.1
 CAPACITY_GAIN = 0.3
+COORDINATOR_COST_PER_PEER = 0.12
 
 Gauges = Mapping[str, float]
 
@@ -43,10 +44,11 @@ class Router:
             "median_step_seconds": self._latency,
         }
 
-    def adjust_capacity(self, peers: Iterable[Gauges]) -> None:
+    def adjust_capacity(self, peers: Collection[Gauges], is_coordinator: bool) -> None:
         """Compare the median of `step_seconds` with the peers'. Call it once a second.
 
-        The median ignores the few clients whose own links are slow.
+        The median ignores the few clients whose own links are slow. Every step waits for the
+        coordinator, so it keeps its cores and its link partly free.
         """
         samples, self.step_seconds = self.step_seconds, []
         self._latency = statistics.median(samples) if len(samples) >= MIN_LATENCY_SAMPLES else 0.0
@@ -55,7 +57,8 @@ class Router:
         if self._latency and others:
             ratio *= statistics.median(others) / self._latency
         factor = self._capacity_factor * min(1.2, max(0.6, ratio)) ** CAPACITY_GAIN
-        self._capacity_factor = min(1.0, max(MIN_CAPACITY_FACTOR, factor))
+        limit = 1 / (1 + is_coordinator * COORDINATOR_COST_PER_PEER * len(peers))
+        self._capacity_factor = min(limit, max(MIN_CAPACITY_FACTOR, factor))
 
     def decay(self, seconds: float, peer_bytes: int) -> None:
         factor = math.exp(-seconds / DECAY_SECONDS)
