@@ -1,11 +1,12 @@
-"""Time the slowest step of idle-cluster clients while a minority, then a majority, is paused.
+"""Time the slowest step of idle-cluster clients while a minority, then a majority, fails.
 
-    python -m benchmarks.client_failover [--servers 9] [--clients 18] [--rounds 3]
+    python -m benchmarks.client_failover [--servers 9] [--clients 18] [--rounds 3] [--black-hole]
 
 `cutlayer bench --faults` measures failover under load; this isolates the client's share.
 """
 
 import asyncio
+import contextlib
 import json
 import random
 import tempfile
@@ -17,6 +18,7 @@ import torch
 
 from cutlayer import AsyncClient
 from cutlayer.bench.cluster import LocalCluster
+from cutlayer.bench.network import PrivateNetwork, restart_in_private_network
 
 
 async def measure_slowest_step(clients, action):
@@ -33,7 +35,21 @@ async def measure_slowest_step(clients, action):
     return round(max(await pending) - started_at, 2)
 
 
-async def measure_round(cluster, clients, generator):
+class BlackHole:
+    """Like LocalCluster.pause and resume, but drops every packet to and from a server."""
+
+    def __init__(self, network):
+        self._network = network
+
+    def pause(self, index):
+        everyone = [None, *range(len(self._network.hosts))]
+        self._network.drop_packets([([index], everyone), (everyone, [index])])
+
+    def resume(self, index):
+        self._network.heal()
+
+
+async def measure_round(cluster, fault, clients, generator):
     coordinator = await asyncio.to_thread(cluster.get_coordinator)
     others = [index for index in range(cluster.server_count) if index != coordinator]
     generator.shuffle(others)
@@ -42,16 +58,16 @@ async def measure_round(cluster, clients, generator):
 
     async def pause_minority():
         for index in minority:
-            cluster.pause(index)
+            fault.pause(index)
 
     async def interrupt_majority():
-        cluster.pause(majority[-1])
+        fault.pause(majority[-1])
         await asyncio.sleep(10)
         for index in majority:
-            cluster.resume(index)
+            fault.resume(index)
 
     report = {"healthy": await measure_slowest_step(clients, lambda: asyncio.sleep(0))}
-    report["minority_paused"] = await measure_slowest_step(clients, pause_minority)
+    report["minority_failed"] = await measure_slowest_step(clients, pause_minority)
     for client in clients:
         await client.close()
     report["connecting"] = await measure_slowest_step(clients, lambda: asyncio.sleep(0))
@@ -63,11 +79,11 @@ async def measure_round(cluster, clients, generator):
     return report
 
 
-async def run_rounds(cluster, client_count, round_count):
+async def run_rounds(cluster, fault, client_count, round_count):
     directories = cluster.join_clients(f"clinic-{index}" for index in range(client_count))
     clients, generator = list(map(AsyncClient, directories)), random.Random(0)
     for _ in range(round_count):
-        click.echo(json.dumps(await measure_round(cluster, clients, generator)))
+        click.echo(json.dumps(await measure_round(cluster, fault, clients, generator)))
     for client in clients:
         await client.close()
 
@@ -76,12 +92,19 @@ async def run_rounds(cluster, client_count, round_count):
 @click.option("--servers", "server_count", default=9, type=click.IntRange(min=3))
 @click.option("--clients", "client_count", default=18)
 @click.option("--rounds", "round_count", default=3)
-def main(server_count, client_count, round_count):
-    with (
-        tempfile.TemporaryDirectory() as directory,
-        LocalCluster(Path(directory), server_count) as cluster,
-    ):
-        asyncio.run(run_rounds(cluster, client_count, round_count))
+@click.option("--black-hole", is_flag=True, help="Drop packets instead of pausing processes.")
+def main(server_count, client_count, round_count, black_hole):
+    with contextlib.ExitStack() as stack:
+        options = {}
+        if black_hole:
+            restart_in_private_network()
+            network = stack.enter_context(PrivateNetwork(server_count))
+            prefixes = dict(enumerate(network.command_prefixes))
+            options = {"hosts": network.hosts, "command_prefixes": prefixes}
+        directory = Path(stack.enter_context(tempfile.TemporaryDirectory()))
+        cluster = stack.enter_context(LocalCluster(directory, server_count, **options))
+        fault = BlackHole(network) if black_hole else cluster
+        asyncio.run(run_rounds(cluster, fault, client_count, round_count))
 
 
 if __name__ == "__main__":
