@@ -5,9 +5,14 @@ clients. A test that injects faults or needs another task starts its own `LocalC
 """
 
 import itertools
+import os
 
 import pytest
 import torch
+
+# Parallel test processes that each start a thread per core run many times slower.
+os.environ["OMP_NUM_THREADS"] = os.environ["OPENBLAS_NUM_THREADS"] = "1"
+torch.set_num_threads(1)
 
 _client_numbers = itertools.count()
 
