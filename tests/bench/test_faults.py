@@ -110,6 +110,27 @@ async def test_server_fault_under_load_loses_and_repeats_nothing(recording, kind
     recording.check()
 
 
+async def test_clients_join_while_the_coordinator_fails(recording, tmp_path):
+    cluster, client = recording.cluster, recording.add_client()
+    invitations = cluster.admin.invite([f"joiner-{index}" for index in range(20)])
+    coordinator = cluster.get_coordinator()
+    joins = [
+        asyncio.create_task(AsyncClient.join(invitation, tmp_path / name))
+        for name, invitation in invitations.items()
+    ]
+    await asyncio.wait(joins, return_when=asyncio.FIRST_COMPLETED)
+    cluster.pause(coordinator)
+    try:
+        assert (await client.train_batch(client.make_batch(2))).outcome == ACKNOWLEDGED
+        for joiner in await asyncio.gather(*joins):
+            async with joiner:
+                assert (await joiner.get_session()).state == "active"
+    finally:
+        cluster.resume(coordinator)
+    recording.check()
+    cluster.wait_until_healthy()
+
+
 async def test_batches_are_refused_without_a_majority(recording):
     cluster, client = recording.cluster, recording.add_client(timeout=1)
     await client.train_batch(client.make_batch(8))
