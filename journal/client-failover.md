@@ -1,6 +1,6 @@
 # Client failover
 
-All figures come from one shared 32-core AMD EPYC machine at a load average of 20 to 55.
+All figures come from one shared 32-core AMD EPYC machine at a load average of 20 to 140.
 
 ## Problem
 
@@ -31,6 +31,9 @@ on open connections, with no handshakes.
 | 4 paused, with the coordinator | 1.21 | 0.99 | 1.05 | 1.19 |
 | Connecting while they are paused | 0.69 | 0.69 | 0.82 | 0.78 |
 | After a paused majority resumes | 0.99 | 1.05 | 1.11 | 1.07 |
+| With `--black-hole`: 4 cut off | 1.02 | 1.03 | 0.87 | 0.90 |
+| Connecting while they are cut off | 0.72 | 0.74 | 0.66 | 0.68 |
+| After a cut-off majority returns | 0.91 | 0.95 | 1.21 | 1.02 |
 
 ## Widening the silence limit
 
@@ -83,6 +86,10 @@ upload and does not send it in competition with its retry.
 A conflict after an unknown attempt settles it: the ID belongs to another payload. `invalid_batch`
 does not, because an overflow depends on the replica's weights. The client then validates the batch
 itself. If that fails, no server can have accepted it; otherwise the outcome stays unknown.
+
+A review found one false claim. If every probe met a foreign certificate while a step was in flight,
+as behind the captive portal of a failed link, the call ended with `AuthenticationError` and forgot
+the attempt. Foreign certificates are now final only for a client that has never reached its cluster.
 
 Nine bugs planted in this logic, such as never marking an attempt unknown, always marking it, and
 accepting an older version, each failed a test in `tests/client`.

@@ -8,7 +8,7 @@ import time
 
 import pytest
 
-from cutlayer import AuthenticationError, ConfigurationError, UnavailableError
+from cutlayer import AuthenticationError, ConfigurationError, OutcomeUnknownError, UnavailableError
 from cutlayer.client.call import Call, generate_backoff_delays
 from cutlayer.client.connection import LinkOptions, select_proxy
 from cutlayer.client.router import Router
@@ -124,6 +124,22 @@ async def test_servers_of_another_cluster_get_no_batch(mock, tmp_path, make_batc
         with pytest.raises(AuthenticationError, match="this cluster's CA"):
             await client.train_step(*make_batch())
         assert not other.attempts
+
+
+async def test_foreign_certificates_during_a_step_are_an_outage(
+    mock, tmp_path, make_batch, monkeypatch
+):
+    async def redirect_to_portal(attempt):
+        await attempt.apply()
+        monkeypatch.setattr(Router, "get_address", lambda *arguments: portal.addresses[0])
+        await hang()
+
+    client = await mock.join()
+    await client.get_session()
+    async with MockCluster(tmp_path / "portal", 1) as portal:
+        mock.faults.append(redirect_to_portal)
+        with pytest.raises(OutcomeUnknownError, match="certificate"):
+            await client.train_step(*make_batch(), timeout=3.5)
 
 
 @pytest.fixture

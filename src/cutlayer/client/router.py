@@ -51,6 +51,7 @@ class Router:
         self.routes = routes
         self.options = options
         self.certificate_expires_at = math.inf
+        self.has_verified_server = False
         self._addresses = addresses or {}
 
     def get_address(self, index: int) -> ServerAddress:
@@ -80,8 +81,8 @@ class Router:
     ) -> Connection:
         """Probe until a server is available, and return the open connection of that probe.
 
-        Raises AuthenticationError if no server has a certificate from the cluster's CA, and
-        CertificateExpiredError if this side's has expired.
+        Raises AuthenticationError if no server has ever shown a certificate from the cluster's
+        CA, and CertificateExpiredError if this side's has expired.
         """
         race = _Race(self, call, requires_majority)
         probes = [asyncio.create_task(race.probe(index, delay)) for index, delay in delays.items()]
@@ -90,6 +91,7 @@ class Router:
             await race.is_over.wait()
             if isinstance(race.outcome, Connection):
                 connection, race.outcome = race.outcome, None
+                self.has_verified_server |= self.options.ssl_context is not False
                 return connection
             assert race.outcome is not None
             raise race.outcome
@@ -186,7 +188,9 @@ class _Race:
     def _check_certificates(self, connection: Connection, error: Exception) -> None:
         if isinstance(error, aiohttp.ClientConnectorCertificateError):
             self._untrusted_indexes.add(connection.index)
-            if len(self._untrusted_indexes) == len(self._router.routes):
+            # Later on, foreign certificates are an outage: a captive portal of a failed link.
+            is_first_search = not self._router.has_verified_server
+            if is_first_search and len(self._untrusted_indexes) == len(self._router.routes):
                 raise AuthenticationError(
                     "no server has a valid certificate from this cluster's CA; check the clock, "
                     f"and that no proxy intercepts TLS ({self._call.describe_problems()})"
