@@ -9,6 +9,7 @@ mean of its two neighbors. Every reply and the ledger are checked.
 
 import contextlib
 import dataclasses
+import os
 import tempfile
 import time
 from collections import defaultdict
@@ -63,9 +64,13 @@ def run_schedule(
 ) -> tuple[dict[str | None, History], list[Phase]]:
     """Return the history of each disturbance (None: the other clients), and the phases."""
     with contextlib.ExitStack() as stack:
+        # Separate cores keep the disturbance from delaying the other clients' own processes.
+        cpus = settings.cpus or sorted(os.sched_getaffinity(0))
+        other_cpus, disturbance_cpus = cpus[::2], cpus[1::2] or cpus
         loads = {}
         for kind in dict.fromkeys(interval.disturbance for interval in schedule):
             changes: dict[str, Any] = {"name_prefix": f"{settings.name_prefix}{kind or ''}-"}
+            changes["cpus"] = disturbance_cpus if kind else other_cpus
             if kind:
                 changes |= {"disturbance": kind, "client_count": CLIENT_COUNTS[kind]}
             load_settings = dataclasses.replace(settings, **changes)

@@ -151,8 +151,9 @@ async def _join_client(invitation: str, state_directory: Path) -> None:
 
 
 def _report_loop_error(loop: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:
-    # uvloop logs a TLS read that it had scheduled on a connection that was then aborted.
-    if "the handler is closed" not in str(context.get("exception")):
+    # uvloop logs TLS reads and handshakes that end after the library has dropped their connection.
+    error = context.get("exception")
+    if not isinstance(error, ConnectionError) and "the handler is closed" not in str(error):
         loop.default_exception_handler(context)
 
 
