@@ -100,9 +100,8 @@ def run_experiment(variant: str, seed: int, scale: float, settings: Overrides) -
         }
         for _ in range(4):
             step_count = scale_steps(scenario.return_step_count // 4)
-            summary["returned_mean"] = record_losses(harness.train(early + joiners, step_count))[
-                "mean"
-            ]
+            snapshots = harness.train(early + joiners, step_count)
+            summary["returned_mean"] = record_losses(snapshots)["mean"]
     return {"summary": summary, "curve": curve, "joiners": joiner_scores}
 
 
@@ -114,6 +113,7 @@ command = create_command(
             for scenario in ("quiet", "peak")
             for dataset in ("synthetic", "fashion", "multilabel")
             for method in ("replay", "no_replay")
+            if (scenario, dataset) != ("peak", "multilabel")  # Too short to forget without replay.
         ),
         "long-synthetic-replay",
     ],

@@ -125,13 +125,11 @@ def _plot_stability(runs: Runs) -> Figure:
 def _plot_paper(runs: Runs) -> Figure:
     figure, panels = _create_panels(1, 2)
     for panel, (name, published) in zip(panels, _PAPER_SCORES.items(), strict=True):
-        variants = [variant for variant in runs if variant.startswith(name)]
-        for index, variant in enumerate(variants):
-            means = [[(x, fmean(y)) for x, y in each["curve"]] for each in runs[variant]]
-            _draw_seeds(panel, means, f"{variant}, mean", f"C{index}.-")
-            if len(published) > 1:
-                smallest = [[(x, y[0]) for x, y in each["curve"]] for each in runs[variant]]
-                _draw_seeds(panel, smallest, f"{variant}, smallest client", f"C{index}.:")
+        means = [[(x, fmean(y)) for x, y in each["curve"]] for each in runs[name]]
+        _draw_seeds(panel, means, "mean", "C0.-")
+        if name == "imbalanced":
+            smallest = [[(x, y[0]) for x, y in each["curve"]] for each in runs[name]]
+            _draw_seeds(panel, smallest, "smallest client", "C0.:")
         for score, style in zip(published, ("-", ":"), strict=False):
             panel.axhline(score, color="k", linestyle=style, label=f"paper, {score}%")
         panel.set(title=name, xlabel="epochs", ylabel="accuracy, %")

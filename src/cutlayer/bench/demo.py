@@ -6,6 +6,7 @@ from concurrent.futures import Future
 from dataclasses import dataclass
 from pathlib import Path
 from statistics import fmean
+from typing import Never
 
 import numpy as np
 from torch import nn
@@ -80,7 +81,7 @@ def run_demo(cluster: LocalCluster, client_count: int, duration: float) -> list[
 def _show_progress(
     cluster: LocalCluster,
     futures: Sequence[Future[ClientReport]],
-    bar: "tqdm[None]",
+    bar: "tqdm[Never]",
     start_time: float,
     until_seconds: float,
 ) -> None:
