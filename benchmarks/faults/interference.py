@@ -65,8 +65,9 @@ def run_schedule(
     """Return the history of each disturbance (None: the other clients), and the phases."""
     with contextlib.ExitStack() as stack:
         # Separate cores keep the disturbance from delaying the other clients' own processes.
+        # One core is too little for those.
         cpus = settings.cpus or sorted(os.sched_getaffinity(0))
-        other_cpus, disturbance_cpus = cpus[::2], cpus[1::2] or cpus
+        other_cpus, disturbance_cpus = (cpus[::2], cpus[1::2]) if len(cpus) >= 4 else (cpus, cpus)
         loads = {}
         for kind in dict.fromkeys(interval.disturbance for interval in schedule):
             changes: dict[str, Any] = {"name_prefix": f"{settings.name_prefix}{kind or ''}-"}
