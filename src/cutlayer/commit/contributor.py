@@ -6,7 +6,7 @@ from dataclasses import dataclass, field
 import numpy as np
 from numpy.typing import NDArray
 
-from cutlayer.commit.actions import Context, Refuse, ResetReplicas
+from cutlayer.commit.actions import Context, Refuse
 from cutlayer.commit.ledger import Step
 from cutlayer.commit.messages import Command, Contribution
 from cutlayer.commit.version import Cursor, Delta, Version
@@ -101,7 +101,6 @@ class Contributor:
             actions.extend(Refuse(request_id, error) for request_id in request_ids)
         for request_id in self._open.request_ids:
             actions.append(Refuse(request_id, UnavailableError(f"not applied: {reason}")))
-        actions.append(ResetReplicas(reason))
         cursor = version.cursors.get(self._context.index, Cursor())
         counter = max(self.incarnation, cursor.incarnation) >> NONCE_BITS
         self.incarnation = ((counter + 1) << NONCE_BITS) | self._nonce

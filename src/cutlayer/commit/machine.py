@@ -16,6 +16,7 @@ from cutlayer.commit.actions import (
     MergeResult,
     Publish,
     Refuse,
+    ResetReplicas,
     RunMerge,
     Swap,
     Write,
@@ -98,7 +99,7 @@ class CommitMachine:
                 self.chain.accept_transfer(message)
             case messages.Rejection():
                 if message.incarnation == self._contributor.incarnation:
-                    self._reset(f"the coordinator rejected a contribution: {message.reason}")
+                    self._reset("the coordinator rejected a contribution", message.reason)
             case messages.ClaimGrant() | messages.ClaimRecall():
                 self._admission.accept_claim_message(sender, message)
                 self._is_admission_stale = True
@@ -212,9 +213,11 @@ class CommitMachine:
             self._reset("this server restarted")
         self._is_admission_stale = True
 
-    def _reset(self, reason: str) -> None:
+    def _reset(self, reason: str, detail: str = "") -> None:
+        """Clients are told `reason`. `detail` may name a client, so it is only logged."""
         self._admission.reset(reason)
         self._contributor.reset(self.chain.version, reason)
+        self.context.actions.append(ResetReplicas(f"{reason}: {detail}" if detail else reason))
 
     def _find_problem(self, coordinator: int | None) -> str:
         if self.chain.alarm:

@@ -17,3 +17,7 @@ def configure_logging(process_name: str) -> None:
     )
     logging.basicConfig(level=logging.INFO, handlers=[handler], force=True)
     logging.captureWarnings(True)
+    # uvloop reports an error when a TLS connection is aborted with a read pending.
+    logging.getLogger("asyncio").addFilter(
+        lambda record: not record.getMessage().startswith("Fatal error on SSL protocol")
+    )

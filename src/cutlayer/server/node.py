@@ -197,6 +197,7 @@ class Node:
         for iteration in itertools.count():
             if iteration % 10 == 0:
                 self.gauges.update(self.driver.stage_times.summarize())
+            if iteration % 10 == 0 and self.pool.responsive:
                 is_coordinator = self.driver.machine.election.coordinator == self.index
                 router.adjust_capacity(self._steps.list_serving_peers().values(), is_coordinator)
             worker_count = 0 if self._steps.is_draining else len(self.pool.responsive)

@@ -20,6 +20,7 @@ MIN_LATENCY_SAMPLES = 10
 MIN_CAPACITY_FACTOR = 0.1
 CAPACITY_GAIN = 0.3
 COORDINATOR_COST_PER_PEER = 0.12
+SLOW_START_SECONDS = 10
 
 Gauges = Mapping[str, float]
 
@@ -29,6 +30,7 @@ class Router:
         self.step_seconds: list[float] = []
         self._server_index = server_index
         self._capacity_factor = 1.0
+        self._serving_seconds = 1
         self._latency = 0.0
         self._client_loads: dict[str, float] = defaultdict(float)
         self._worker_loads: dict[int, float] = defaultdict(float)
@@ -38,18 +40,21 @@ class Router:
 
     def get_gauges(self, worker_count: int) -> Gauges:
         """Return what the peers' routers need to know of this server."""
+        # A server that has just returned has cold workers and a cache to repair.
+        start_factor = min(1.0, self._serving_seconds / SLOW_START_SECONDS)
         return {
             "load": self._client_load + self._peer_load,
-            "capacity": worker_count * self._capacity_factor,
+            "capacity": worker_count * self._capacity_factor * start_factor,
             "median_step_seconds": self._latency,
         }
 
     def adjust_capacity(self, peers: Collection[Gauges], is_coordinator: bool) -> None:
-        """Compare the median of `step_seconds` with the peers'. Call it once a second.
+        """Compare the median of `step_seconds` with the peers'. Call it each second of service.
 
         The median ignores the few clients whose own links are slow. Every step waits for the
         coordinator, so it keeps its cores and its link partly free.
         """
+        self._serving_seconds += 1
         samples, self.step_seconds = self.step_seconds, []
         self._latency = statistics.median(samples) if len(samples) >= MIN_LATENCY_SAMPLES else 0.0
         others = [peer["median_step_seconds"] for peer in peers if peer["median_step_seconds"]]

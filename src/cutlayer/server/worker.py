@@ -1,6 +1,7 @@
 """A worker process: one replica of the tail behind an HTTPS server, on one core."""
 
 import asyncio
+import contextlib
 import gc
 import logging
 import os
@@ -11,12 +12,16 @@ import time
 from pathlib import Path
 
 import msgspec
+import numpy as np
+import torch
 import uvloop
 from aiohttp import web
 
 from cutlayer.protocol.deployment import ServerDirectory
-from cutlayer.protocol.errors import CutlayerError
+from cutlayer.protocol.errors import CutlayerError, InvalidBatchError
 from cutlayer.protocol.runtime import tune_process
+from cutlayer.protocol.task import TaskSettings
+from cutlayer.protocol.tensors import Batch
 from cutlayer.server.cache_worker import WorkerCache
 from cutlayer.server.channel import Channel, set_stall_timeout
 from cutlayer.server.compute_queue import ComputeQueue
@@ -33,6 +38,7 @@ FIRST_REQUEST_SECONDS = 30.0
 IDLE_SECONDS = 3600.0
 SEND_STALL_SECONDS = 30.0
 READ_BUFFER_BYTES = 1 << 20
+WARM_UP_ROW_COUNT = 32
 
 logger = logging.getLogger("cutlayer.server.worker")
 
@@ -41,6 +47,7 @@ class Worker:
     def __init__(self, options: WorkerOptions, channel: Channel[ToWorker]) -> None:
         directory = ServerDirectory(options.server_directory)
         replica = Replica(directory.task, directory.task_directory, options.device)
+        _warm_up(replica, directory.task.task)
         self._link = NodeLink(channel, options.first_request_id)
         self._queue = ComputeQueue(
             replica,
@@ -115,6 +122,20 @@ class Worker:
     async def _handle_request(self, request: web.BaseRequest) -> web.StreamResponse:
         self._unused_connections.discard(request.protocol)
         return await self._api.handle(request)
+
+
+def _warm_up(replica: Replica, task: TaskSettings) -> None:
+    """Pay for torch's lazy imports and first allocations before a client waits for them.
+
+    The replica is rebased before its first real step. A custom loss may refuse these labels.
+    """
+    row_count = min(WARM_UP_ROW_COUNT, task.max_batch_size)
+    labels = torch.zeros(row_count, dtype=torch.int64)
+    if task.loss == "multilabel":
+        labels = torch.zeros(row_count, task.class_count)
+    batch = Batch(torch.zeros(row_count, *task.activation_shape), labels, "float32", b"")
+    with contextlib.suppress(InvalidBatchError):
+        replica.train(batch, (), np.empty(replica.layout.slot_size, np.float32))
 
 
 async def _run_worker(options: WorkerOptions) -> None:
