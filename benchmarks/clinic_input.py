@@ -46,8 +46,11 @@ def write_dataset(directory: Path, count: int, film: Path | None) -> list[str]:
 @click.option("--count", default=80_000, show_default=True, help="Number of files.")
 @click.option("--film", type=click.Path(exists=True, path_type=Path), help="An image to repeat.")
 @click.option("--task", type=click.Path(exists=True, path_type=Path), help="The task file.")
+@click.option("--batch-size", default="32", show_default=True)
 @click.option("--cpus", required=True, help="The clinic's cores, such as 0-3.")
-def measure_clinic(count: int, film: Path | None, task: Path | None, cpus: str) -> None:
+def measure_clinic(
+    count: int, film: Path | None, task: Path | None, batch_size: str, cpus: str
+) -> None:
     with (
         tempfile.TemporaryDirectory() as directory,
         LocalCluster(Path(directory, "cluster"), task_file=task) as cluster,
@@ -57,7 +60,11 @@ def measure_clinic(count: int, film: Path | None, task: Path | None, cpus: str) 
         for title, arguments, count_key in (
             ("first check", ["train", "--check"], "usable_samples"),
             ("second check", ["train", "--check"], "usable_samples"),
-            ("epoch from the cache", ["train", "--epochs", "1"], "trained_samples"),
+            (
+                "epoch from the cache",
+                ["train", "--epochs", "1", "--batch-size", batch_size],
+                "trained_samples",
+            ),
             ("evaluate", ["evaluate"], "sample_count"),
         ):
             command = ["taskset", "-c", cpus, sys.executable, "-m", "cutlayer", *arguments]

@@ -1,0 +1,112 @@
+# Reading a clinic's files
+
+## The problem
+
+A clinic has a directory of exports and a spreadsheet, and nobody to write Python. The dangerous
+failures are the silent ones: an inverted film or a misread label trains the shared tail without any
+error. Prototype results that set the scope: 48% of 7,469 real DICOM headers are MONOCHROME1, some also
+say `INVERSE`, Pillow's `convert("L")` saturated 99% of a 12-bit PNG, and one JPEG 2000 film took 1.2 s
+to decode.
+
+All timings here are from a shared 32-vCPU AMD EPYC machine under other load.
+
+## Images
+
+pydicom and Pillow decode. The LUTs and the window are applied to a ramp of all storable values, at most
+65,536, and the film is then one table lookup. Three things in pydicom 3.0 needed care:
+
+- `apply_windowing` returns the modality's output range, reversed for a negative slope. Passing
+  minus and plus infinity through it gives black and white in every case.
+- `apply_voi` stores indices in the table's own type, so an 8-bit table with 4,096 entries wraps at 256.
+  The VOI lookup is therefore our own.
+- A file cut inside compressed pixel data loads with a warning and no pixel data, like a report. The SOP
+  class tells the two apart.
+
+Of the 244 test files of `pydicom` and `pydicom-data`, 128 decode; a contact sheet of the larger ones
+looked right, except one big-endian palette ultrasound, which is black. The others are reports, multi-frame or 32-bit files,
+files without pixels, and deliberately damaged ones. One 12-bit JPEG (`JPEG-lossy.dcm`) is refused by
+libjpeg and skipped. The 1841x1955 chest film takes 0.05 s uncompressed, 0.33 s as lossy JPEG 2000 and
+0.89 s as lossless JPEG 2000.
+
+Decoding runs in child processes. A native decoder's crash breaks the whole pool, so the pool then
+continues with one process, one file at a time, until it finds the file.
+
+## The cache
+
+At 0.9 s a film, 4 cores feed under 5 samples/s, so decoded images must be kept. The cache is one SQLite
+file. A file per image doubles the directory's 80,000 inodes, and one memory-mapped array needs its own
+index, crash recovery and locking; neither was built. Pixels stay 16-bit, because a DICOM file without a
+window may use a few hundred of 65,536 levels. The signature includes the change time, since `cp -p`
+preserves the size and the modification time. Failures are not cached, so a network share's hiccup is
+not permanent.
+
+## Normalization
+
+The first version used fixed constants, on the guess that a private head adapts to its own scanner. The
+flat gray squares on the contact sheet said otherwise. Accuracy of the reference model after 300 batches
+of synthetic images, three seeds:
+
+| Exposure | Fixed | Per image |
+|---|---|---|
+| Uniform and well spread | 78.6, 65.3, 63.1 | 81.7, 69.7, 59.6 |
+| Brightness and contrast vary by image | 55.3, 58.6, 48.7 | 79.6, 73.6, 63.3 |
+| Uniform, low contrast (no window) | 55.0, 50.5, 44.0 | 80.1, 71.0, 61.8 |
+
+Per image is the default: it is level on good exposure and 18 to 21 points ahead otherwise.
+`normalization = "fixed"` remains for tasks in which absolute brightness is diagnostic.
+
+## Label files
+
+The header selects the delimiter: the first one under which some row has an image column and a label
+column wins. That handles title rows and `sep=;` lines, with no statistics to go wrong.
+
+The first version detected the encoding with charset-normalizer, limited to UTF-8, UTF-16 and cp1252. It
+read a short, valid UTF-8 file with Cyrillic names as cp1252. Now nothing is guessed. Undecodable bytes
+are harmless in unused columns, and stop the command with `--encoding` as the fix in used ones.
+
+178 generated variants of four sample files (separators, quoting, titles, number formats, damage) found
+two silent misreads. A spreadsheet error cell such as `#REF!` came back from calamine as an empty string
+and so became a negative finding; it is now an invalid row. A finding column that was blank in every row
+became all negative; it still does, by the stated policy, but with a note. Accounting forms such as
+`(1.0)` are reported as invalid rows and were left so.
+
+The real NIH table (112,120 rows, 30,805 patients) and CheXpert's (223,414 rows) load without a skipped
+label. All 14 NIH counts, and CheXpert's count of effusions, equal those of a plain `csv` pass. CheXpert has no patient
+column and nearly all its files share three names, so patients come from the directory names and images
+are matched by the end of their whole path. A name only ever selects from the directory's listing, which
+is what keeps `../` and absolute paths out.
+
+A bad row is skipped, not fatal: with 80,000 rows some are always wrong, and an unattended `train`
+should run.
+
+## The holdout
+
+Holding out the lowest tenth by rank would move patients across the boundary as rows arrive, so a fixed
+hash threshold decides. IDs are compared without leading zeros, because saving in Excel drops them.
+`evaluate` does not recompute the split: it leaves out the patients with an image in any schedule so far,
+so another `--holdout` cannot leak training images into a score.
+
+## Following the guide from an installed wheel
+
+Three faults that no test had shown: epoch losses were never printed (tqdm's log redirection only wraps
+an existing handler); `doctor` reported no problem after the clinic had left; and files with one shared
+PatientID, as anonymizers write them, gave one patient and an empty holdout.
+
+## Threads and the ResNet example
+
+With the reference head on 4 contended cores, alternating runs gave 351-407 samples/s with one torch
+thread and 81-192 with four. `train` now gives a head under 100,000 parameters one thread.
+
+The ResNet-18 head at 224 pixels, forward and backward, in samples per CPU-second after a warm-up run:
+
+| | Default malloc | Raised thresholds |
+|---|---|---|
+| Default layout | 9.5-9.9 | 10.9-11.0 |
+| Channels last | 12.4-12.9 | 13.5-13.7 |
+
+Both changes are in. Even so, four cores would barely compute 50 samples/s, and a sample would be
+196 KiB. The example therefore uses 128 pixels: 64 KiB a sample, and 36-42 samples per CPU-second for
+the whole of `Trainer`. With the reference head that figure is 1,250-1,350.
+
+A clinic has one step in flight, so its rate is also bounded by the commit. A step spent about 60 ms
+waiting with the reference tail, and 1.2-1.3 s with the 34 MB tail on one CPU worker.
