@@ -49,7 +49,12 @@ class Log:
             return
         if world.is_unlucky(0.05):
             world.schedule(world.draw_delay(0.003), self._apply, swap)
-        world.schedule(world.draw_delay(0.003), self._apply_and_answer, process, swap)
+        request_delay, reply_delay = world.draw_delay(0.003), world.draw_delay(0.003)
+        if request_delay + reply_delay < SWAP_TIMEOUT:
+            world.schedule(request_delay, self._apply_and_answer, process, swap, reply_delay)
+        else:
+            world.schedule(request_delay, self._apply, swap)
+            world.schedule(SWAP_TIMEOUT, process.handle, process.machine.finish_swap, swap, None)
 
     def _apply_late(self, process, swap):
         if process.index in self.isolated_nodes:
@@ -57,9 +62,8 @@ class Log:
         else:
             self._apply(swap)
 
-    def _apply_and_answer(self, process, swap):
+    def _apply_and_answer(self, process, swap, delay):
         self._apply(swap)
-        delay = self._world.draw_delay(0.003)
         self._world.schedule(delay, process.handle, process.machine.finish_swap, swap, self.record)
 
     def _apply(self, swap):
