@@ -97,3 +97,19 @@ files are trusted instead: each row authenticates itself when it is read.
 A block is unlisted as lost only when every server has answered. Reading treats only a missing file
 and an I/O error as missing: the first version treated any `OSError` so, and a single server that
 ran out of descriptors would have unlisted rows that cannot be replaced.
+
+## Absence in a small network
+
+The independent check trained a perceptron tail with two clients on disjoint classes: 200 steps of
+the first, then 400 of the second. The first was never counted absent, since that took 2,000
+batches, and it lost 7-21 points. Its accuracy before, at worst and after, two runs each:
+
+| Absent after | Run 1 | Run 2 |
+|---|---|---|
+| 2,000 batches | 96.6, 88.2, 88.6 | 89.2, 67.6, 69.6 |
+| 50 batches a client, at most 2,000 | 97.0, 89.2, 94.6 | 96.6, 90.8, 92.2 |
+| 10 batches a client | 81.4, 77.2, 77.2 | 76.4, 61.4, 63.0 |
+
+50 was kept; it changes nothing from 40 clients up. The runs are noisy: "before" does not depend on
+the threshold, yet ranges from 76 to 97, against 99 without replay. A likely cause, not tested, is
+that rows cached in the first steps hold the outputs of an untrained tail.

@@ -8,6 +8,7 @@ import pytest
 from msgspec.structs import replace
 
 from cutlayer.protocol.task import TaskSettings
+from cutlayer.replay import sampling
 from cutlayer.replay.block_store import BlockStore, encrypt_block, is_block_intact
 from cutlayer.replay.key_shares import create_key
 from cutlayer.replay.rows import RowCodec
@@ -120,3 +121,7 @@ def test_damaged_rows_are_skipped_and_reported(tmp_path, damage):
     cache.store.write_file("damaged", block.block_id, damage(content))
     assert set(cache.sampler.draw_rows(50).owners) == {"intact"}
     assert cache.sampler.take_unreadable_clients() == {"damaged"}
+
+
+def test_absence_is_noticed_sooner_in_a_small_network():
+    assert [sampling.get_absence_batch_count(count) for count in (2, 40, 600)] == [100, 2000, 2000]

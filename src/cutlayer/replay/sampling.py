@@ -10,12 +10,18 @@ from cutlayer.protocol.cache_records import BlockRef
 from cutlayer.replay.block_store import BlockStore
 from cutlayer.replay.rows import Floats, RowCodec, Rows
 
-ABSENCE_BATCH_COUNT = 2000
+MAX_ABSENCE_BATCH_COUNT = 2000
+ABSENCE_BATCHES_PER_CLIENT = 50
 """A client is absent once this many batches of others have merged since its last."""
 ABSENT_WEIGHT = 4.0
 ACTIVE_WEIGHT = 0.5
 MIN_REPLAY_ROW_COUNT = 32
 """Replay waits until this many rows are owed, as each pass has a fixed cost."""
+
+
+def get_absence_batch_count(client_count: int) -> int:
+    """Return how many batches of others make a client absent. A few clients are missed sooner."""
+    return min(MAX_ABSENCE_BATCH_COUNT, ABSENCE_BATCHES_PER_CLIENT * client_count)
 
 
 class ReadableBlock(msgspec.Struct, frozen=True, array_like=True):

@@ -12,7 +12,7 @@ from cutlayer.commit.version import Version
 from cutlayer.protocol.errors import CutlayerError
 from cutlayer.replay.admission import NewBlock
 from cutlayer.replay.quota import get_quota
-from cutlayer.replay.sampling import ABSENCE_BATCH_COUNT, ReadableBlock
+from cutlayer.replay.sampling import ReadableBlock, get_absence_batch_count
 from cutlayer.server.cache_erasure import Eraser
 from cutlayer.server.cache_local import KEY_RETENTION_SECONDS, LocalCache
 from cutlayer.server.cache_messages import (
@@ -120,7 +120,7 @@ class NodeCache:
 
     async def _update_workers(self) -> None:
         local, version = self._local, self._local.version
-        cutoff = version.batch_count - ABSENCE_BATCH_COUNT
+        cutoff = version.batch_count - get_absence_batch_count(len(version.ledger))
         absent = {name for name, entry in version.ledger.items() if entry.batch_index < cutoff}
         local.changed_clients |= absent ^ self._absent_clients
         self._absent_clients = absent
