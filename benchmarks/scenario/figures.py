@@ -108,9 +108,10 @@ def _measure_enrollment(run: Run) -> Figures:
 
 
 def _measure_reconnection(run: Run, unimpaired: Steps) -> Figures:
-    """Each regional client's longest step is the one that the outage interrupted."""
+    """Each regional client's longest step around the outage is the one that it interrupted."""
     steps = run.group_steps["region"]
-    order = np.argsort(steps.started_at - steps.finished_at)
+    is_candidate = steps.started_at < run.timeline.get_time("power_loss")
+    order = np.argsort((steps.started_at - steps.finished_at) * is_candidate)
     longest = order[np.unique(steps.clients[order], return_index=True)[1]]
     first, last = steps.finished_at[longest].min(), steps.finished_at[longest].max()
     return {
