@@ -74,8 +74,8 @@ A send without an outcome belongs to a client that was killed.
 ## Findings
 
 1. **An error named another client.** When a duplicate voided a contribution, other callers were
-   told `step 80 of client 'c6' is a duplicate`, a joiner without a certificate among them. It did
-   not recur at 11b76fc.
+   told `step 80 of client 'c6' is a duplicate`, a joiner without a certificate among them. At
+   11b76fc the same error names no client.
 2. **Replay reduces forgetting on a toy task, but not to T9's bounds.** A perceptron tail learns
    classes 0 and 1 from one client, then classes 2 and 3 from another, with default settings. Three
    runs are in the table below. The absence is shorter than the 2,000 batches after which replay
@@ -87,7 +87,8 @@ A send without an outcome belongs to a client that was killed.
    proportional to the learning rate. `docs/architecture.md` now says so.
 5. **Misleading messages.** After a rollback of all disks, a client is rightly refused, but is told
    that the servers have no majority or are not ready. Without a majority, `status` showed a running
-   server as down. Ordinary faults log `Fatal error on SSL protocol` with a traceback.
+   server as down. At bd52a73 ordinary faults logged `Fatal error on SSL protocol` with a
+   traceback; the run at 11b76fc had none.
 
 | Steps of the first and second client | First client's accuracy with replay | Without |
 |---|---|---|
