@@ -21,6 +21,23 @@ clients set the p99.
 At 28,000 the slow steps fell from 101 in the first measured second to 3-12 after the sixth: the
 controller needs about 10 s, so later runs warm up for longer.
 
+## Oscillation at saturation
+
+In the scale rehearsal capacities swung between 0.4 and 2.4 of 4 workers. A saturated server's byte
+rate does not fall when clients leave, so a server whose capacity was lowered kept shedding until it
+was idle. A queue model with the real router, 9 servers of 3,000-5,000 samples/s, two seeds:
+
+| Integral, proportional gain | p99, 400 clients paced | p99, 400 unpaced | p99, 1,000 unpaced |
+|---|---|---|---|
+| No controller | 958 ms | 2,151 ms | 6,949 ms |
+| 0.3, 0 | 337 | 446 | 1,676 |
+| 0.1, 0 | 335 | 439 | 1,277 |
+| 0.3, 0.5 | 353 | 528 | 1,108 |
+| 0.1, 0.3 | 338 | 410 | 957 |
+| 0.2, 0.25 (kept: it converges sooner) | 338 | 411 | 968 |
+
+The gains were chosen on the model alone. The throughput runs on 40 load machines used 0.3, 0.
+
 ## Wrong guesses
 
 - Two of 20 load machines were slow, and set the p99 of their own 5% of the clients (753 ms against

@@ -34,7 +34,15 @@ single-threaded process a core beat three torch threads by a factor of two per c
 ## The reply
 
 The same frames let the gradient travel during the commit, with the acknowledgement last. The plain
-reply, which waits for the commit, stays for `curl`. REPLY_RESULT
+reply, which waits for the commit, stays for `curl`. Alternated within one run on 9 servers at 30,000 samples/s:
+
+| The gradient is sent | p50 ms | p99 ms |
+|---|---|---|
+| During the commit | 276, 267, 307 | 608, 509, 629 |
+| After it | 281, 320, 327 | 583, 732, 698 |
+
+The medians favour streaming by 44 and 90 ms, about one download, but the ranges overlap. On a slow
+link the gain is the whole commit, so the library streams.
 
 ## Connections
 

@@ -18,7 +18,8 @@ MOVE_INTERVAL_SECONDS = 0.05
 LATENCY_TOLERANCE = 0.12
 MIN_LATENCY_SAMPLES = 10
 MIN_CAPACITY_FACTOR = 0.1
-CAPACITY_GAIN = 0.3
+INTEGRAL_GAIN = 0.2
+PROPORTIONAL_GAIN = 0.25
 COORDINATOR_COST_PER_PEER = 0.12
 SLOW_START_SECONDS = 10
 
@@ -30,6 +31,7 @@ class Router:
         self.step_seconds: list[float] = []
         self._server_index = server_index
         self._capacity_factor = 1.0
+        self._damping = 1.0
         self._serving_seconds = 1
         self._latency = 0.0
         self._client_loads: dict[str, float] = defaultdict(float)
@@ -44,7 +46,7 @@ class Router:
         start_factor = min(1.0, self._serving_seconds / SLOW_START_SECONDS)
         return {
             "load": self._client_load + self._peer_load,
-            "capacity": worker_count * self._capacity_factor * start_factor,
+            "capacity": worker_count * self._capacity_factor * self._damping * start_factor,
             "median_step_seconds": self._latency,
         }
 
@@ -61,7 +63,9 @@ class Router:
         ratio = 1 + LATENCY_TOLERANCE
         if self._latency and others:
             ratio *= statistics.median(others) / self._latency
-        factor = self._capacity_factor * min(1.2, max(0.6, ratio)) ** CAPACITY_GAIN
+        # A saturated server's load stays flat as clients leave: the integral alone oscillates.
+        self._damping = min(1.5, max(0.5, ratio)) ** PROPORTIONAL_GAIN
+        factor = self._capacity_factor * min(1.2, max(0.6, ratio)) ** INTEGRAL_GAIN
         limit = 1 / (1 + is_coordinator * COORDINATOR_COST_PER_PEER * len(peers))
         self._capacity_factor = min(limit, max(MIN_CAPACITY_FACTOR, factor))
 
