@@ -8,9 +8,10 @@ import sys
 import pytest
 import safetensors.torch
 from click.testing import CliRunner
+from msgspec.structs import replace
 
 from cutlayer import Client, ConfigurationError
-from cutlayer.cli.admin import read_names
+from cutlayer.cli.admin import format_status, read_names
 from cutlayer.cli.main import main
 from cutlayer.reference.model import build_tail
 
@@ -82,6 +83,14 @@ def test_ambiguous_table_is_refused(tmp_path, content, expected_message):
 def test_invalid_arguments_are_named(run_admin, arguments, expected_message):
     result = run_admin(*arguments)
     assert result.exit_code != 0 and expected_message in result.stderr
+
+
+def test_table_tells_an_unavailable_server_from_a_dead_one(cluster):
+    status = cluster.admin.get_status()
+    running = replace(status.servers[0], healthy=False)
+    table = format_status(replace(status, servers=(running, replace(running, report=None))))
+    states = [line.split()[1] for line in table.splitlines() if line.startswith(running.address)]
+    assert states == ["unavailable", "down"]
 
 
 def test_admin_commands_import_no_tensor_library():

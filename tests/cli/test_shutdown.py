@@ -43,4 +43,5 @@ def test_no_process_outlives_the_command(tmp_path, server_count, signal_number):
         if server_count == 1:
             result = run_command(*status_arguments)
             assert result.exit_code == 1
+            assert "cannot connect: Connection refused" in result.stdout
             assert [server["healthy"] for server in json.loads(result.stdout)["servers"]] == [False]

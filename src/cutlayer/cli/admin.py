@@ -12,7 +12,7 @@ import click
 import msgspec
 
 from cutlayer.client.admin import EXPORT_TIMEOUT_SECONDS, Admin
-from cutlayer.protocol.api import StatusReply
+from cutlayer.protocol.api import ServerStatus, StatusReply
 from cutlayer.protocol.errors import ConfigurationError, InvalidRequestError, UnavailableError
 from cutlayer.protocol.files import write_atomically
 from cutlayer.protocol.invitation import check_client_name
@@ -139,6 +139,12 @@ def format_table(header: Sequence[str], rows: Sequence[Sequence[object]]) -> str
     return "\n".join("  ".join(map(str.ljust, row, widths)).rstrip() for row in cells)
 
 
+def _describe_server_state(server: ServerStatus) -> str:
+    if server.healthy:
+        return "coordinator" if server.coordinator else "healthy"
+    return "unavailable" if server.report else "down"
+
+
 def format_status(status: StatusReply) -> str:
     summary = (
         f"Version {status.version}: {status.batch_count:,} batches, "
@@ -149,7 +155,7 @@ def format_status(status: StatusReply) -> str:
     server_rows = [
         (
             server.address,
-            ("coordinator" if server.coordinator else "healthy") if server.healthy else "down",
+            _describe_server_state(server),
             server.version,
             server.digest[:12],
             f"{server.cache_bytes / 2**20:.1f}",
@@ -165,7 +171,7 @@ def format_status(status: StatusReply) -> str:
             f"{client.loss:.3f}" if client.last_step_id else "-",
             time.strftime("%Y-%m-%d %H:%M", time.localtime(client.seen_at))
             if client.seen_at
-            else "never",
+            else "-",
             client.name,
         )
         for client in status.clients

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import ipaddress
+import os
 import socket
 import ssl
 import struct
@@ -115,6 +116,17 @@ def describe_error(error: BaseException) -> str:
         return f"the proxy refused CONNECT with {error.status} {error.message}"
     if isinstance(error, aiohttp.InvalidURL):
         return "the proxy URL is invalid"
+    if isinstance(error, aiohttp.ClientConnectorCertificateError):
+        reason = getattr(error.certificate_error, "verify_message", error.certificate_error)
+        return f"its certificate is not trusted ({reason})"
+    if isinstance(error, aiohttp.ClientConnectorDNSError):
+        return f"cannot resolve the host name {error.host}"
+    if isinstance(error, aiohttp.ClientSSLError):
+        return "the TLS handshake failed; check that this is a server's PORT"
+    if isinstance(error, aiohttp.ClientConnectorError):
+        reason = os.strerror(error.errno) if error.errno else "the connection was closed"
+        is_proxy = isinstance(error, aiohttp.ClientProxyConnectionError)
+        return f"cannot connect{' to the proxy' if is_proxy else ''}: {reason}"
     return str(error) or type(error).__name__
 
 

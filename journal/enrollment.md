@@ -1,0 +1,31 @@
+# Enrollment at scale
+
+The goals: 600 clinics enrol in under a minute, and 10,000 enrolled clients do not slow a commit.
+All runs are `python -m benchmarks.enrollment` on one shared 32-core AMD EPYC machine, whose load
+average ranged from 20 to 170, so only alternated pairs are comparable.
+
+## Joining
+
+One invitation request commits all names, and joins share rounds like steps do. From one process,
+600 joins took 27 and 40 s. The guess was the client's eight fsyncs. The profile showed that process
+bound by CPU, mostly in TLS handshakes, and led to the livelock in
+[client-failover.md](client-failover.md). From four processes they took 6.6 and 7.8 s.
+
+## Commit latency
+
+Median one-row step in milliseconds, alternated with a cluster that has one client:
+
+| Run | Load average | 10,000 clients | Control | While their first cache blocks replicate |
+|---|---|---|---|---|
+| 1 | about 35 | not measured | 64-70 | 177-197 |
+| 2 | about 140 | 71-84 | 56-68 | 240-249 |
+| 3 | about 30 | 50-55 | 41-50 | 127 |
+
+Run 1 looked like a commit three times slower. It was the cache: each new client's first step adds a
+block, and the benchmark timed steps while 10,000 of them were being synced. It now waits for them.
+
+What remains is about 20%. A delta holds changed entries only, so the commit's size does not grow.
+A py-spy profile of run 2 pointed at the cache's periodic scans over all clients, which share the
+node's event loop: 7 to 8% of a core in `NodeCache._update_workers` and 2 to 3% in listing block
+files. Each worker also polls every client's demand. Running totals would remove these; that was
+not done for the runs above.
