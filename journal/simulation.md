@@ -85,3 +85,6 @@ a median of 0.45 simulated seconds, a p99 of 1.8 and a maximum of 4.6.
 The first run's slowest schedule shows a remaining weakness. The coordinator's merge was delayed by 5 s, and
 nothing committed meanwhile. A coordinator steps down when etcd does not answer it, but not when its own merge
 thread is slow while its heartbeats continue.
+
+The change to the model (bd5adbe) was reviewed by a model that had not written it: a delayed swap
+still applies late, and now reports an unknown outcome at the real log's timeout. No limit changed.
