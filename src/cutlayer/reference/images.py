@@ -36,7 +36,7 @@ _PREVALENCES = np.array([0.25, 0.2, 0.15, 0.12, 0.1, 0.08, 0.05, 0.03, 0.02, 0.0
 _UNKNOWN_FRACTION = 0.1
 _TEST_PREVALENCE = 0.2
 _TEST_INDEX_OFFSET = 1 << 40
-# Severity by quantile. The faintest findings are invisible, which caps accuracy near 93%.
+# Severity by quantile. The faintest findings are invisible, which limits the accuracy.
 _SEVERITY_QUANTILES = (0.0, 0.05, 0.15, 1.0)
 _SEVERITIES = (0.0, 0.0, 0.8, 1.5)
 
