@@ -18,7 +18,7 @@ from cutlayer.protocol.records import ClientRecord
 from cutlayer.protocol.task import ReplaySettings, load_task
 from cutlayer.replay.admission import BLOCK_ROW_COUNT
 from cutlayer.replay.block_store import TAG_SIZE
-from cutlayer.replay.quota import EMPTY_ENTRY, update_cache
+from cutlayer.replay.quota import EMPTY_CACHE_ENTRY, update_cache
 from cutlayer.replay.rows import RowCodec
 
 DAY_COUNT = 365
@@ -98,7 +98,7 @@ def summarize_day(
     day: int, share: int, members: list[Clinic], cache: dict[str, CacheEntry]
 ) -> dict[str, float]:
     def count_rows(name: str) -> int:
-        return sum(block.row_count for block in cache.get(name, EMPTY_ENTRY).blocks)
+        return sum(block.row_count for block in cache.get(name, EMPTY_CACHE_ENTRY).blocks)
 
     def average_rows(clinics: list[Clinic]) -> float:
         return float(np.mean([count_rows(clinic.name) for clinic in clinics] or np.nan))

@@ -12,7 +12,7 @@ from cutlayer.protocol.cache_records import CacheCommand, ErasureReport
 from cutlayer.protocol.errors import UnavailableError
 from cutlayer.protocol.records import ClientRecord, Identity, ServerAddress
 from cutlayer.replay.admission import NewBlock
-from cutlayer.replay.quota import EMPTY_ENTRY, update_cache
+from cutlayer.replay.quota import EMPTY_CACHE_ENTRY, update_cache
 from cutlayer.server.cache_messages import CacheUpdate, NodeInstruction
 from cutlayer.server.cache_node import NodeCache
 from cutlayer.server.control_api import ControlApi
@@ -124,7 +124,7 @@ class FakeCluster:
             node.publish()
 
     def get_blocks(self, client):
-        return self.version.cache.get(client, EMPTY_ENTRY).blocks
+        return self.version.cache.get(client, EMPTY_CACHE_ENTRY).blocks
 
     async def wait_until_readable(self, client, block_count=1):
         nodes = [node for node in self.nodes if node.is_connected]

@@ -2,6 +2,7 @@
 
 import contextlib
 import gzip
+import json
 import math
 import select
 
@@ -139,8 +140,26 @@ def test_invalid_control_requests(cluster):
         (None, "GET", "/v1/steps/1", None),
         (admin, "POST", "/v1/admin/invite", invite % ("a" * 65, 60)),
         (admin, "POST", "/v1/admin/invite", invite % ("a\\n", 60)),
+        (admin, "POST", "/v1/admin/invite", invite % ("a", 1e300)),
     ]:
         assert send_request(cluster, directory, method, path, body)[0] == 400, (path, body)
+
+
+@pytest.mark.parametrize(
+    ("address", "seen_version", "expected_message"),
+    [
+        ({"host": "127.0.0..1", "port": 7000}, 0, "invalid host"),
+        ({"host": "127.0.0.1", "port": 65535}, 0, "has port 65535"),
+        ({"host": "127.0.0.1", "port": 7000}, 2**70, "seen_version"),
+    ],
+)
+def test_values_that_nodes_cannot_use_are_not_committed(
+    cluster, address, seen_version, expected_message
+):
+    body = json.dumps({"index": 0, "address": address, "seen_version": seen_version})
+    path = "/v1/admin/server-address"
+    status, error = send_request(cluster, cluster.admin_directory, "POST", path, body)
+    assert (status, expected_message in error["message"]) == (400, True)
 
 
 def read_first_refusal(connections):

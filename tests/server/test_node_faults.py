@@ -60,6 +60,6 @@ def test_a_receipt_exposes_a_rolled_back_server(own_cluster, client_name, make_b
     shutil.copytree(tmp_path / "copy", data_directory)
     own_cluster.start(0)
     own_cluster.wait_until_healthy()
-    with Client(state_directory) as client, pytest.raises(UnavailableError):
+    with Client(state_directory) as client, pytest.raises(UnavailableError, match="ALARM"):
         client.train_step(*make_batch(), timeout=3)
     assert "ALARM" in own_cluster.admin.get_status().problem

@@ -167,12 +167,12 @@ class _Race:
     async def _poll_health(self, connection: Connection) -> None:
         for delay in generate_backoff_delays():
             try:
-                if (await _request_health(connection)).available:
+                if (health := await _request_health(connection)).available:
                     return
                 if not self._requires_majority:
                     await asyncio.sleep(_UNAVAILABLE_PENALTY_SECONDS)
                     return
-                self._record_problem(connection, "it has no majority, or is not ready")
+                self._record_problem(connection, health.problem or "it is unavailable")
                 self._call.warn_once()
             except TimeoutError:
                 self._record_problem(connection, "no answer")

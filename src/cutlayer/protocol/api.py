@@ -3,6 +3,7 @@
 import enum
 import math
 import struct
+from typing import Annotated
 
 import msgspec
 
@@ -14,6 +15,7 @@ RECEIPT_HEADER = "Cutlayer-Receipt"
 RESULT_HEADER = "Cutlayer-Result"
 STREAM_CONTENT_TYPE = "application/vnd.cutlayer.stream"
 PROGRESS_INTERVAL_SECONDS = 0.2
+MAX_INVITATION_SECONDS = 3650 * 86400
 LATENCY_BOUNDS_SECONDS = (0.01, 0.025, 0.05, 0.1, 0.15, 0.2, 0.3, 0.5, 0.75, 1, 2, 5, math.inf)
 
 FRAME_HEADER = struct.Struct(">BI")
@@ -88,13 +90,14 @@ class HealthReply(msgspec.Struct, frozen=True):
 
     available: bool
     time: float
+    problem: str = ""
 
 
 class InviteRequest(msgspec.Struct, frozen=True):
     """Body of POST /v1/admin/invite. `secret_digests` maps names to digests of secrets."""
 
     secret_digests: dict[ClientName, str]
-    lifetime_seconds: float
+    lifetime_seconds: Annotated[float, msgspec.Meta(gt=0, le=MAX_INVITATION_SECONDS)]
     replaces_key: bool = False
 
 

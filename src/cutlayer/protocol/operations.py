@@ -11,13 +11,16 @@ import msgspec
 
 from cutlayer.protocol.records import ClientName, InvitationRecord, ServerAddress
 
+VersionNumber = Annotated[int, msgspec.Meta(ge=0, lt=2**63 - 1)]
+"""JSON integers are unbounded, and the nodes' MessagePack holds 64 bits."""
+
 
 class ClientStateRequest(msgspec.Struct, frozen=True):
     """Body of POST /v1/admin/client-state."""
 
     name: ClientName
     state: Literal["active", "suspended"]
-    seen_version: int
+    seen_version: VersionNumber
 
 
 class InvitationsReply(msgspec.Struct, frozen=True):
@@ -37,14 +40,14 @@ class ServerAddressRequest(msgspec.Struct, frozen=True):
 
     index: Annotated[int, msgspec.Meta(ge=0)]
     address: ServerAddress
-    seen_version: int
+    seen_version: VersionNumber
 
 
 class RestoreRequest(msgspec.Struct, frozen=True):
     """Body of POST /v1/admin/restore. `backup` is a reply to GET /v1/admin/backup."""
 
     backup: bytes
-    seen_version: int
+    seen_version: VersionNumber
 
 
 class RestoreReply(msgspec.Struct, frozen=True):

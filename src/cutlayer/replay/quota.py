@@ -9,7 +9,7 @@ from cutlayer.protocol.cache_records import BlockRef, CacheCommand, CacheEntry
 from cutlayer.protocol.records import ClientRecord
 from cutlayer.protocol.task import ReplaySettings
 
-EMPTY_ENTRY = CacheEntry()
+EMPTY_CACHE_ENTRY = CacheEntry()
 
 
 class Quota(NamedTuple):
@@ -52,15 +52,15 @@ def update_cache(
     }
     for command in commands:
         if record := clients.get(command.client):
-            entry = entries.get(command.client) or cache.get(command.client, EMPTY_ENTRY)
+            entry = entries.get(command.client) or cache.get(command.client, EMPTY_CACHE_ENTRY)
             entries[command.client] = _apply_command(entry, record, command)
 
     changes: dict[str, CacheEntry | None] = {}
     for name, entry in entries.items():
         has_left = clients[name].state == "left"
         entry = CacheEntry(erasures=entry.erasures) if has_left else _evict_rows(entry, quota)
-        if entry != cache.get(name, EMPTY_ENTRY):
-            changes[name] = None if entry == EMPTY_ENTRY else entry
+        if entry != cache.get(name, EMPTY_CACHE_ENTRY):
+            changes[name] = None if entry == EMPTY_CACHE_ENTRY else entry
     return changes
 
 

@@ -7,7 +7,7 @@ import time
 from cutlayer.commit import registry
 from cutlayer.commit.version import Version
 from cutlayer.protocol import operations
-from cutlayer.protocol.deployment import check_addresses, store_addresses
+from cutlayer.protocol.deployment import check_addresses, parse_address, store_addresses
 from cutlayer.protocol.errors import InvalidRequestError
 from cutlayer.protocol.records import Identity
 from cutlayer.server.backup import Backup
@@ -78,7 +78,8 @@ class Administration:
     async def _set_server_address(
         self, identity: Identity, request: operations.ServerAddressRequest
     ) -> int:
-        index, address = request.index, request.address
+        # Every node would fail to connect to a malformed address, once it was committed.
+        index, address = request.index, parse_address(str(request.address))
         version = await self._driver.read()
         servers = version.servers
         if index >= len(servers):

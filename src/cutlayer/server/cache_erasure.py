@@ -10,7 +10,7 @@ from cutlayer.protocol.cache_records import CacheCommand, Erasure, ErasureReport
 from cutlayer.protocol.errors import InvalidRequestError, OutcomeUnknownError
 from cutlayer.protocol.records import Identity
 from cutlayer.replay.key_shares import get_threshold
-from cutlayer.replay.quota import EMPTY_ENTRY
+from cutlayer.replay.quota import EMPTY_CACHE_ENTRY
 from cutlayer.server.cache_local import LocalCache
 from cutlayer.server.cache_peers import CachePeers
 from cutlayer.server.control_api import ControlApi
@@ -24,7 +24,7 @@ def build_report(version: Version, name: str) -> ErasureReport:
     record = version.clients.get(name)
     if record is None:
         raise InvalidRequestError(f"no client is named {name!r}; `cutlayer status` lists them")
-    entry = version.cache.get(name, EMPTY_ENTRY)
+    entry = version.cache.get(name, EMPTY_CACHE_ENTRY)
     erased_at = {erasure.server_index: erasure.erased_at for erasure in entry.erasures}
     threshold = get_threshold(len(version.servers))
     times = sorted(erased_at.values())
@@ -66,7 +66,7 @@ class Eraser:
             for client in clients
             if not any(
                 confirmed.server_index == self._peers.index
-                for confirmed in self._local.version.cache.get(client, EMPTY_ENTRY).erasures
+                for confirmed in self._local.version.cache.get(client, EMPTY_CACHE_ENTRY).erasures
             )
         ]
         await asyncio.gather(*map(self._peers.submit, commands))

@@ -17,7 +17,7 @@ from cutlayer.protocol.files import sync_directory
 from cutlayer.replay.block_store import BlockStore, is_block_intact
 from cutlayer.replay.key_shares import SharedKey, ShareStore
 from cutlayer.replay.owned_files import get_owner_tag
-from cutlayer.replay.quota import EMPTY_ENTRY
+from cutlayer.replay.quota import EMPTY_CACHE_ENTRY
 
 KEY_RETENTION_SECONDS = 45.0
 """Keys stay in memory this long after the last proof that this server knew every tombstone."""
@@ -83,7 +83,7 @@ class LocalCache:
         return self.is_current and not self.has_left(client)
 
     def get_blocks(self, client: str) -> tuple[BlockRef, ...]:
-        return self.version.cache.get(client, EMPTY_ENTRY).blocks
+        return self.version.cache.get(client, EMPTY_CACHE_ENTRY).blocks
 
     def list_blocks(self) -> Iterator[tuple[str, BlockRef]]:
         for client, entry in self.version.cache.items():

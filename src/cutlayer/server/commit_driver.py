@@ -69,6 +69,7 @@ class CommitDriver:
         self._tasks = asyncio.TaskGroup()
         self._is_running = False
         self._is_flushing = False
+        self._failure: Exception | None = None
         peers.on_message = self._receive
 
     async def run(self, is_log_ready: Callable[[], bool]) -> None:
@@ -77,7 +78,7 @@ class CommitDriver:
         async with self._tasks:
             self._is_running = True
             try:
-                while True:
+                while self._failure is None:
                     with self.update() as machine:
                         machine.tick(is_log_ready())
                     if state != (state := (machine.problem, machine.election.coordinator)):
@@ -87,6 +88,7 @@ class CommitDriver:
                             *(state[0] or "this server is available", state[1]),
                         )
                     await asyncio.sleep(TICK_SECONDS)
+                raise self._failure
             finally:
                 self._is_running = False
 
@@ -102,6 +104,10 @@ class CommitDriver:
             while self._is_running and (pending := self.machine.take_actions()):
                 for action in pending:
                     self._perform(action)
+        except Exception as error:
+            # The remaining actions are lost, so `run` must end even if the caller handles this.
+            self._failure, self._is_running = error, False
+            raise
         finally:
             self._is_flushing = False
 

@@ -10,7 +10,10 @@ from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from typing import TypeVar
 
+import torch
+
 from cutlayer.commit.ledger import Step
+from cutlayer.protocol.errors import InvalidBatchError, UnavailableError
 from cutlayer.protocol.tensors import Batch
 from cutlayer.server.node_link import NodeLink, PendingRequest
 from cutlayer.server.shared_memory import WeightsRing
@@ -31,12 +34,16 @@ class ComputeQueue:
 
     Short computations run on the event loop, which is fastest. Long ones run in a thread, so
     that the worker keeps sending progress frames.
+
+    After a device-side assertion every CUDA call of a process fails. The batch that met the error
+    is rejected, later ones are sent elsewhere, and `device_error` tells the worker to exit.
     """
 
     def __init__(
         self, replica: Replica, link: NodeLink, weights: WeightsRing, slots: FlatArray
     ) -> None:
         self.busy_since: float | None = None
+        self.device_error: Exception | None = None
         self._replica = replica
         self._link = link
         self._weights = weights
@@ -131,6 +138,8 @@ class ComputeQueue:
     async def _run(
         self, row_count: int, compute: Callable[[], ResultT], is_training: bool = False
     ) -> ResultT:
+        if self.device_error:
+            raise UnavailableError("not applied: this worker's device has failed")
         started_at = self.busy_since = time.monotonic()
         estimate = self._seconds_per_row
         try:
@@ -138,6 +147,9 @@ class ComputeQueue:
                 result = compute()
             else:
                 result = await asyncio.get_running_loop().run_in_executor(self._thread, compute)
+        except torch.AcceleratorError as error:
+            self.device_error = error
+            raise InvalidBatchError(f"the device failed on this batch: {error!r}") from error
         finally:
             self.busy_since = None
         if is_training:

@@ -1,7 +1,6 @@
 """Read-only views of the cluster: health, status, metrics and the exported tail."""
 
 import asyncio
-import contextlib
 import time
 from collections.abc import Iterator, Sequence
 
@@ -11,14 +10,12 @@ import safetensors.torch
 from cutlayer.commit.ledger import EMPTY_ENTRY
 from cutlayer.commit.version import Version
 from cutlayer.protocol import api
-from cutlayer.protocol.cache_records import CacheEntry
 from cutlayer.protocol.certificates import list_expiry_warnings
-from cutlayer.protocol.errors import CutlayerError, UnavailableError
+from cutlayer.protocol.errors import UnavailableError
 from cutlayer.protocol.metrics import format_metrics
 from cutlayer.protocol.records import Identity
-from cutlayer.replay.quota import Quota, get_quota
+from cutlayer.replay.quota import EMPTY_CACHE_ENTRY, Quota, get_quota
 from cutlayer.server.node import Node
-from cutlayer.server.step_statistics import StepStatistics
 
 REPORT_TIMEOUT_SECONDS = 0.5
 _MAX_LISTED_NAMES = 5
@@ -27,7 +24,6 @@ _MAX_LISTED_NAMES = 5
 class Inspection:
     def __init__(self, node: Node) -> None:
         self._node = node
-        self._statistics = StepStatistics(node)
         self._certificate_expires_at = node.directory.read_expiry_time()
         node.peers.register("report", self._answer_report)
         node.api.add_route("GET", "/admin/metrics", "admin", self._get_metrics)
@@ -37,7 +33,10 @@ class Inspection:
 
     async def _get_health(self, identity: Identity, body: bytes) -> api.HealthReply:
         node = self._node
-        return api.HealthReply(node.get_routing_weights()[node.index] > 0, time.time())
+        if node.get_routing_weights()[node.index] > 0:
+            return api.HealthReply(True, time.time())
+        problem = node.driver.machine.problem or "this server is stopping or has no worker"
+        return api.HealthReply(False, time.time(), problem)
 
     async def _get_status(self, identity: Identity, body: bytes) -> api.StatusReply:
         node, problem = self._node, ""
@@ -68,7 +67,7 @@ class Inspection:
         return await asyncio.to_thread(format_metrics, await self._get_status(identity, body))
 
     def _create_report(self) -> api.ServerReport:
-        statistics = self._statistics
+        statistics = self._node.step_statistics
         return api.ServerReport(
             problem="; ".join(self._node.list_problems()),
             has_alarm=bool(self._node.driver.machine.chain.alarm),
@@ -84,15 +83,14 @@ class Inspection:
 
     async def _collect_reports(self) -> dict[int, api.ServerReport]:
         node = self._node
-        reports = {node.index: self._create_report()}
-
-        async def query_peer(peer: int) -> None:
-            with contextlib.suppress(CutlayerError):
-                reply = await node.peers.call(peer, "report", b"", REPORT_TIMEOUT_SECONDS)
-                reports[peer] = msgspec.msgpack.decode(reply, type=api.ServerReport)
-
-        await asyncio.gather(*map(query_peer, node.driver.machine.election.connected))
-        return reports
+        own_report = self._create_report()
+        reports = await node.peers.collect_replies(
+            node.driver.machine.election.connected,
+            "report",
+            api.ServerReport,
+            REPORT_TIMEOUT_SECONDS,
+        )
+        return reports | {node.index: own_report}
 
     def _list_servers(self, reports: dict[int, api.ServerReport]) -> list[api.ServerStatus]:
         node, machine = self._node, self._node.driver.machine
@@ -156,7 +154,7 @@ def _list_client_warnings(version: Version, lifetime: float) -> Iterator[str]:
 def _describe_client(version: Version, name: str, quota: Quota) -> api.ClientStatus:
     record = version.clients[name]
     entry = version.ledger.get(name, EMPTY_ENTRY)
-    cached = version.cache.get(name, CacheEntry())
+    cached = version.cache.get(name, EMPTY_CACHE_ENTRY)
     row_limit = quota.get_row_limit(cached.blocks[0].row_size) if cached.blocks else 0
     return api.ClientStatus(
         name=name,

@@ -30,6 +30,7 @@ from cutlayer.server.etcd_member import DiskReport, EtcdMember
 from cutlayer.server.peers import PeerNetwork
 from cutlayer.server.receipts import read_receipt
 from cutlayer.server.step_service import StepService
+from cutlayer.server.step_statistics import StepStatistics
 from cutlayer.server.worker_messages import Alive, CacheMessage, ControlRequest, ToNode
 from cutlayer.server.worker_pool import WorkerHandle, WorkerPool
 from cutlayer.tail.merge import create_merge_rule
@@ -106,7 +107,10 @@ class Node:
         self.driver = CommitDriver(machine, store, self._log, self.peers)
         self.driver.version_listeners.append(self._update_servers)
         self.pool = WorkerPool(directory.path, data_directory, device, self.layout)
-        self._steps = StepService(self.driver, self.pool, self.merge_rule, directory.receipt_key)
+        self.step_statistics = StepStatistics(task.merge, self.merge_rule, self.layout)
+        self._steps = StepService(
+            self.driver, self.pool, self.merge_rule, directory.receipt_key, self.step_statistics
+        )
         self.pool.on_message = self._handle_worker_message
         self.pool.on_start = self._start_worker
         self.pool.on_stall = self._steps.withdraw_steps
@@ -123,12 +127,13 @@ class Node:
         try:
             async with self._tasks as tasks:
                 tasks.create_task(self.driver.run(lambda: not self._etcd or self._etcd[0].is_ready))
-                tasks.create_task(self.pool.run(worker_count, listener, choose_worker))
                 tasks.create_task(self._update_gauges())
                 if self._etcd:
                     tasks.create_task(self.peers.run(self._listen_host))
                     tasks.create_task(self._etcd[0].run())
                     tasks.create_task(self._keep_etcd_leadership(*self._etcd))
+                # The pool stops first: its control requests add tasks, which a stopping group bars.
+                await self.pool.run(worker_count, listener, choose_worker)
         finally:
             listener.close()
             await self._log.close()
@@ -214,15 +219,12 @@ class Node:
                 await log.prefer_local_leader()
 
     async def _query_disk_reports(self) -> dict[int, DiskReport]:
-        reports = {}
-
-        async def query(peer: int) -> None:
-            with contextlib.suppress(CutlayerError):
-                reply = await self.peers.call(peer, "disk_report", b"", DISK_REPORT_TIMEOUT_SECONDS)
-                reports[peer] = msgspec.msgpack.decode(reply, type=DiskReport)
-
-        await asyncio.gather(*map(query, self.driver.machine.context.peers))
-        return reports
+        return await self.peers.collect_replies(
+            self.driver.machine.context.peers,
+            "disk_report",
+            DiskReport,
+            DISK_REPORT_TIMEOUT_SECONDS,
+        )
 
 
 async def _answer_disk_report(member: EtcdMember, sender: int, payload: bytes) -> bytes:

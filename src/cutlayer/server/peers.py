@@ -11,7 +11,7 @@ import logging
 import secrets
 from collections import deque
 from collections.abc import Awaitable, Callable, Iterable, Sequence
-from typing import Literal
+from typing import Literal, TypeVar
 
 import msgspec
 
@@ -29,6 +29,7 @@ WRITE_BYTES = 1 << 20
 STALL_TIMEOUT_SECONDS = 3.0
 
 Lane = Literal["control", "bulk", "call"]
+ReplyT = TypeVar("ReplyT")
 CallHandler = Callable[[int, bytes], Awaitable[bytes]]
 _QUEUE_LENGTHS: dict[Lane, int] = {"control": 20_000, "bulk": 4, "call": 1024}
 
@@ -130,7 +131,9 @@ class PeerNetwork:
         future = self._calls[call_id] = asyncio.Future[_Return]()
         self._enqueue([peer], "call", _Call(call_id, method, payload))
         try:
-            result = await asyncio.wait_for(future, timeout)
+            # Python 3.11's wait_for drops a cancellation that coincides with the result.
+            async with asyncio.timeout(timeout):
+                result = await future
         except TimeoutError:
             raise OutcomeUnknownError(f"server {peer} did not answer {method!r}") from None
         finally:
@@ -138,6 +141,20 @@ class PeerNetwork:
         if result.error:
             raise result.error.to_error()
         return result.payload
+
+    async def collect_replies(
+        self, peers: Iterable[int], method: str, reply_type: type[ReplyT], timeout: float
+    ) -> dict[int, ReplyT]:
+        """Call `method` without a payload on all `peers` at once. Failed calls are left out."""
+        replies = {}
+
+        async def query_peer(peer: int) -> None:
+            with contextlib.suppress(CutlayerError):
+                reply = await self.call(peer, method, b"", timeout)
+                replies[peer] = msgspec.msgpack.decode(reply, type=reply_type)
+
+        await asyncio.gather(*map(query_peer, peers))
+        return replies
 
     def _enqueue(self, recipients: Iterable[int], lane: Lane, message: _Frame) -> None:
         frame = encode_frame(message)

@@ -13,6 +13,7 @@ from cutlayer.protocol.errors import CutlayerError, ErrorReply, UnavailableError
 from cutlayer.server.commit_driver import Answer, CommitDriver
 from cutlayer.server.receipts import create_receipt, read_receipt
 from cutlayer.server.routing import Gauges, Router
+from cutlayer.server.step_statistics import StepStatistics
 from cutlayer.server.worker_messages import (
     Abandoned,
     AdmissionRequest,
@@ -27,7 +28,12 @@ from cutlayer.tail.merge import MergeRule
 
 class StepService:
     def __init__(
-        self, driver: CommitDriver, pool: WorkerPool, rule: MergeRule, receipt_key: bytes
+        self,
+        driver: CommitDriver,
+        pool: WorkerPool,
+        rule: MergeRule,
+        receipt_key: bytes,
+        statistics: StepStatistics,
     ) -> None:
         self.router = Router(driver.machine.context.index)
         self.is_draining = False
@@ -35,6 +41,7 @@ class StepService:
         self._pool = pool
         self._rule = rule
         self._receipt_key = receipt_key
+        self._statistics = statistics
         self._waiting: dict[int, AdmissionRequest] = {}
         self._shared_tensors: Tensors | None = None
         self._latest: NewVersion
@@ -59,13 +66,15 @@ class StepService:
         with self._driver.update() as machine:
             if isinstance(message, Computed):
                 slot = worker.slots[message.slot_index]
+                self._statistics.record_slot(request_id, worker.serial, slot)
                 machine.add_step(request_id, message.step, slot, worker.serial)
             elif isinstance(message, Abandoned):
-                machine.abandon_step(request_id)
+                self._abandon_step(request_id)
             elif self.is_draining:
                 _fail(worker, request_id, UnavailableError("not applied: this server is stopping"))
             else:
                 self._waiting[request_id] = message
+                self._statistics.start_request(request_id)
                 min_version = read_receipt(self._receipt_key, message.receipt)
                 machine.add_request(
                     Request(
@@ -79,10 +88,14 @@ class StepService:
         All are withdrawn at once, since each may have been computed on the local step before it.
         """
         request_ids, worker.uncomputed_request_ids = worker.uncomputed_request_ids, set()
-        with self._driver.update() as machine:
+        with self._driver.update():
             for request_id in request_ids:
-                machine.abandon_step(request_id)
+                self._abandon_step(request_id)
                 _fail(worker, request_id, UnavailableError("not applied: the worker stalled"))
+
+    def _abandon_step(self, request_id: int) -> None:
+        self._statistics.forget_request(request_id)
+        self._driver.machine.abandon_step(request_id)
 
     def _handle_answer(self, answer: Answer) -> None:
         if isinstance(answer, actions.Publish):
@@ -91,14 +104,17 @@ class StepService:
         request_id = answer.request_id
         request = self._waiting.pop(request_id, None)
         worker = self._pool.find_worker(request_id)
+        if not isinstance(answer, actions.AllowTraining):
+            self._statistics.forget_request(request_id)
         if isinstance(answer, actions.Refuse):
+            self._statistics.refusal_count += 1
             if worker:
                 worker.uncomputed_request_ids.discard(request_id)
                 _fail(worker, request_id, answer.error)
         elif request and worker and worker.index in self._pool.responsive:
             self._admit(worker, request, answer)
         else:
-            self._driver.machine.abandon_step(request_id)
+            self._abandon_step(request_id)
             if worker:
                 _fail(worker, request_id, UnavailableError("not applied: the worker stalled"))
 
@@ -120,6 +136,7 @@ class StepService:
         worker.channel.send(Admitted(request.request_id, is_new, entry, move_to))
 
     def _publish(self, publish: actions.Publish) -> None:
+        self._statistics.record_commit(publish.request_ids, publish.version)
         self._share_version(publish.version)
         request_ids = defaultdict(list)
         for request_id in publish.request_ids:

@@ -1,39 +1,41 @@
-"""Measures a node's steps by observing the messages between its workers and the commit driver."""
+"""A node's step latencies, refusals and replica drift, for `status` and the metrics."""
 
 import bisect
 import math
 import time
 from collections import defaultdict
+from collections.abc import Iterable
 
 import numpy as np
 
-from cutlayer.commit.actions import AllowRead, Publish, Refuse
+from cutlayer.commit.version import Version
 from cutlayer.protocol.api import LATENCY_BOUNDS_SECONDS
-from cutlayer.server.commit_driver import Answer
-from cutlayer.server.node import Node
-from cutlayer.server.worker_messages import AdmissionRequest, Computed, ToNode
-from cutlayer.server.worker_pool import WorkerHandle
-from cutlayer.tail.model import FlatArray
+from cutlayer.protocol.task import MergeSettings
+from cutlayer.tail.merge import MergeRule
+from cutlayer.tail.model import FlatArray, Layout
 from cutlayer.tail.schedule import get_decay_factor
 
 _DRIFT_INTERVAL_SECONDS = 2.0
-_MAX_REQUEST_SECONDS = 600.0
 
 
 class StepStatistics:
-    """The counters start at zero with the process."""
+    """The counters start at zero with the process.
 
-    def __init__(self, node: Node) -> None:
+    A latency runs from the end of the upload to the commit, so a slow client does not add to it.
+    Each request that was started must be committed or forgotten.
+    """
+
+    def __init__(self, settings: MergeSettings, rule: MergeRule, layout: Layout) -> None:
         self.latency_counts = [0] * len(LATENCY_BOUNDS_SECONDS)
         self.latency_sum = 0.0
         self.refusal_count = 0
-        self._node = node
+        self._settings = settings
+        self._rule = rule
+        self._parameter_count = layout.parameter_count
         self._drift = 0.0
         self._drift_measured_at = -math.inf
         self._start_times: dict[int, float] = {}
         self._slots: dict[int, tuple[int, FlatArray]] = {}
-        self._forward_message, node.pool.on_message = node.pool.on_message, self._observe_message
-        self._forward_answer, node.driver.on_answer = node.driver.on_answer, self._observe_answer
 
     @property
     def drift(self) -> float:
@@ -41,50 +43,40 @@ class StepStatistics:
         is_recent = time.monotonic() < self._drift_measured_at + 5 * _DRIFT_INTERVAL_SECONDS
         return self._drift if is_recent else 0.0
 
-    def _observe_message(self, worker: WorkerHandle, message: ToNode) -> None:
-        if isinstance(message, AdmissionRequest):
-            now = self._start_times[message.request_id] = time.monotonic()
-            # A request that its worker abandons gets no answer.
-            while self._start_times[oldest := next(iter(self._start_times))] < (
-                now - _MAX_REQUEST_SECONDS
-            ):
-                self._forget_request(oldest)
-        elif isinstance(message, Computed) and message.request_id in self._start_times:
-            self._slots[message.request_id] = (worker.serial, worker.slots[message.slot_index])
-        self._forward_message(worker, message)
+    def start_request(self, request_id: int) -> None:
+        self._start_times[request_id] = time.monotonic()
 
-    def _observe_answer(self, answer: Answer) -> None:
-        if isinstance(answer, Publish):
-            now = time.monotonic()
-            request_ids = [each for each in answer.request_ids if each in self._slots]
-            # The workers reuse these slots once the answer is forwarded.
-            if request_ids and now > self._drift_measured_at + _DRIFT_INTERVAL_SECONDS:
-                self._drift, self._drift_measured_at = self._measure_drift(request_ids), now
-            for request_id in request_ids:
-                latency = now - self._start_times[request_id]
-                self.latency_counts[bisect.bisect_left(LATENCY_BOUNDS_SECONDS, latency)] += 1
-                self.latency_sum += latency
-                self._forget_request(request_id)
-        elif isinstance(answer, Refuse | AllowRead):
-            self.refusal_count += isinstance(answer, Refuse)
-            self._forget_request(answer.request_id)
-        self._forward_answer(answer)
+    def record_slot(self, request_id: int, replica: int, slot: FlatArray) -> None:
+        if request_id in self._start_times:
+            self._slots[request_id] = (replica, slot)
 
-    def _forget_request(self, request_id: int) -> None:
+    def record_commit(self, request_ids: Iterable[int], version: Version) -> None:
+        """Call this before the workers learn of `version`, and reuse the steps' slots."""
+        now = time.monotonic()
+        step_request_ids = [each for each in request_ids if each in self._slots]
+        if step_request_ids and now > self._drift_measured_at + _DRIFT_INTERVAL_SECONDS:
+            self._drift = self._measure_drift(step_request_ids, version)
+            self._drift_measured_at = now
+        for request_id in step_request_ids:
+            latency = now - self._start_times[request_id]
+            self.latency_counts[bisect.bisect_left(LATENCY_BOUNDS_SECONDS, latency)] += 1
+            self.latency_sum += latency
+            self.forget_request(request_id)
+
+    def forget_request(self, request_id: int) -> None:
         self._start_times.pop(request_id, None)
         self._slots.pop(request_id, None)
 
-    def _measure_drift(self, request_ids: list[int]) -> float:
+    def _measure_drift(self, request_ids: list[int], version: Version) -> float:
         """Return how far the busiest replica moved in one round, relative to the weights' norm."""
-        node, version = self._node, self._node.driver.version
-        size, settings = node.layout.parameter_count, node.directory.task.merge
-        slots_by_worker = defaultdict(list)
-        for serial, slot in map(self._slots.__getitem__, request_ids):
-            slots_by_worker[serial].append(slot[:size])
-        slots = max(slots_by_worker.values(), key=len)
+        size, settings = self._parameter_count, self._settings
+        slots_by_replica = defaultdict(list)
+        for replica, slot in map(self._slots.__getitem__, request_ids):
+            slots_by_replica[replica].append(slot[:size])
+        slots = max(slots_by_replica.values(), key=len)
         with np.errstate(all="ignore"):
             gradient_norm = np.linalg.norm(sum(slots))
-            weights_norm = np.linalg.norm(node.merge_rule.get_weights(version.tensors)[:size])
+            weights_norm = np.linalg.norm(self._rule.get_weights(version.tensors)[:size])
             ratio = float(gradient_norm / weights_norm)
         rate = settings.local_learning_rate * get_decay_factor(settings, version.sample_count)
         return rate * ratio if math.isfinite(ratio) else 0.0

@@ -15,7 +15,6 @@ import msgspec
 import numpy as np
 import torch
 import uvloop
-from aiohttp import web
 
 from cutlayer.protocol.deployment import ServerDirectory
 from cutlayer.protocol.errors import CutlayerError, InvalidBatchError
@@ -23,9 +22,10 @@ from cutlayer.protocol.runtime import tune_process
 from cutlayer.protocol.task import TaskSettings
 from cutlayer.protocol.tensors import Batch
 from cutlayer.server.cache_worker import WorkerCache
-from cutlayer.server.channel import Channel, set_stall_timeout
+from cutlayer.server.channel import Channel
 from cutlayer.server.compute_queue import ComputeQueue
 from cutlayer.server.http_api import HttpApi
+from cutlayer.server.http_server import HttpServer
 from cutlayer.server.logs import configure_logging
 from cutlayer.server.node_link import NodeLink
 from cutlayer.server.shared_memory import WeightsRing, map_arrays
@@ -34,10 +34,6 @@ from cutlayer.tail.replica import Replica
 
 ALIVE_SECONDS = 0.2
 MAX_COMPUTE_SECONDS = 300.0
-FIRST_REQUEST_SECONDS = 30.0
-IDLE_SECONDS = 3600.0
-SEND_STALL_SECONDS = 30.0
-READ_BUFFER_BYTES = 1 << 20
 WARM_UP_ROW_COUNT = 32
 
 logger = logging.getLogger("cutlayer.server.worker")
@@ -59,16 +55,8 @@ class Worker:
             directory.task, Path(options.data_directory), self._link, self._queue, replica
         )
         self._api = HttpApi(directory, self._link, self._queue, self._cache)
-        self._ssl_context = directory.create_client_port_context()
-        self._http_server = web.Server(
-            self._handle_request,
-            access_log=None,
-            auto_decompress=False,
-            keepalive_timeout=IDLE_SECONDS,
-            read_bufsize=READ_BUFFER_BYTES,
-        )
+        self._http_server = HttpServer(directory.create_client_port_context(), self._api.handle)
         self._connections = socket.socket(fileno=options.connections_descriptor)
-        self._unused_connections: set[web.RequestHandler] = set()
         self._tasks = asyncio.TaskGroup()
 
     async def run(self) -> None:
@@ -90,38 +78,16 @@ class Worker:
             if busy_since is not None and time.monotonic() - busy_since > MAX_COMPUTE_SECONDS:
                 logger.error("one batch took more than %d s; exiting", MAX_COMPUTE_SECONDS)
                 os._exit(1)
+            if self._queue.device_error:
+                logger.error("the device failed: %s; exiting", self._queue.device_error)
+                os._exit(1)
             self._link.send(Alive(self._api.request_count, self._link.stage_times.take_all()))
             await asyncio.sleep(ALIVE_SECONDS)
 
     def _take_connection(self) -> None:
         for descriptor in socket.recv_fds(self._connections, 1, 1)[1]:
-            self._tasks.create_task(self._serve_connection(socket.socket(fileno=descriptor)))
-
-    async def _serve_connection(self, connection: socket.socket) -> None:
-        loop, handler = asyncio.get_running_loop(), self._http_server()
-        self._unused_connections.add(handler)
-        try:
-            set_stall_timeout(connection, SEND_STALL_SECONDS)
-            await loop.connect_accepted_socket(
-                lambda: handler,
-                connection,
-                ssl=self._ssl_context,
-                ssl_handshake_timeout=FIRST_REQUEST_SECONDS,
-            )
-        except OSError:
-            connection.close()
-            self._unused_connections.discard(handler)
-        else:
-            loop.call_later(FIRST_REQUEST_SECONDS, self._close_if_unused, handler)
-
-    def _close_if_unused(self, handler: web.RequestHandler) -> None:
-        if handler in self._unused_connections:
-            self._unused_connections.remove(handler)
-            handler.force_close()
-
-    async def _handle_request(self, request: web.BaseRequest) -> web.StreamResponse:
-        self._unused_connections.discard(request.protocol)
-        return await self._api.handle(request)
+            connection = socket.socket(fileno=descriptor)
+            self._tasks.create_task(self._http_server.add_connection(connection))
 
 
 def _warm_up(replica: Replica, task: TaskSettings) -> None:

@@ -1,0 +1,44 @@
+import asyncio
+import socket
+
+import pytest
+from aiohttp import web
+
+from cutlayer.protocol.deployment import ServerDirectory
+from cutlayer.server import http_server
+from tests.server.raw_http import create_context
+
+
+async def answer_request(request):
+    return web.Response(status=204)
+
+
+async def request_status_line(reader, writer):
+    writer.write(b"GET / HTTP/1.1\r\nHost: localhost\r\n\r\n")
+    return (await reader.readuntil(b"\r\n\r\n")).splitlines()[0]
+
+
+@pytest.mark.timeout(60)
+async def test_only_an_authenticated_connection_stays_open(cluster, monkeypatch):
+    monkeypatch.setattr(http_server, "FIRST_REQUEST_SECONDS", 2.0)
+    context = ServerDirectory(cluster.get_server_directory(0)).create_client_port_context()
+    server = http_server.HttpServer(context, answer_request)
+    streams = []
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        for directory in (cluster.admin_directory, None):
+            connection = socket.create_connection(listener.getsockname())
+            _, stream = await asyncio.gather(
+                server.add_connection(listener.accept()[0]),
+                asyncio.open_connection(
+                    sock=connection,
+                    ssl=create_context(cluster, directory),
+                    server_hostname="localhost",
+                ),
+            )
+            assert b"204" in await request_status_line(*stream)
+            streams.append(stream)
+    authenticated, anonymous = streams
+    assert await anonymous[0].read() == b""
+    assert b"204" in await request_status_line(*authenticated)
+    for _, writer in streams:
+        writer.close()

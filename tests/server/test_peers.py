@@ -1,0 +1,65 @@
+"""A node's peer connections on uvloop, against a mock peer on loopback."""
+
+import asyncio
+import contextlib
+import socket
+import ssl
+import struct
+
+import pytest
+import uvloop
+
+from cutlayer.bench.ports import reserve_port_block
+from cutlayer.protocol.deployment import ServerDirectory
+from cutlayer.protocol.records import ServerAddress
+from cutlayer.server.initialize import create_cluster_directory
+from cutlayer.server.peers import PeerNetwork, _Return
+
+
+@pytest.fixture(scope="module")
+def directories(tmp_path_factory):
+    directory = tmp_path_factory.mktemp("peers") / "cluster"
+    with reserve_port_block() as first_port, reserve_port_block() as second_port:
+        addresses = [ServerAddress("127.0.0.1", port) for port in (first_port, second_port)]
+        create_cluster_directory(directory, addresses, None)
+        yield [ServerDirectory(directory / f"server-{index}") for index in range(2)]
+
+
+async def reset_during_handshake(listener, context):
+    """Act as a peer that is killed just after it has sent its half of a TLS handshake."""
+    loop = asyncio.get_running_loop()
+    connection, _ = await loop.sock_accept(listener)
+    with connection:
+        incoming, outgoing = ssl.MemoryBIO(), ssl.MemoryBIO()
+        incoming.write(await loop.sock_recv(connection, 1 << 16))
+        with contextlib.suppress(ssl.SSLWantReadError):
+            context.wrap_bio(incoming, outgoing, server_side=True).do_handshake()
+        connection.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+        connection.send(outgoing.read())
+
+
+def test_node_reconnects_to_a_peer_that_dies_during_the_handshake(directories):
+    own, peer = directories
+    servers = own.config.servers
+
+    async def run_network():
+        with socket.create_server(("127.0.0.1", servers[1].peer_port)) as listener:
+            listener.setblocking(False)
+            async with asyncio.TaskGroup() as tasks:
+                running = tasks.create_task(PeerNetwork(own, servers).run("127.0.0.1"))
+                for _ in range(12):
+                    await reset_during_handshake(listener, peer.create_peer_server_context())
+                assert running.cancel()
+
+    uvloop.run(run_network())
+
+
+async def test_call_is_cancelled_even_as_its_reply_arrives(directories):
+    network = PeerNetwork(directories[0], directories[0].config.servers)
+    call = asyncio.create_task(network.call(1, "report", b"", timeout=60))
+    await asyncio.sleep(0)
+    (call_id,) = network._calls
+    network._dispatch(1, _Return(call_id, b""))
+    call.cancel()
+    with pytest.raises(asyncio.CancelledError):
+        await call
