@@ -110,3 +110,17 @@ the whole of `Trainer`. With the reference head that figure is 1,250-1,350.
 
 A clinic has one step in flight, so its rate is also bounded by the commit. A step spent about 60 ms
 waiting with the reference tail, and 1.2-1.3 s with the 34 MB tail on one CPU worker.
+With four threads the clinic's side alone
+ran at 54-94 samples/s, so the ResNet example misses 50 samples/s end to end because of the wait:
+
+| Batch size | Wait per step | Samples/s | With replay off |
+|---|---|---|---|
+| 32 | 1.5 s | 16 | 21 |
+| 128 | 2.1 s | 36 | 38 |
+
+Computing the next batch's activations during the wait would hide the head's time, but not the wait,
+and would train on stale head weights. It was not built.
+
+Three runs of an epoch over 80,000 files gave 232, 280 and 341 samples/s, and first decodes of 53, 47
+and 26 s, as the machine's load and the server's code changed. Four early runs of the ResNet example
+(12-13 samples/s at batch 32, 18 at 128) had `OMP_NUM_THREADS=1` left in the environment by mistake.
