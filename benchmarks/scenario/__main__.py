@@ -10,7 +10,8 @@ from pathlib import Path
 import click
 
 from benchmarks.scenario.timeline import FULL_DURATION_SECONDS, MIN_CLIENT_COUNT, Timeline
-from cutlayer.cli.admin import add_admin_option, format_invitation_table
+from cutlayer.cli.admin import format_invitation_table
+from cutlayer.cli.options import admin_option
 from cutlayer.client.admin import Admin
 
 _DIRECTORY = click.Path(file_okay=False, path_type=Path)
@@ -48,7 +49,7 @@ def print_timeline(timeline: Timeline) -> None:
 
 
 @main.command("invite")
-@add_admin_option
+@admin_option
 @_add_timeline_options
 def invite_clients(timeline: Timeline, admin_directory: Path) -> None:
     """Invite every client in one request, and print the CSV that `client` reads."""
@@ -78,7 +79,7 @@ def run_client(timeline: Timeline, index: int, invitation_file, **directories: P
 
 
 @main.command("monitor")
-@add_admin_option
+@admin_option
 @_add_output_option
 @_add_timeline_options
 def run_monitor(timeline: Timeline, admin_directory: Path, output_directory: Path) -> None:

@@ -129,7 +129,7 @@ async def test_etcd_log_passes_a_paused_member_and_never_reads_without_a_quorum(
         harness.find_process(0).suspend()
         await harness.commit(3)
         await harness.kill(1)
-        monkeypatch.setattr(etcd_log, "SWAP_TIMEOUT", 0.4)
+        monkeypatch.setattr(etcd_log, "SWAP_TIMEOUT_SECONDS", 0.4)
         with pytest.raises(OutcomeUnknownError, match="did not commit"):
             await harness.open_log(2).compare_and_swap(harness.record, harness.record)
         monkeypatch.undo()

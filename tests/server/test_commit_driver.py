@@ -11,7 +11,7 @@ from cutlayer.server.commit_driver import CommitDriver
 @pytest.mark.timeout(60)
 async def test_a_failed_action_ends_the_driver_though_its_caller_goes_on():
     machine, peers = Mock(), Mock()
-    machine.chain.version.tensors = {}
+    machine.chain.version.tensor_byte_count = 0
     machine.context.max_write_bytes_per_second = 1.0
     machine.take_actions.return_value = []
     driver = CommitDriver(machine, Mock(), Mock(), peers)

@@ -69,7 +69,7 @@ async def test_lost_disk_forms_no_quorum_with_a_stale_member(harness, tmp_path, 
     harness.start(1, 2)
     await wait_until(lambda: "no quorum" in harness.members[1].problem)
     with monkeypatch.context() as patch, pytest.raises(OutcomeUnknownError):
-        patch.setattr(etcd_log, "SWAP_TIMEOUT", 0.3)
+        patch.setattr(etcd_log, "SWAP_TIMEOUT_SECONDS", 0.3)
         await harness.log.compare_and_swap(harness.record, harness.record)
     assert not harness.members[1].is_ready
     assert harness.find_process(1) is None
@@ -170,8 +170,8 @@ async def test_port_in_use_a_kill_and_a_hang_discard_nothing(harness, monkeypatc
     await harness.wait_until_healthy()
     harness.find_process(0).kill()
     await wait_until(lambda: "exited with code -9" in harness.members[0].problem)
-    monkeypatch.setattr(etcd_member, "_STALL_TIMEOUT", 0.5)
-    monkeypatch.setattr(etcd_member, "_PROBE_INTERVAL", 0.05)
+    monkeypatch.setattr(etcd_member, "_STALL_TIMEOUT_SECONDS", 0.5)
+    monkeypatch.setattr(etcd_member, "_PROBE_INTERVAL_SECONDS", 0.05)
     await harness.wait_until_healthy()
     hung_process = harness.find_process(0)
     hung_process.suspend()

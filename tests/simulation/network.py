@@ -1,6 +1,6 @@
 """The simulated network between nodes, and the simulated commit log."""
 
-from cutlayer.commit.etcd_log import SWAP_TIMEOUT
+from cutlayer.commit.etcd_log import SWAP_TIMEOUT_SECONDS
 
 
 class Network:
@@ -42,7 +42,7 @@ class Log:
         world = self._world
         is_isolated = process.index in self.isolated_nodes
         if is_isolated or world.is_unlucky(self._failure_rate):
-            timeout = world.random.choice((0.01, 0.1, SWAP_TIMEOUT))
+            timeout = world.random.choice((0.01, 0.1, SWAP_TIMEOUT_SECONDS))
             world.schedule(timeout, process.handle, process.machine.finish_swap, swap, None)
             if world.random.random() < 0.7:
                 world.schedule(world.random.uniform(0, 2) ** 2, self._apply_late, process, swap)
@@ -50,11 +50,13 @@ class Log:
         if world.is_unlucky(0.05):
             world.schedule(world.draw_delay(0.003), self._apply, swap)
         request_delay, reply_delay = world.draw_delay(0.003), world.draw_delay(0.003)
-        if request_delay + reply_delay < SWAP_TIMEOUT:
+        if request_delay + reply_delay < SWAP_TIMEOUT_SECONDS:
             world.schedule(request_delay, self._apply_and_answer, process, swap, reply_delay)
         else:
             world.schedule(request_delay, self._apply, swap)
-            world.schedule(SWAP_TIMEOUT, process.handle, process.machine.finish_swap, swap, None)
+            world.schedule(
+                SWAP_TIMEOUT_SECONDS, process.handle, process.machine.finish_swap, swap, None
+            )
 
     def _apply_late(self, process, swap):
         if process.index in self.isolated_nodes:

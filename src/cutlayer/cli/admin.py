@@ -4,13 +4,13 @@ import csv
 import io
 import re
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Sequence
 from pathlib import Path
-from typing import TypeVar
 
 import click
 import msgspec
 
+from cutlayer.cli.options import admin_option, json_option
 from cutlayer.client.admin import EXPORT_TIMEOUT_SECONDS, Admin
 from cutlayer.protocol.api import ServerStatus, StatusReply
 from cutlayer.protocol.errors import ConfigurationError, InvalidRequestError, UnavailableError
@@ -18,18 +18,6 @@ from cutlayer.protocol.files import write_atomically
 from cutlayer.protocol.invitation import check_client_name
 
 _SECONDS_BY_UNIT = {"s": 1, "m": 60, "h": 3600, "d": 86400}
-
-CommandT = TypeVar("CommandT", bound=Callable[..., None])
-
-
-def add_admin_option(command: CommandT) -> CommandT:
-    return click.option(
-        "--admin",
-        "admin_directory",
-        required=True,
-        type=click.Path(exists=True, file_okay=False, path_type=Path),
-        help="DIR/admin of `cutlayer init DIR`.",
-    )(command)
 
 
 def check_output_file(file: Path) -> None:
@@ -86,7 +74,7 @@ def format_invitation_table(invitations: dict[str, str]) -> str:
 
 @click.command()
 @click.argument("name", required=False)
-@add_admin_option
+@admin_option
 @click.option(
     "--csv",
     "table_file",
@@ -187,8 +175,8 @@ def format_status(status: StatusReply) -> str:
 
 
 @click.command()
-@add_admin_option
-@click.option("--json", "as_json", is_flag=True, help="Print JSON.")
+@admin_option
+@json_option
 def status_command(admin_directory: Path, as_json: bool) -> None:
     """Show the servers and clients. Exits with 0 only when the cluster can commit."""
     with Admin(admin_directory) as admin:
@@ -203,7 +191,7 @@ def status_command(admin_directory: Path, as_json: bool) -> None:
 
 @click.command()
 @click.argument("file", type=click.Path(dir_okay=False, path_type=Path))
-@add_admin_option
+@admin_option
 @click.option(
     "--timeout", default=EXPORT_TIMEOUT_SECONDS, show_default=True, help="Seconds to keep retrying."
 )

@@ -2,14 +2,13 @@
 
 import asyncio
 import os
-import signal
 import sys
 from pathlib import Path
 
 import click
 
 from cutlayer.protocol.deployment import AdminDirectory, ServerDirectory, parse_address
-from cutlayer.server.processes import start_child
+from cutlayer.server.processes import start_child, watch_stop_signals
 
 _DIRECTORY = click.Path(file_okay=False, path_type=Path)
 _device_option = click.option(
@@ -78,9 +77,7 @@ def up_command(directory: Path, workers: int | None, device: str) -> None:
 
 async def _run_servers(commands: list[list[str]]) -> bool:
     """Return True if a signal ended the servers. One server's exit leaves the others running."""
-    stop_requested = asyncio.Event()
-    for number in (signal.SIGINT, signal.SIGTERM):
-        asyncio.get_running_loop().add_signal_handler(number, stop_requested.set)
+    stop_requested = watch_stop_signals()
     processes = [await start_child(command) for command in commands]
 
     async def stop_servers() -> None:

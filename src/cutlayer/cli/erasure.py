@@ -11,7 +11,8 @@ from pathlib import Path
 import click
 import msgspec
 
-from cutlayer.cli.admin import add_admin_option, format_table
+from cutlayer.cli.admin import format_table
+from cutlayer.cli.options import admin_option, json_option, proxy_option, state_option
 from cutlayer.client.admin import AsyncAdmin
 from cutlayer.client.channel import Channel
 from cutlayer.client.connection import LinkOptions
@@ -22,9 +23,8 @@ from cutlayer.protocol.cache_records import ErasureReport
 
 _AUDIT_TIMEOUT_SECONDS = 15.0
 
-_add_json_option = click.option("--json", "as_json", is_flag=True, help="Print JSON.")
-_add_yes_option = click.option("--yes", "is_confirmed", is_flag=True, help="Do not ask first.")
-_add_timeout_option = click.option(
+_yes_option = click.option("--yes", "is_confirmed", is_flag=True, help="Do not ask first.")
+_timeout_option = click.option(
     "--timeout", default=math.inf, help="Seconds to keep retrying.  [default: until confirmed]"
 )
 
@@ -71,17 +71,11 @@ def _print_report(
 
 
 @click.command()
-@click.option(
-    "--state",
-    "state_directory",
-    required=True,
-    type=click.Path(file_okay=False, path_type=Path),
-    help="The directory of `cutlayer join`.",
-)
-@click.option("--proxy", metavar="URL", help="HTTP CONNECT proxy.  [default: HTTPS_PROXY]")
-@_add_timeout_option
-@_add_yes_option
-@_add_json_option
+@state_option
+@proxy_option
+@_timeout_option
+@_yes_option
+@json_option
 def leave_command(
     state_directory: Path, proxy: str | None, timeout: float, is_confirmed: bool, as_json: bool
 ) -> None:
@@ -93,10 +87,10 @@ def leave_command(
 
 @click.command()
 @click.argument("name")
-@add_admin_option
-@_add_timeout_option
-@_add_yes_option
-@_add_json_option
+@admin_option
+@_timeout_option
+@_yes_option
+@json_option
 def remove_command(
     name: str, admin_directory: Path, timeout: float, is_confirmed: bool, as_json: bool
 ) -> None:
@@ -108,8 +102,8 @@ def remove_command(
 
 @click.command()
 @click.argument("name")
-@add_admin_option
-@_add_json_option
+@admin_option
+@json_option
 def audit_command(name: str, admin_directory: Path, as_json: bool) -> None:
     """Show when NAME's keys became unrecoverable, and which servers still hold its blocks."""
     request = partial(audit_client, name=name, timeout=_AUDIT_TIMEOUT_SECONDS)

@@ -6,6 +6,7 @@ from pathlib import Path
 
 import click
 
+from cutlayer.cli.options import proxy_option, state_option
 from cutlayer.client.enrollment import redeem_invitation
 from cutlayer.client.state import StateDirectory
 from cutlayer.protocol.invitation import Invitation
@@ -13,14 +14,8 @@ from cutlayer.protocol.invitation import Invitation
 
 @click.command()
 @click.argument("invitation")
-@click.option(
-    "--state",
-    "state_directory",
-    required=True,
-    type=click.Path(file_okay=False, path_type=Path),
-    help="Directory for this client's key and certificate.",
-)
-@click.option("--proxy", metavar="URL", help="HTTP CONNECT proxy.  [default: HTTPS_PROXY]")
+@state_option
+@proxy_option
 @click.option("--timeout", default=30.0, show_default=True, help="Seconds to keep retrying.")
 def join_command(invitation: str, state_directory: Path, proxy: str | None, timeout: float) -> None:
     """Redeem an invitation. With "-", read it from standard input. Repeating this is safe."""

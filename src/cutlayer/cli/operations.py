@@ -6,7 +6,8 @@ from pathlib import Path
 import click
 import msgspec
 
-from cutlayer.cli.admin import add_admin_option, check_output_file, format_table
+from cutlayer.cli.admin import check_output_file, format_table
+from cutlayer.cli.options import admin_option, json_option
 from cutlayer.client import operations
 from cutlayer.client.admin import EXPORT_TIMEOUT_SECONDS, Admin
 from cutlayer.client.blocking import run_blocking
@@ -21,7 +22,7 @@ _timeout_option = click.option(
 
 @click.command()
 @click.argument("name")
-@add_admin_option
+@admin_option
 def suspend_command(name: str, admin_directory: Path) -> None:
     """Refuse the batches of the client NAME, and stop replaying its cache."""
     with Admin(admin_directory) as admin:
@@ -31,7 +32,7 @@ def suspend_command(name: str, admin_directory: Path) -> None:
 
 @click.command()
 @click.argument("name")
-@add_admin_option
+@admin_option
 def resume_command(name: str, admin_directory: Path) -> None:
     """End the suspension of the client NAME."""
     with Admin(admin_directory) as admin:
@@ -40,8 +41,8 @@ def resume_command(name: str, admin_directory: Path) -> None:
 
 
 @click.command()
-@add_admin_option
-@click.option("--json", "as_json", is_flag=True, help="Print JSON.")
+@admin_option
+@json_option
 def invitations_command(admin_directory: Path, as_json: bool) -> None:
     """List the invitations that can still be redeemed."""
     with Admin(admin_directory) as admin:
@@ -60,7 +61,7 @@ def invitations_command(admin_directory: Path, as_json: bool) -> None:
 
 @click.command()
 @click.argument("name")
-@add_admin_option
+@admin_option
 def revoke_command(name: str, admin_directory: Path) -> None:
     """Revoke every open invitation for NAME."""
     with Admin(admin_directory) as admin:
@@ -74,7 +75,7 @@ def revoke_command(name: str, admin_directory: Path) -> None:
 
 @click.command()
 @click.argument("file", type=click.Path(dir_okay=False, path_type=Path))
-@add_admin_option
+@admin_option
 @_timeout_option
 def backup_command(file: Path, admin_directory: Path, timeout: float) -> None:
     """Write the tail, its optimizer state, the ledger and the registry to FILE."""
@@ -87,7 +88,7 @@ def backup_command(file: Path, admin_directory: Path, timeout: float) -> None:
 
 @click.command()
 @click.argument("file", type=_BACKUP_FILE)
-@add_admin_option
+@admin_option
 @_timeout_option
 def restore_command(file: Path, admin_directory: Path, timeout: float) -> None:
     """Commit the tail of the backup FILE as a new version. The ledger and registry stay."""
@@ -101,7 +102,7 @@ def restore_command(file: Path, admin_directory: Path, timeout: float) -> None:
 @click.command()
 @click.argument("file", type=_BACKUP_FILE)
 @click.argument("directory", type=click.Path(file_okay=False, path_type=Path))
-@add_admin_option
+@admin_option
 @click.option("--servers", metavar="HOST:PORT,...", help="Default: the last known addresses.")
 def recover_command(
     file: Path, directory: Path, admin_directory: Path, servers: str | None
@@ -128,7 +129,7 @@ def recover_command(
 @click.argument("index", type=click.IntRange(min=0))
 @click.argument("address")
 @click.argument("directory", type=click.Path(path_type=Path))
-@add_admin_option
+@admin_option
 def replace_server_command(
     index: int, address: str, directory: Path, admin_directory: Path
 ) -> None:
@@ -148,7 +149,7 @@ def replace_server_command(
 
 
 @click.command()
-@add_admin_option
+@admin_option
 @click.option("--port", default=8470, show_default=True, type=click.IntRange(0, 65535))
 def dashboard_command(admin_directory: Path, port: int) -> None:
     """Serve a read-only page and Prometheus metrics on 127.0.0.1."""

@@ -98,8 +98,7 @@ class Chain:
         deltas = [candidate for candidate in self._history if candidate.delta.number > fetch.number]
         snapshot = None
         if len(deltas) < self.version.number - fetch.number or (
-            sum(len(candidate.encoded) for candidate in deltas)
-            > sum(map(len, self.version.tensors.values()))
+            sum(len(candidate.encoded) for candidate in deltas) > self.version.tensor_byte_count
         ):
             snapshot, deltas = self.version, []
         if fetch.target in self._candidates:

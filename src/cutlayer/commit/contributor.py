@@ -50,8 +50,7 @@ class Contributor:
         """Whether nothing submitted was merged for so long that its requests need an answer."""
         if not self._submitted:
             return False
-        tail_bytes = sum(map(len, version.tensors.values()))
-        write_seconds = tail_bytes / self._context.max_write_bytes_per_second
+        write_seconds = version.tensor_byte_count / self._context.max_write_bytes_per_second
         return self._context.now - self._progress_at > MAX_COMMIT_SECONDS + 2 * write_seconds
 
     def add_step(

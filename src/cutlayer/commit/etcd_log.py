@@ -18,9 +18,9 @@ from cutlayer.protocol.records import ServerAddress
 
 FORMAT_VERSION = 1
 RECORD_KEY = b"cutlayer/record"
-SWAP_TIMEOUT = 1.5
-_RESEND_INTERVAL = 0.1
-_LOCAL_RETRY_INTERVAL = 5.0
+SWAP_TIMEOUT_SECONDS = 1.5
+_RESEND_INTERVAL_SECONDS = 0.1
+_LOCAL_RETRY_INTERVAL_SECONDS = 5.0
 
 
 class EtcdLog:
@@ -64,13 +64,13 @@ class EtcdLog:
             attempts[asyncio.create_task(self._send_transaction(index, request))] = index
 
         start_attempt(first_index)
-        resend_at = started_at + _RESEND_INTERVAL
+        resend_at = started_at + _RESEND_INTERVAL_SECONDS
         # A refusal is passed on to the next member at once, but once per member and interval.
         failover_count = 0
         try:
-            while (now := time.monotonic()) < started_at + SWAP_TIMEOUT:
+            while (now := time.monotonic()) < started_at + SWAP_TIMEOUT_SECONDS:
                 if now >= resend_at:
-                    resend_at, failover_count = now + _RESEND_INTERVAL, 0
+                    resend_at, failover_count = now + _RESEND_INTERVAL_SECONDS, 0
                     for index in {first_index, next(self._rotation)}:
                         start_attempt(index)
                 if not attempts:
@@ -91,11 +91,13 @@ class EtcdLog:
                         continue
                     if index != first_index:
                         self._preferred_index = index
-                        self._preference_expires_at = now + _LOCAL_RETRY_INTERVAL
+                        self._preference_expires_at = now + _LOCAL_RETRY_INTERVAL_SECONDS
                     return record
         finally:
             cancel_calls(attempts)
-        raise OutcomeUnknownError(f"etcd did not commit within {SWAP_TIMEOUT} s: {last_error}")
+        raise OutcomeUnknownError(
+            f"etcd did not commit within {SWAP_TIMEOUT_SECONDS} s: {last_error}"
+        )
 
     async def prefer_local_leader(self) -> None:
         """Try to make this server's member the Raft leader, which saves a round trip per swap."""
@@ -130,7 +132,7 @@ class EtcdLog:
         return {"success": [{"request_txn": swap}, {"request_range": {"key": RECORD_KEY}}]}
 
     async def _send_transaction(self, index: int, request: Mapping[str, object]) -> CommitRecord:
-        reply = await self._gateway.call(index, "kv/txn", request, SWAP_TIMEOUT)
+        reply = await self._gateway.call(index, "kv/txn", request, SWAP_TIMEOUT_SECONDS)
         entries = reply["responses"][-1]["response_range"].get("kvs")
         if not entries:
             return self._initial

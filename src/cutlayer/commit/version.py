@@ -63,6 +63,10 @@ class Version(msgspec.Struct, frozen=True):
     cache: dict[str, CacheEntry] = {}
     cursors: dict[int, Cursor] = {}
 
+    @property
+    def tensor_byte_count(self) -> int:
+        return sum(map(len, self.tensors.values()))
+
 
 class Delta(msgspec.Struct, frozen=True):
     """What one round changed. A mapping holds changed entries only, and None deletes one.

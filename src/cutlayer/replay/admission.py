@@ -60,6 +60,14 @@ class RowCollector:
     def list_clients(self) -> list[str]:
         return list(self._candidates)
 
+    def list_pending_clients(self, now: float) -> list[str]:
+        """Return the clients for which `take_block` may have something to do."""
+        return [
+            client
+            for client, candidate in self._candidates.items()
+            if candidate.rows or now - candidate.seen_at > _DISCARD_SECONDS
+        ]
+
     def discard_client(self, client: str) -> None:
         self._candidates.pop(client, None)
 

@@ -34,7 +34,6 @@ class Holding:
 
     keys: dict[str, SharedKey] = field(default_factory=dict)
     stored_ids: set[str] = field(default_factory=set)
-    byte_count: int = 0
 
 
 class LocalCache:
@@ -43,6 +42,8 @@ class LocalCache:
     A write is decided only while `version` is recent and shows no tombstone, and an erasure only
     after it shows one. So nothing of a client is written after its erasure. A refused write and
     a disk error raise UnavailableError.
+
+    `byte_counts` and `key_counts` are each client's totals as of its last review.
     """
 
     def __init__(self, directory: Path, server_index: int, version: Version) -> None:
@@ -51,6 +52,8 @@ class LocalCache:
         self.shares = ShareStore(directory, server_index)
         self.holdings: defaultdict[str, Holding] = defaultdict(Holding)
         self.changed_clients: set[str] = set()
+        self.byte_counts: dict[str, int] = {}
+        self.key_counts: dict[str, int] = {}
         self._server_index = server_index
         self._current_until = 0.0
         self._incomplete_clients: set[str] = set()
@@ -106,7 +109,8 @@ class LocalCache:
         clients, self.changed_clients = self.changed_clients, set()
         for client in clients:
             holding, blocks = self.holdings[client], self.get_blocks(client)
-            holding.byte_count = sum(
+            self.key_counts[client] = len(holding.keys)
+            self.byte_counts[client] = sum(
                 block.byte_count for block in blocks if block.block_id in holding.stored_ids
             )
             self._incomplete_clients.discard(client)
@@ -222,10 +226,11 @@ class LocalCache:
         deadline = now - UNLISTED_RETENTION_SECONDS
         expired_ids = {item for item, since in self._unlisted_since.items() if since <= deadline}
         if expired_ids:
-            for holding in self.holdings.values():
+            for client, holding in self.holdings.items():
                 holding.stored_ids = holding.stored_ids - expired_ids
                 for key_id in expired_ids.intersection(holding.keys):
                     del holding.keys[key_id]
+                    self.changed_clients.add(client)
             await self._delete_files(lambda _, item_id: item_id in expired_ids)
 
     def _prepare_write(self, client: str, item_id: str) -> None:

@@ -50,7 +50,7 @@ class NodeCache:
         self._repairer = Repairer(self._peers, self._local, bytes_per_second)
         self._eraser = Eraser(node.api, self._peers, self._local)
         self._quota = get_quota(self._settings, version.clients)
-        self._absent_clients: set[str] = set()
+        self._recent_clients: set[str] = set()
         self._observe_registry(version.clients)
         node.driver.version_listeners.append(self._observe_version)
         node.on_worker_start = self._start_worker
@@ -121,13 +121,14 @@ class NodeCache:
     async def _update_workers(self) -> None:
         local, version = self._local, self._local.version
         cutoff = version.batch_count - get_absence_batch_count(len(version.ledger))
-        absent = {name for name, entry in version.ledger.items() if entry.batch_index < cutoff}
-        local.changed_clients |= absent ^ self._absent_clients
-        self._absent_clients = absent
+        # The clients that are not absent are few, however many are enrolled.
+        recent = {name for name, entry in version.ledger.items() if entry.batch_index >= cutoff}
+        local.changed_clients |= recent ^ self._recent_clients
+        self._recent_clients = recent
         self._send_changes()
         self._node.gauges.update(
-            cache_bytes=sum(holding.byte_count for holding in local.holdings.values()),
-            cache_keys=sum(len(holding.keys) for holding in local.holdings.values()),
+            cache_bytes=sum(local.byte_counts.values()),
+            cache_keys=sum(local.key_counts.values()),
             cache_queued_bytes=self._replicator.queue.byte_count,
         )
 
@@ -160,7 +161,7 @@ class NodeCache:
             listed_row_count=sum(block.row_count for block in blocks),
             queued_row_count=self._replicator.queue.count_rows(client),
             label_counts=local.version.ledger.get(client, EMPTY_ENTRY).label_counts,
-            is_absent=client in self._absent_clients,
+            is_absent=client in local.version.ledger and client not in self._recent_clients,
         )
 
 

@@ -70,7 +70,7 @@ class WorkerCache:
             await asyncio.sleep(_POLL_SECONDS)
             if clients := self._sampler.take_unreadable_clients():
                 self._send_report(UnreadableRows(clients))
-            for client in self._collector.list_clients():
+            for client in self._collector.list_pending_clients(time.monotonic()):
                 while taken := self._collector.take_block(
                     client, self._get_demand(client), time.monotonic()
                 ):

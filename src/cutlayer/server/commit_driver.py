@@ -52,7 +52,7 @@ class CommitDriver:
         self.version_listeners: list[Callable[[Version, Version], None]] = []
         self.stage_times = StageTimes()
         self._proposed_at = 0.0
-        state_bytes = sum(map(len, self.version.tensors.values()))
+        state_bytes = self.version.tensor_byte_count
         self._is_state_small = state_bytes <= SMALL_STATE_BYTES
         self._time_scale = max(1.0, state_bytes / BYTES_PER_TIME_SCALE)
         self._started_at = time.monotonic()

@@ -19,8 +19,8 @@ from cutlayer.server import etcd_process
 
 _BARRIER_KEY = b"cutlayer/barrier"
 _ALL_KEYS = {"key": b"\0", "range_end": b"\0"}
-_PEER_FETCH_TIMEOUT = 10.0
-_MAINTENANCE_TIMEOUT = 60.0
+_PEER_FETCH_TIMEOUT_SECONDS = 10.0
+_MAINTENANCE_TIMEOUT_SECONDS = 60.0
 
 
 class Member(msgspec.Struct, frozen=True):
@@ -50,7 +50,7 @@ class EtcdCluster:
     @property
     def join_timeout(self) -> float:
         """A joining etcd asks the peers for the member list in turn, and waits for a paused one."""
-        return _PEER_FETCH_TIMEOUT * (self._get_majority() - 1)
+        return _PEER_FETCH_TIMEOUT_SECONDS * (self._get_majority() - 1)
 
     async def commit_barrier(self, index: int) -> int:
         """Commit a write through server `index`, and return its revision."""
@@ -172,7 +172,9 @@ class EtcdCluster:
                 await self._call_own_member("maintenance/alarm", {**alarm, "action": "DEACTIVATE"})
 
     async def _call_own_member(self, method: str, request: Reply) -> Reply:
-        return await self._gateway.call(self._own_index, method, request, _MAINTENANCE_TIMEOUT)
+        return await self._gateway.call(
+            self._own_index, method, request, _MAINTENANCE_TIMEOUT_SECONDS
+        )
 
     async def _get_own_status(self) -> Reply:
         return await self._gateway.call(self._own_index, "maintenance/status", {})

@@ -30,17 +30,17 @@ from cutlayer.server.etcd_wal import WalWatermark
 
 logger = logging.getLogger(__name__)
 
-_POLL_INTERVAL = 0.05
-_MARKER_INTERVAL = 0.25
-_MONITOR_INTERVAL = 1.0
-_PROBE_INTERVAL = 3.0
-_DIVERGENCE_CHECK_INTERVAL = 60.0
-_STABLE_RUN_TIME = 30.0
+_POLL_INTERVAL_SECONDS = 0.05
+_MARKER_INTERVAL_SECONDS = 0.25
+_MONITOR_INTERVAL_SECONDS = 1.0
+_PROBE_INTERVAL_SECONDS = 3.0
+_DIVERGENCE_CHECK_INTERVAL_SECONDS = 60.0
+_STABLE_RUN_SECONDS = 30.0
 _CRASH_LIMIT = 3
-_STALL_TIMEOUT = 20.0
-_SLOW_WRITE_TIME = 0.2
+_STALL_TIMEOUT_SECONDS = 20.0
+_SLOW_WRITE_SECONDS = 0.2
 _SLOW_WRITE_COUNT = 3
-_YIELD_INTERVAL = 30.0
+_YIELD_INTERVAL_SECONDS = 30.0
 
 
 class DiskReport(msgspec.Struct, frozen=True):
@@ -110,7 +110,7 @@ class EtcdMember:
                 except EtcdError as error:
                     reason = self._marker.fault or "it is empty"
                     self._set_problem(f"this server's disk cannot vote, because {reason}; {error}")
-                await asyncio.sleep(_POLL_INTERVAL)
+                await asyncio.sleep(_POLL_INTERVAL_SECONDS)
         finally:
             self.is_ready = False
             await self._gateway.close()
@@ -226,7 +226,7 @@ class EtcdMember:
             await asyncio.wait(tasks)
         for task in done:
             task.result()
-        if time.monotonic() - started_at > _STABLE_RUN_TIME:
+        if time.monotonic() - started_at > _STABLE_RUN_SECONDS:
             self._crash_count = 0
         if process in done:
             await self._handle_exit(process.result())
@@ -242,21 +242,21 @@ class EtcdMember:
             if self._crash_count >= _CRASH_LIMIT:
                 await self._discard_if_replaceable(f"it is damaged ({etcd_exit})")
         elif etcd_exit.exit_code >= 0:
-            await asyncio.sleep(_MONITOR_INTERVAL)
+            await asyncio.sleep(_MONITOR_INTERVAL_SECONDS)
 
     async def _discard_if_replaceable(self, fault: str) -> None:
         """Act on a suspicion only if the cluster commits without this member."""
         try:
             await self._cluster.find_quorum_peer()
         except EtcdError:
-            await asyncio.sleep(_MONITOR_INTERVAL)
+            await asyncio.sleep(_MONITOR_INTERVAL_SECONDS)
         else:
             await self._record_fault(fault)
 
     async def _monitor_member(self) -> None:
         """Complete the founding or joining. Return if the member is stuck or has diverged."""
         join_timeout = self._cluster.join_timeout if self._marker.state == "joining" else 0.0
-        deadline = time.monotonic() + _STALL_TIMEOUT + join_timeout
+        deadline = time.monotonic() + _STALL_TIMEOUT_SECONDS + join_timeout
         next_check_at = 0.0
         while True:
             try:
@@ -264,7 +264,7 @@ class EtcdMember:
                     await self._cluster.promote_own_learner()
                 # Only a voter accepts a write, and it has applied the whole log when it answers.
                 await self._cluster.commit_barrier(self._index)
-                deadline = time.monotonic() + _STALL_TIMEOUT
+                deadline = time.monotonic() + _STALL_TIMEOUT_SECONDS
                 if self._marker.state != "member":
                     await self._update_marker(state="member")
                 self.is_ready, self.problem = not self._marker.fault, ""
@@ -273,40 +273,40 @@ class EtcdMember:
                         await self._record_fault("its etcd database differs from the majority's")
                         return
                     await self._cluster.update_own_address(self._gateway.servers[self._index])
-                    next_check_at = time.monotonic() + _DIVERGENCE_CHECK_INTERVAL
-                await asyncio.sleep(_PROBE_INTERVAL)
+                    next_check_at = time.monotonic() + _DIVERGENCE_CHECK_INTERVAL_SECONDS
+                await asyncio.sleep(_PROBE_INTERVAL_SECONDS)
             except EtcdError:
                 if time.monotonic() > deadline:
                     self._set_problem("this server's etcd member commits nothing")
                     with contextlib.suppress(EtcdError):
                         await self._cluster.find_quorum_peer()
                         return
-                    deadline = time.monotonic() + _STALL_TIMEOUT
-                await asyncio.sleep(_POLL_INTERVAL)
+                    deadline = time.monotonic() + _STALL_TIMEOUT_SECONDS
+                await asyncio.sleep(_POLL_INTERVAL_SECONDS)
 
     async def _watch_peers(self) -> None:
         """Remember the peers' stamps and do etcd's maintenance, until a fault is found."""
         next_yield_at = 0.0
         while not self._marker.fault:
-            await asyncio.sleep(_MONITOR_INTERVAL)
+            await asyncio.sleep(_MONITOR_INTERVAL_SECONDS)
             await self._collect_reports()
             with contextlib.suppress(EtcdError):
                 await self._cluster.reclaim_space()
                 if self.has_slow_disk and time.monotonic() >= next_yield_at:
                     has_yielded = await self._cluster.yield_leadership()
-                    next_yield_at = time.monotonic() + _YIELD_INTERVAL * has_yielded
+                    next_yield_at = time.monotonic() + _YIELD_INTERVAL_SECONDS * has_yielded
 
     async def _refresh_marker(self) -> None:
         """Make every copy of the marker out of date as soon as etcd has written after it."""
         while not self._marker.fault:
-            await asyncio.sleep(_MARKER_INTERVAL)
+            await asyncio.sleep(_MARKER_INTERVAL_SECONDS)
             started_at = time.monotonic()
             watermark = await asyncio.to_thread(
                 etcd_wal.advance_watermark, self._wal_directory, self._marker.watermark
             )
             if watermark != self._marker.watermark:
                 await self._update_marker(watermark=watermark)
-                is_slow = time.monotonic() - started_at > _SLOW_WRITE_TIME
+                is_slow = time.monotonic() - started_at > _SLOW_WRITE_SECONDS
                 self._slow_write_count = self._slow_write_count + 1 if is_slow else 0
 
     async def _collect_reports(self) -> Mapping[int, DiskReport]:

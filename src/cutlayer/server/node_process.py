@@ -5,7 +5,6 @@ import gc
 import ipaddress
 import logging
 import resource
-import signal
 import sys
 from pathlib import Path
 
@@ -22,6 +21,7 @@ from cutlayer.server.enrollment import Enrollment
 from cutlayer.server.inspection import Inspection
 from cutlayer.server.logs import configure_logging
 from cutlayer.server.node import Node
+from cutlayer.server.processes import watch_stop_signals
 
 logger = logging.getLogger(__name__)
 
@@ -77,9 +77,7 @@ async def _serve(
     listen_host: str,
     device: str,
 ) -> None:
-    stop_requested = asyncio.Event()
-    for number in (signal.SIGINT, signal.SIGTERM):
-        asyncio.get_running_loop().add_signal_handler(number, stop_requested.set)
+    stop_requested = watch_stop_signals()
     node = Node(directory, data_directory, listen_host, device)
     Enrollment(node)
     Inspection(node)

@@ -1,4 +1,4 @@
-"""Child processes that never outlive their parent."""
+"""Stop signals, and child processes that never outlive their parent."""
 
 import asyncio
 import contextlib
@@ -13,6 +13,14 @@ from pathlib import Path
 
 _PR_SET_PDEATHSIG = 1
 _LIBC = ctypes.CDLL(None)
+
+
+def watch_stop_signals() -> asyncio.Event:
+    """Return an event that SIGINT or SIGTERM sets."""
+    stop_requested = asyncio.Event()
+    for number in (signal.SIGINT, signal.SIGTERM):
+        asyncio.get_running_loop().add_signal_handler(number, stop_requested.set)
+    return stop_requested
 
 
 async def start_child(
