@@ -124,3 +124,11 @@ and would train on stale head weights. It was not built.
 Three runs of an epoch over 80,000 files gave 232, 280 and 341 samples/s, and first decodes of 53, 47
 and 26 s, as the machine's load and the server's code changed. Four early runs of the ResNet example
 (12-13 samples/s at batch 32, 18 at 128) had `OMP_NUM_THREADS=1` left in the environment by mistake.
+
+The example scales the head's learning rate by 0.1, so that Adam does not erase pretrained weights. Mean
+AUROC on synthetic findings after 60 batches, with four clinics on one tail, one clinic per cell:
+
+| Head's initial weights | Scale 0.1 | Scale 1 |
+|---|---|---|
+| ImageNet | 0.80 | 0.72 |
+| Random | 0.73 | 0.71 |
