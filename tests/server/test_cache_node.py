@@ -5,9 +5,11 @@ import shutil
 import time
 
 import pytest
+from msgspec.structs import replace
 
 from cutlayer.commit.registry import SetClientState
 from cutlayer.protocol.errors import OutcomeUnknownError
+from cutlayer.protocol.records import LedgerEntry
 from cutlayer.protocol.task import ReplaySettings
 from cutlayer.server import cache_erasure, cache_local, cache_node
 from tests.server.cache_harness import ROW_SIZE, FakeCluster, wait_until
@@ -171,3 +173,32 @@ async def test_replication_keeps_to_its_rate(create_cluster):
         cluster.nodes[0].add_block("a", step_id)
     await wait_until(lambda: len(cluster.get_blocks("a")) == 6)
     assert time.monotonic() - started_at > 0.5
+
+
+async def test_workers_learn_which_clients_are_absent(create_cluster):
+    cluster = await create_cluster(1)
+    (node,) = cluster.nodes
+
+    def list_absent_clients():
+        return [client for client, view in node.worker_view.items() if view.is_absent]
+
+    for batch_indexes, expected_clients in [((1, 5000), ["a"]), ((9000, 5000), ["b"])]:
+        ledger = {
+            client: LedgerEntry(batch_index=index)
+            for client, index in zip("ab", batch_indexes, strict=True)
+        }
+        cluster.version = replace(cluster.version, ledger=ledger, batch_count=max(batch_indexes))
+        node.publish()
+        await wait_until(lambda expected=expected_clients: list_absent_clients() == expected)
+
+
+async def test_gauges_follow_a_block_and_its_erasure(create_cluster):
+    cluster = await create_cluster(1)
+    (node,) = cluster.nodes
+    node.add_block("a")
+    await cluster.wait_until_readable("a")
+    byte_count = cluster.get_blocks("a")[0].byte_count
+    await wait_until(lambda: node.gauges["cache_bytes"] == byte_count)
+    assert node.gauges["cache_keys"] == 1
+    await node.send_admin_request("remove", "a")
+    await wait_until(lambda: node.gauges["cache_bytes"] == node.gauges["cache_keys"] == 0)

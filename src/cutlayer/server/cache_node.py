@@ -161,7 +161,7 @@ class NodeCache:
             listed_row_count=sum(block.row_count for block in blocks),
             queued_row_count=self._replicator.queue.count_rows(client),
             label_counts=local.version.ledger.get(client, EMPTY_ENTRY).label_counts,
-            is_absent=client in local.version.ledger and client not in self._recent_clients,
+            is_absent=client not in self._recent_clients,
         )
 
 
