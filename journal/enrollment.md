@@ -27,5 +27,16 @@ block, and the benchmark timed steps while 10,000 of them were being synced. It 
 What remains is about 20%. A delta holds changed entries only, so the commit's size does not grow.
 A py-spy profile of run 2 pointed at the cache's periodic scans over all clients, which share the
 node's event loop: 7 to 8% of a core in `NodeCache._update_workers` and 2 to 3% in listing block
-files. Each worker also polls every client's demand. Running totals would remove these; that was
-not done for the runs above.
+files. Each worker also polls every client's demand.
+
+## Cheaper periodic passes
+
+The node's pass now keeps the few recent clients instead of the many absent ones, and sums counts
+that it updates on a change. With 10,000 clients, three alternated runs of the pass alone took
+1.44, 2.41 and 3.56 ms of CPU before, and 0.50, 0.40 and 0.56 ms after. A worker now polls only
+the clients for which it holds rows; that was not timed by itself.
+
+The step did not gain measurably. In run 4, at a load average of 11 to 25, it took 50-57 ms against
+the control's 46-47 ms, and 137 ms while the first blocks replicated. So about 15% remains
+unexplained. Still linear in the client count are the copy of the ledger in each version and, in
+each round with a cache command, `update_cache` and the comparison of the two cache listings.
