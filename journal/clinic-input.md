@@ -132,3 +132,5 @@ AUROC on synthetic findings after 60 batches, with four clinics on one tail, one
 |---|---|---|
 | ImageNet | 0.80 | 0.72 |
 | Random | 0.73 | 0.71 |
+
+No GPU was available, so `--device cuda` is unchecked and has no throughput figure.
