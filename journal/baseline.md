@@ -7,7 +7,7 @@ It has no replay cache.
 cutlayer bench --servers 3 --clients 400 --replay-ratio 0 --rate 20000,max --duration 15
 ```
 
-One VM of 32 vCPUs (AMD EPYC Zen 3), 24 for the servers, three runs, no violations:
+One VM of 32 vCPUs (AMD EPYC Zen 3), 25 for the servers, three runs, no violations:
 
 | Offered | Samples/s | p50 ms | p99 ms |
 |---|---|---|---|

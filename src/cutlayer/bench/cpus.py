@@ -6,8 +6,8 @@ from collections.abc import Sequence
 
 from cutlayer.protocol.errors import ConfigurationError
 
-# A sample costs the load generator about a quarter of what it costs a server.
-_SERVER_SHARE = 0.8
+# A sample costs the load generator about a third of what it costs a server.
+_SERVER_SHARE = 0.75
 
 
 def parse_cpu_list(text: str) -> list[int]:

@@ -29,7 +29,6 @@ FINDING_NAMES = (
 )
 """The columns of multi-label targets."""
 
-CLASS_NAMES = ("normal", *FINDING_NAMES[: CLASS_COUNT - 1])
 """The classes of single-label targets."""
 
 _PREVALENCES = np.array([0.25, 0.2, 0.15, 0.12, 0.1, 0.08, 0.05, 0.03, 0.02, 0.005])
