@@ -89,6 +89,13 @@ of the squared norm's increase, which agrees, and they reach zero near a norm of
 extrapolation: the run covers one time constant. The limit grows with the fourth root of the batches
 per merge, to about 170 at 150.
 
+To see the bound itself, one run used `--scale 0.25 --set merge.weight_decay 0.1`. Its norm peaked at
+29.6 and settled near 24.8 within 2.7 million samples, and joiners still reached 94.6. Its absent
+clients missed T9: 1.0 points on average, and the worst 4.8 at the end and 6.3 at one evaluation. Two
+causes are mixed there. A smaller norm makes each step relatively larger, and the early clients left
+after only 100 steps, at 83.5%, with a young tail. The run at 0.01 met T9, so 0.01 stays. Clients that
+leave a young tail, at the default decay, are the next thing to measure.
+
 ## The paper's experiments
 
 Speed was the obstacle. The largest client takes 712 steps an epoch at the paper's batch of 32, one
