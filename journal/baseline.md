@@ -17,3 +17,19 @@ One VM of 32 vCPUs (AMD EPYC Zen 3), 25 for the servers, three runs, no violatio
 That is below the user's peak of 20,000. The 32 vCPUs act like about 17 cores: one pass of 32 rows
 takes 14.0 ms alone and 24.7 ms with 30 running. A sample cost the servers 1.5 ms and the load
 generator 0.39 ms, which caps this machine at 17,000.
+
+## Reaching 20,000 on one machine
+
+Later commits, replay off, 3 servers, 400 clients, unpaced:
+
+| Machine | Cores | Samples/s |
+|---|---|---|
+| Zen 3, 32 vCPUs | 25 for the servers, 7 for the load | 17,037, 17,569, 16,873 |
+| Zen 5, 32 vCPUs | 24 and 8 | 19,617, 18,603, 17,995, 19,477 |
+| Zen 5 | Unpinned, 30 workers, 16 load processes | 20,233 |
+| Zen 5 | Unpinned, 24 workers, 10 load processes (now the default) | 21,182, 20,230, 20,080, 19,949 |
+| Zen 5, replay on with an empty cache | 24 and 8 | 14,369 |
+
+With a fixed split the load generator saturated while the coordinator's workers had idle time. The
+peak is reached with no margin, and only with replay off. The next item in the profile is
+`safetensors.torch.save`: 11% of a load process and 4% of a worker.

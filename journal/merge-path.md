@@ -51,3 +51,14 @@ timeout, kept the state machines unchanged.
 
 Workers had 128 MiB of gradient slots, which is 4 steps of this tail. That was raised to 1 GiB
 before the first run; pages are touched only when used.
+
+## Measurements that went wrong
+
+- A 100-machine rehearsal shared the network during one full run: 9 servers fell from 31,000 to 26,000
+  samples/s when it began, and 5 servers rose from 17,500 to 22,000 when it ended. The run on 9 servers
+  was repeated. The one on 5 was not, and 1 and 3 servers were not measured.
+- One run never started. Clients of the previous run were still retrying, and presented their
+  receipts to a cluster restarted from empty disks, which raised its alarm as designed.
+- Failover at peak first showed steps of 4.9 s, most of them just after a server returned with cold
+  workers. A warm-up pass and a slow start of 10 s, added together, removed that peak (1.6 s after
+  a lone server's return). With four of nine down the slowest steps still take 3.1-3.3 s.

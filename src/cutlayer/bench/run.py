@@ -97,7 +97,7 @@ def start_local_cluster(
             task_file,
             settings.worker_count or max(1, len(cpus) // count),
             hosts=network.hosts if network else (),
-            command_prefixes=dict.fromkeys(range(count), build_pinning_prefix(cpus)),
+            command_prefixes=dict.fromkeys(range(count), build_pinning_prefix(settings.cpus or ())),
         )
         faults = None
         if settings.faults:
@@ -112,7 +112,13 @@ def run_local(
     report_fault: Callable[[Fault], object] = lambda fault: None,
 ) -> list[Event]:
     """Start a local cluster, and run the load and the servers' faults."""
-    settings = dataclasses.replace(settings, cpus=split_cpus(cluster_settings.cpus)[1])
+    _, load_cpus = split_cpus(cluster_settings.cpus)
+    if cluster_settings.cpus:
+        settings = dataclasses.replace(settings, cpus=load_cpus)
+    elif settings.process_count is None:
+        # Unpinned, each side takes what the other leaves idle, which gains about 10%.
+        process_count = min(len(load_cpus) * 5 // 4, max(1, settings.client_count // 4))
+        settings = dataclasses.replace(settings, process_count=process_count)
     with start_local_cluster(cluster_settings, directory, settings.seed) as (cluster, faults):
 
         def inject_faults(phases: Sequence[Phase]) -> list[Event]:
