@@ -103,3 +103,11 @@ A send without an outcome belongs to a client that was killed.
 - Growth over hours, and accuracy against a sequential tail.
 - That erased keys are unrecoverable, and what the clinic commands send.
 - The counting histories under `muon` or with local steps, which make counts inexact.
+
+## Repeat
+
+The same harness ran again on `a743f0a`, after the code review's fixes: 16,561 applied batches on 1, 3
+and 5 servers, and no failed check. `cutlayer bench --faults --servers 5 --workers 1` ran beside it
+with 26 server faults and 47,938 acknowledged calls, and had no violation; its slowest step under a
+minority fault took 2.08 s on the shared machine. The independent harness has not run on separate
+machines.

@@ -113,3 +113,8 @@ batches, and it lost 7-21 points. Its accuracy before, at worst and after, two r
 50 was kept; it changes nothing from 40 clients up. The runs are noisy: "before" does not depend on
 the threshold, yet ranges from 76 to 97, against 99 without replay. A likely cause, not tested, is
 that rows cached in the first steps hold the outputs of an untrained tail.
+
+Four later runs with 50 lost 14.2, 3.4, 1.0 and 1.2 points. Those scores are the raw argmax over all
+four classes, and label balancing leaves the logits of classes that a client never sends almost
+untrained. With the argmax over the client's own classes, which `evaluate` uses, three runs lost
+nothing with replay and 0-8 points without. That explains the noise better than the guess above.
