@@ -95,3 +95,11 @@ A script killed random subsets of the supervisors during bootstrap, and wiped on
   again. After that, 100 of 100 finished, the slowest in 2.7 s.
 - Under continuous swaps, 120 rounds of kills with wiped and restored disks lost no record: 55 lost disks
   and 3,298 commits on three servers, 83 and 3,312 on five.
+
+## A rollback to the first moments of a disk
+
+The rollback test failed once in a full test run. A member asked its peers before starting only if its
+marker had a WAL watermark, and that copy was taken before the first watermark was written. So etcd
+started on the rolled-back data, and was replaced only because it panicked. The first guess, that
+start-up raised the write count past the remembered one, was wrong. Every start now asks a majority
+first, and the test has a case without a watermark, which failed before the fix.

@@ -7,6 +7,7 @@ import socket
 import time
 
 import pytest
+from msgspec.structs import replace
 
 from cutlayer.commit import etcd_log
 from cutlayer.commit.etcd_gateway import EtcdError
@@ -90,10 +91,16 @@ async def test_the_same_schedule_loses_the_record_if_the_copy_votes(harness, tmp
     assert record.number < harness.record.number
 
 
-async def test_peers_notice_a_rollback_that_keeps_the_file_identity(harness, tmp_path):
+@pytest.mark.parametrize("predates_watermark", [False, True])
+async def test_peers_notice_a_rollback_that_keeps_the_file_identity(
+    harness, tmp_path, predates_watermark
+):
     disk_id = harness.get_disk_id(1)
     await harness.kill(1)
     copy = shutil.copytree(harness.data_directories[1], tmp_path / "copy")
+    if predates_watermark:
+        marker = disk_identity._read_marker(copy / disk_identity.MARKER_NAME)
+        disk_identity.write_marker(copy, replace(marker, watermark=disk_identity.WalWatermark()))
     harness.start(1)
     await wait_for_marker_write(harness, 1)
     write_count = harness.members[1].get_report(1).stamp.write_count

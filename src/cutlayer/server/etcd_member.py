@@ -176,8 +176,7 @@ class EtcdMember:
 
     async def _restart_member(self) -> None:
         """Start on the existing data, once a majority has had the chance to report a rollback."""
-        is_unverified = not self.is_ready and self._marker.watermark.segment
-        if is_unverified and not await self._reaches_majority():
+        if not self.is_ready and not await self._reaches_majority():
             self._set_problem("waiting for a majority of the servers")
             return
         if fault := self._marker.fault or await asyncio.to_thread(
