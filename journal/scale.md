@@ -1,0 +1,74 @@
+# The whole network in one scenario
+
+## Problem
+
+The load generator sends random tensors from a few processes, and each fault test has one fault. That
+leaves open what 1,000 real heads on separate machines do to the servers when faults, leaves and
+joins overlap. docs/scale.md has the result.
+
+## Design of the scenario
+
+| Question | Choice | Why |
+|---|---|---|
+| Who drives the clients | Nobody: each derives the timeline from four options | No control connection has to survive the faults. |
+| When a fault happened | Gaps in each server's own usage samples | Injection from outside is late: by 15 s in the rehearsal and by 8 s for the region in the full run. With planned times the P8 check would have accused correct servers. |
+| File format of the samples | Unbuffered JSON lines | The sampler loses power with its server, and a gzip stream would lose its tail. |
+| Size of the histories | Times rounded to milliseconds | 28 bytes a call; 15 MB for the run. |
+| Leavers | 10 extra clinics | Otherwise only 990 could train at the end. |
+| A missing history | Counts as violations | A clinic that crashed must not look like one that passed. |
+
+The first local run reported a lost update for the leaver: 0 samples in the ledger against 4,408
+acknowledged. The tombstone keeps only the last step ID, by design. The leaver now reads its sample
+count from the ledger just before it leaves, and its last step ID is still checked at the end.
+
+## Rehearsal
+
+5 servers of 4 vCPUs, 505 clients on 75 VMs, 200 s: no violation in 34,582 calls. The servers
+were saturated almost throughout, at 5,600 samples/s. The faults came 15 s late, so the leavers left
+before the power loss and the run ended during the recovery from the lost majority.
+
+- **The capacity controller oscillated at saturation.** Capacities swung between 0.4 and 2.4 of 4, and
+  the mean wait for a replica was 0.08 s on one server and 1.8 s on another. The first guess was that
+  this explained the low throughput. A queue simulation around the real router said otherwise (9
+  servers, 1,000 clients, two seeds; a throwaway script):
+
+  | Controller | Share of the servers' capacity | p99 s |
+  |---|---|---|
+  | Integrating, as it was | 98%, 98% | 2.1, 1.8 |
+  | None | 89%, 85% | 4.0, 6.2 |
+  | Proportional above 0.4 s, exponent 0.5 | 91%, 97% | 1.4, 1.6 |
+
+  So it costs latency, not throughput. It was damped before the full run (`7a9432c`).
+- **Why 4-vCPU servers were so slow is not established.** A batch took 40-55 ms against 23-30 on
+  8 vCPUs, and three servers carried nearly as much as five. The cache was filling for most of the run.
+- **The report took each regional client's longest step for the interrupted one**, and so measured the
+  loss of the majority. It now looks only before the power loss.
+
+## The full run
+
+- **T4 was missed: 28,300 samples/s against 34,000.** 800 paced clients reached the same figure, so
+  the servers were the limit. Their processes used about 4.7 of 8 cores while the VMs were 96-99% busy;
+  the rest is the kernel and the tunnels. Against 400 clients at 30,000 samples/s, an upload took
+  100-730 ms instead of 36, and replicating a delta 132 ms instead of 40. The wait for a replica stayed
+  at 2-110 ms. Deltas queue behind batches in the network, so there were only 5 rounds a second.
+- **Throughput did not recover after the lost majority**: 17,400 samples/s for the last minute.
+  Uploads took 400-900 ms and replication 225 ms, with fewer busy cores than before. Followers lost the
+  coordinator for 0.1-0.7 s every few seconds, and several contributions were voided, some as duplicates.
+  Those are too few to explain the loss. The cache was complete within seconds, so it was not refetching
+  either. Candidates, none tested: congestion in the tunnels after 1,000 clients probed all 9 servers,
+  and clients that fail over from a slow upload and send it again. The next run should last longer
+  after this event, and count reconnects and TCP retransmissions.
+- **One clinic's VM disappeared**, with its history. Its ledger entry has 914 steps, and the other
+  lossy clinics' have 688-941, so it trained to the end or nearly. Collecting histories during the run
+  would have saved most of it.
+- **Absent clinics were not fully cached when they left**: 106 of 128 rows on average and 48 at least,
+  because 610 clinics need 130 s at the replication limit. The queued blocks completed them afterwards.
+- **The block queue grows with the clients.** It is bounded by one block a client on each node, and
+  clients move between nodes, so it reached 0.48 GB a server.
+- **Five calls on 2 Mbit/s links passed their 60 s timeout**, four of them across a power loss. All
+  were resent, and none applied twice.
+
+## 10,000 enrolled clients
+
+`python -m benchmarks.enrollment` on a busy 32-vCPU machine: a one-row step took 56, 47 and 52 ms with
+10,000 enrolled, against 41, 42 and 41 with one. With 600 there was no difference (46-52 against 44-51).
