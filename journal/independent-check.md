@@ -111,3 +111,6 @@ and 5 servers, and no failed check. `cutlayer bench --faults --servers 5 --worke
 with 26 server faults and 47,938 acknowledged calls, and had no violation; its slowest step under a
 minority fault took 2.08 s on the shared machine. The independent harness has not run on separate
 machines.
+
+It ran once more on `b7b9e0b`, after the last fix (disk-loss.md): 18,035 applied batches, and no
+failed check.
