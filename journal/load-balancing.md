@@ -36,7 +36,8 @@ was idle. A queue model with the real router, 9 servers of 3,000-5,000 samples/s
 | 0.1, 0.3 | 338 | 410 | 957 |
 | 0.2, 0.25 (kept: it converges sooner) | 338 | 411 | 968 |
 
-The gains were chosen on the model alone. The throughput runs on 40 load machines used 0.3, 0.
+The gains were chosen on the model alone. The final run on 9 servers and the 1,000-machine run used
+them; all earlier runs used 0.3, 0.
 
 ## Wrong guesses
 

@@ -54,6 +54,9 @@ before the first run; pages are touched only when used.
 
 ## Measurements that went wrong
 
+- The runs with replay off, here and in commit-point.md and load-balancing.md, used builds with the
+  generated kernels that were later removed (tail-compute.md), except the first bfloat16 row. Their
+  comparisons are between like builds, but 33,000 samples/s is not a figure of the present code.
 - A 100-machine rehearsal shared the network during one full run: 9 servers fell from 31,000 to 26,000
   samples/s when it began, and 5 servers rose from 17,500 to 22,000 when it ended. The run on 9 servers
   was repeated. The one on 5 was not, and 1 and 3 servers were not measured.
