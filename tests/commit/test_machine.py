@@ -1,4 +1,4 @@
-from cutlayer.commit.actions import Context, Refuse, ResetReplicas, Swap, WriteSnapshot
+from cutlayer.commit.actions import Context, Refuse, ReportDiscard, Swap, WriteSnapshot
 from cutlayer.commit.log import CommitRecord
 from cutlayer.commit.machine import CommitMachine
 from cutlayer.commit.messages import Rejection
@@ -28,4 +28,13 @@ def test_a_rejection_names_no_client_to_other_callers():
     machine.receive(0, Rejection(1 << 24, "step 80 of client 'other clinic' is a duplicate"))
     actions = {type(action): action for action in machine.take_actions()}
     assert "other clinic" not in str(actions[Refuse].error)
-    assert "other clinic" in actions[ResetReplicas].reason
+    assert "other clinic" in actions[ReportDiscard].reason
+
+
+def test_a_retired_server_says_that_it_is_shutting_down():
+    machine = start_single_node()
+    machine.add_command(7, RevokeInvitations("joiner"))
+    machine.election.retire()
+    actions = {type(action): action for action in machine.take_actions()}
+    assert "shutting down" in str(actions[Refuse].error)
+    assert actions[ReportDiscard].reason == "this server is shutting down"

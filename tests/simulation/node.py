@@ -147,7 +147,7 @@ class Process:
                 self._call_later(world.draw_delay(0.01), self._train, attempt)
             case actions.AllowRead() | actions.Refuse():
                 self._answer(action.request_id, action)
-            case actions.ResetReplicas():
+            case actions.ReportDiscard():
                 self._local_steps = []
 
     def _start_write(self):

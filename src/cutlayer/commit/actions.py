@@ -91,15 +91,15 @@ class Refuse:
 
 
 @dataclass(frozen=True)
-class ResetReplicas:
-    """Discard every local step that is not yet merged. Their requests were refused."""
+class ReportDiscard:
+    """Log why the unmerged steps were discarded. Their requests were refused."""
 
     reason: str
 
 
 Write = WriteDelta | WriteSnapshot
 Action = (
-    Send | Write | Swap | RunMerge | Publish | AllowTraining | AllowRead | Refuse | ResetReplicas
+    Send | Write | Swap | RunMerge | Publish | AllowTraining | AllowRead | Refuse | ReportDiscard
 )
 
 

@@ -25,7 +25,7 @@ class Election:
         self.heartbeats: dict[int, Heartbeat] = {}
         self.leading_epoch: int | None = None
         self.is_voting = False
-        self._is_retired = False
+        self.is_retired = False
         self._context = context
         self._chain = chain
         self._heard_at: dict[int, float] = {}
@@ -71,13 +71,13 @@ class Election:
 
     def retire(self) -> None:
         """Stop leading and voting for good, so that the peers need not wait for a timeout."""
-        self._is_retired = True
+        self.is_retired = True
         self.is_voting = False
         self.leading_epoch = None
 
     def tick(self, is_log_ready: bool) -> None:
         self._update_connected()
-        if self._is_retired:
+        if self.is_retired:
             return
         record = self._chain.record
         if self.leading_epoch != record.epoch or not self.has_majority or self._chain.alarm:

@@ -16,7 +16,7 @@ from cutlayer.commit.actions import (
     MergeResult,
     Publish,
     Refuse,
-    ResetReplicas,
+    ReportDiscard,
     RunMerge,
     Swap,
     Write,
@@ -217,11 +217,13 @@ class CommitMachine:
         """Clients are told `reason`. `detail` may name a client, so it is only logged."""
         self._admission.reset(reason)
         self._contributor.reset(self.chain.version, reason)
-        self.context.actions.append(ResetReplicas(f"{reason}: {detail}" if detail else reason))
+        self.context.actions.append(ReportDiscard(f"{reason}: {detail}" if detail else reason))
 
     def _find_problem(self, coordinator: int | None) -> str:
         if self.chain.alarm:
             return f"ALARM: committed state is missing: {self.chain.alarm}"
+        if self.election.is_retired:
+            return "this server is shutting down"
         if not self.election.is_voting:
             return "this server is starting: it needs a majority and the latest version"
         if not self.election.has_majority:

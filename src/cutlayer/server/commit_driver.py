@@ -171,7 +171,7 @@ class CommitDriver:
                 self._tasks.create_task(self._swap(action))
             case actions.RunMerge():
                 self._tasks.create_task(self._merge(action))
-            case actions.ResetReplicas():
+            case actions.ReportDiscard():
                 logger.warning("discarded the unmerged steps: %s", action.reason)
             case actions.Publish():
                 self._publish(action)
