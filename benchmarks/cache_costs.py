@@ -18,7 +18,7 @@ from cutlayer.protocol.task import ReplaySettings, load_task
 from cutlayer.replay.admission import Demand, RowCollector
 from cutlayer.replay.block_store import BlockStore, encrypt_block
 from cutlayer.replay.key_shares import combine_shares, create_key
-from cutlayer.replay.quota import update_cache
+from cutlayer.replay.quota import QuotaPolicy
 from cutlayer.replay.rows import RowCodec
 from cutlayer.replay.sampling import ReadableBlock, ReplaySampler
 
@@ -62,9 +62,10 @@ def main(directory: Path) -> None:
     entry = CacheEntry((block,), block.row_count, block.byte_count)
     cache = dict.fromkeys(map(str, range(10_000)), entry)
     clients = dict.fromkeys(cache, ClientRecord("active", "", 0))
-    settings, commands = ReplaySettings(budget_mib=1e5), [CacheCommand("0", replace(block))]
+    policy = QuotaPolicy(ReplaySettings(budget_mib=1e5))
+    commands = [CacheCommand("0", replace(block))]
     print_duration(
-        "list a block with 10,000 clients", lambda: update_cache(settings, cache, clients, commands)
+        "list a block with 10,000 clients", lambda: policy.update_cache(cache, clients, commands)
     )
     print(f"a row has {block.row_size} bytes")
 

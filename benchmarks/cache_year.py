@@ -6,7 +6,6 @@ Clinics join all year, train in proportion to their scans, go absent for months,
 """
 
 import json
-from collections.abc import Callable
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -18,7 +17,7 @@ from cutlayer.protocol.records import ClientRecord
 from cutlayer.protocol.task import ReplaySettings, load_task
 from cutlayer.replay.admission import BLOCK_ROW_COUNT
 from cutlayer.replay.block_store import TAG_SIZE
-from cutlayer.replay.quota import EMPTY_CACHE_ENTRY, update_cache
+from cutlayer.replay.quota import EMPTY_CACHE_ENTRY, QuotaPolicy
 from cutlayer.replay.rows import RowCodec
 
 DAY_COUNT = 365
@@ -58,13 +57,14 @@ def create_clinics(client_count: int, generator: np.random.Generator) -> list[Cl
 
 
 def simulate_year(
-    client_count: int, budget_mib: float, seed: int, update: Callable = update_cache
+    client_count: int, budget_mib: float, seed: int, policy_type: type[QuotaPolicy] = QuotaPolicy
 ) -> list[dict[str, float]]:
     """Return one record a day. The checks use their own arithmetic, not the quota module's."""
     generator = np.random.default_rng(seed)
     task = load_task().task
     row_size = RowCodec(task, (task.class_count,)).dtype.itemsize + TAG_SIZE
     settings = ReplaySettings(budget_mib=budget_mib)
+    policy = policy_type(settings)
     clinics = create_clinics(client_count, generator)
     registry: dict[str, ClientRecord] = {}
     cache: dict[str, CacheEntry] = {}
@@ -73,7 +73,7 @@ def simulate_year(
         for clinic in clinics:
             if day in (clinic.join_day, clinic.leave_day):
                 state = "left" if day == clinic.leave_day else "active"
-                registry[clinic.name] = ClientRecord(state, "", day)
+                registry = registry | {clinic.name: ClientRecord(state, "", day)}
         members = [clinic for clinic in clinics if clinic.join_day <= day < clinic.leave_day]
         share = int(budget_mib * 2**20) // len(members) // row_size
         share = min(settings.max_samples_per_client, share)
@@ -88,7 +88,7 @@ def simulate_year(
                 clinic.owed_row_count += count
             clinic.owed_row_count = min(clinic.owed_row_count, share)
         commands += commands[::10]  # Resubmissions after a failover.
-        changes = update(settings, cache, registry, commands)
+        changes = policy.update_cache(cache, registry, commands)
         cache = {name: entry for name, entry in (cache | changes).items() if entry}
         days.append(summarize_day(day, share, members, cache))
     return days

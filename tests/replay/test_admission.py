@@ -4,7 +4,7 @@ import pytest
 from cutlayer.protocol.cache_records import BlockRef
 from cutlayer.protocol.task import TaskSettings
 from cutlayer.replay.admission import Demand, RowCollector
-from cutlayer.replay.block_queue import BlockQueue, QueuedBlock
+from cutlayer.replay.block_queue import BlockQueue, QueuedBlock, is_block_accepted
 from cutlayer.replay.rows import RowCodec
 
 
@@ -90,10 +90,39 @@ def test_rare_positives_are_in_the_cache_at_every_moment():
             assert np.concatenate(worker.blocks[-4:])["targets"].any(axis=0).all()
 
 
+def test_clients_take_turns_when_few_blocks_are_accepted():
+    worker, order = Worker(), []
+    demand, batch = worker.get_demand(), (np.zeros((32, 4), np.float32), np.zeros(32, int))
+    for _ in range(6):
+        for client in "abc":
+            worker.collector.add_step(client, 1, *batch, sample_count=32, demand=demand, now=0)
+        order.append(worker.collector.list_pending_clients(0)[0])
+        worker.collector.take_block(order[-1], demand, 0)
+    assert order == list("abcabc")
+
+
+@pytest.mark.parametrize(
+    ("queued_mib", "queued_row_count", "missing_row_count", "expected"),
+    [
+        (1, 0, 0, True),
+        (1, 32, 0, False),
+        (9, 0, 0, False),
+        (9, 32, 64, True),
+        (65, 32, 64, False),
+        (999, 0, 64, True),
+    ],
+)
+def test_long_queue_accepts_only_clients_below_their_quota(
+    queued_mib, queued_row_count, missing_row_count, expected
+):
+    assert is_block_accepted(queued_mib << 20, queued_row_count, missing_row_count) == expected
+
+
 def test_queue_serves_newcomers_first_and_then_in_order_of_arrival():
     queue = BlockQueue()
     for client, held_row_count in [("a", 128), ("b", 128), ("new", 0), ("new", 32), ("left", 0)]:
-        queue.add_block(QueuedBlock(client, BlockRef("", "", 1, 32, 99), None, b"", held_row_count))
+        block = BlockRef(f"{client}{held_row_count}", "", 1, 32, 99)
+        queue.add_block(QueuedBlock(client, block, None, b"", held_row_count))
     queue.remove_client("left")
     assert (queue.count_rows("new"), queue.byte_count) == (64, 4 * 99)
     order = []

@@ -30,7 +30,8 @@ def test_damaged_share_or_another_servers_share_counts_as_missing(tmp_path):
     store.write_share("../a", key)
     assert store.read_share("../a", key.key_id) == key.shares[1]
     assert ShareStore(tmp_path, 2).read_share("../a", key.key_id) is None
-    [(_, _, path)] = store.list_files()
+    [(_, _, name)] = store.list_files()
+    path = store.directory / name
     assert key.secret not in path.read_bytes()
     path.write_bytes(bytes(1) + path.read_bytes())
     assert store.read_share("../a", key.key_id) is None

@@ -6,7 +6,7 @@ from benchmarks.cache_year import count_violations, simulate_year
 from cutlayer.protocol.cache_records import BlockRef, CacheCommand, Erasure
 from cutlayer.protocol.records import ClientRecord
 from cutlayer.protocol.task import ReplaySettings
-from cutlayer.replay.quota import update_cache
+from cutlayer.replay.quota import QuotaPolicy
 
 ROW_SIZE = 2**14
 
@@ -19,7 +19,7 @@ def make_command(client, step_id, row_count=32):
 def apply_commands(cache, commands, budget_rows=4096, ratio=0.25, **states):
     replay = ReplaySettings(ratio=ratio, budget_mib=budget_rows * ROW_SIZE / 2**20)
     clients = {name: ClientRecord(state, "", 0) for name, state in states.items()}
-    changes = update_cache(replay, cache, clients, commands)
+    changes = QuotaPolicy(replay).update_cache(cache, clients, commands)
     return {name: entry for name, entry in (cache | changes).items() if entry}
 
 
@@ -89,25 +89,33 @@ def test_simulated_year_holds_the_budget_and_every_share():
     assert days[-1]["share"] < 64 and days[-1]["cache_mib"] > 18
 
 
-def never_evict_absent_clients(replay, cache, clients, commands):
-    changes = update_cache(replay, cache, clients, commands)
-    return {
-        command.client: changes[command.client] for command in commands if command.client in changes
-    }
+def test_eviction_of_a_round_that_never_committed_is_repeated():
+    cache = apply_commands({}, [make_command("a", 1, 32)], a="active")
+    policy = QuotaPolicy(ReplaySettings(max_samples_per_client=8))
+    clients = {"a": ClientRecord("active", "", 0)}
+    for _ in range(2):
+        assert policy.update_cache(cache, clients, [])["a"].row_count == 8
 
 
-def evict_whole_blocks(replay, cache, clients, commands):
-    changes = update_cache(replay, cache, clients, commands)
-    return {name: entry and type(entry)(entry.blocks[1:]) for name, entry in changes.items()}
+class NeverEvictAbsentClients(QuotaPolicy):
+    def update_cache(self, cache, clients, commands):
+        changes = super().update_cache(cache, clients, commands)
+        return {each.client: changes[each.client] for each in commands if each.client in changes}
+
+
+class EvictWholeBlocks(QuotaPolicy):
+    def update_cache(self, cache, clients, commands):
+        changes = super().update_cache(cache, clients, commands)
+        return {name: entry and type(entry)(entry.blocks[1:]) for name, entry in changes.items()}
 
 
 @pytest.mark.parametrize(
-    ("update", "expected"),
+    ("policy_type", "expected"),
     [
-        (never_evict_absent_clients, {"above_share", "days_over_budget", "rows_after_leave"}),
-        (evict_whole_blocks, {"below_share"}),
+        (NeverEvictAbsentClients, {"above_share", "days_over_budget", "rows_after_leave"}),
+        (EvictWholeBlocks, {"below_share"}),
     ],
 )
-def test_simulated_year_detects_planted_bugs(update, expected):
-    violations = count_violations(simulate_year(30, 20, 1, update), 20)
+def test_simulated_year_detects_planted_bugs(policy_type, expected):
+    violations = count_violations(simulate_year(30, 20, 1, policy_type), 20)
     assert {name for name, count in violations.items() if count} >= expected

@@ -12,7 +12,7 @@ from cutlayer.protocol.cache_records import CacheCommand, ErasureReport
 from cutlayer.protocol.errors import UnavailableError
 from cutlayer.protocol.records import ClientRecord, Identity, ServerAddress
 from cutlayer.replay.admission import NewBlock
-from cutlayer.replay.quota import EMPTY_CACHE_ENTRY, update_cache
+from cutlayer.replay.quota import EMPTY_CACHE_ENTRY, QuotaPolicy
 from cutlayer.server.cache_messages import CacheUpdate, NodeInstruction
 from cutlayer.server.cache_node import NodeCache
 from cutlayer.server.control_api import ControlApi
@@ -28,7 +28,7 @@ async def wait_until(condition):
 
 
 class FakeNode:
-    """It is also its own driver, peer network and worker channel."""
+    """It is also its own driver, chain, peer network and worker channel."""
 
     def __init__(self, cluster, index):
         self.cluster = cluster
@@ -36,7 +36,7 @@ class FakeNode:
         self.data_directory = cluster.directory / str(index)
         self.directory = SimpleNamespace(task=SimpleNamespace(replay=cluster.settings))
         self.driver = self.peers = self.channel = self
-        self.machine = SimpleNamespace(election=SimpleNamespace(connected=range(9)))
+        self.machine = SimpleNamespace(election=SimpleNamespace(connected=range(9)), chain=self)
         self.pool = SimpleNamespace(workers={0: self})
         self.version = cluster.version
         self.is_connected = self.answers_peers = True
@@ -57,13 +57,21 @@ class FakeNode:
             for listener in self.version_listeners:
                 listener(previous, self.version)
 
+    def list_deltas(self, first_number, last_number):
+        """Only the latest is kept, so a node that was cut off compares whole versions."""
+        return [self.cluster.delta] if self.cluster.delta.number == last_number else []
+
     async def read(self):
+        self.cluster.read_count += 1
+        self.catch_up()
+
+    def catch_up(self):
         if not self.is_connected:
             raise UnavailableError("no majority")
         self.publish()
 
     async def submit(self, command):
-        await self.read()
+        self.catch_up()
         self.cluster.commit(command)
 
     def register(self, method, handler):
@@ -105,10 +113,12 @@ class FakeCluster:
     def __init__(self, directory, server_count, settings, client_names):
         self.directory = directory
         self.settings = settings
-        self.call_count = 0
+        self.policy = QuotaPolicy(settings)
+        self.call_count = self.read_count = 0
         servers = tuple(ServerAddress("host", port) for port in range(server_count))
         clients = {name: ClientRecord("active", "", 0.0) for name in client_names}
         self.version = Version(0, b"", {}, servers, clients=clients)
+        self.delta = SimpleNamespace(number=-1)
         self.nodes = [FakeNode(self, index) for index in range(server_count)]
 
     def commit(self, command):
@@ -117,9 +127,12 @@ class FakeCluster:
         if not commands:
             registry.apply(command)
         clients = apply_changes(version.clients, registry.clients)
-        changes = update_cache(self.settings, version.cache, clients, commands)
+        changes = self.policy.update_cache(version.cache, clients, commands)
         cache = apply_changes(version.cache, changes)
         self.version = replace(version, number=version.number + 1, clients=clients, cache=cache)
+        self.delta = SimpleNamespace(
+            number=self.version.number, ledger={}, clients=registry.clients, cache=changes
+        )
         for node in self.nodes:
             node.publish()
 

@@ -11,7 +11,8 @@ from cutlayer.commit.registry import SetClientState
 from cutlayer.protocol.errors import OutcomeUnknownError
 from cutlayer.protocol.records import LedgerEntry
 from cutlayer.protocol.task import ReplaySettings
-from cutlayer.server import cache_erasure, cache_local, cache_node
+from cutlayer.replay import block_queue
+from cutlayer.server import cache_erasure, cache_local, cache_node, cache_replication
 from tests.server.cache_harness import ROW_SIZE, FakeCluster, wait_until
 
 
@@ -175,6 +176,58 @@ async def test_replication_keeps_to_its_rate(create_cluster):
     assert time.monotonic() - started_at > 0.5
 
 
+async def test_consecutive_blocks_need_no_read_of_the_commit_log(create_cluster):
+    cluster = await create_cluster()
+    cluster.read_count = 0
+    for step_id in range(1, 21):
+        cluster.nodes[0].add_block("a", step_id)
+    await cluster.wait_until_readable("a", 20)
+    assert cluster.read_count < 10
+
+
+async def test_stale_server_sends_no_key_of_a_client_that_has_left(create_cluster, monkeypatch):
+    monkeypatch.setattr(cache_replication, "READ_TIMEOUT_SECONDS", 0)
+    cluster = await create_cluster()
+    node = cluster.nodes[0]
+    node.is_connected = False
+    cluster.commit(SetClientState("a", "left", 1.0))
+    node.is_connected = True
+    node.add_block("a")
+    node.add_block("b")
+    await cluster.wait_until_readable("b")
+    assert cluster.call_count == 2  # The copies of b's block.
+
+
+async def test_blocks_beyond_the_queues_memory_wait_on_the_disk(create_cluster, monkeypatch):
+    monkeypatch.setattr(block_queue, "CONGESTION_BYTE_COUNT", 10 * ROW_SIZE)
+    monkeypatch.setattr(cache_local, "UNLISTED_RETENTION_SECONDS", 0)
+    names = [str(index) for index in range(30)]
+    cluster = await create_cluster(client_names=names)
+    node, *others = cluster.nodes
+    local = node.cache._local
+    for other in others:
+        other.answers_peers = False
+    for name in names:
+        node.add_block(name)
+    await wait_until(lambda: local.queue.memory_byte_count <= 10 * ROW_SIZE)
+    await local.expire_unlisted()
+    assert len(node.list_files("blocks")) >= 28
+    for other in others:
+        other.answers_peers = True
+    for name in names:
+        await cluster.wait_until_readable(name)
+    assert local.queue.byte_count == local.queue.memory_byte_count == 0
+
+
+async def test_queue_keeps_its_memory_limit_while_the_disk_is_behind(create_cluster, monkeypatch):
+    monkeypatch.setattr(block_queue, "MAX_MEMORY_BYTE_COUNT", 20 * ROW_SIZE)
+    cluster = await create_cluster()
+    node = cluster.nodes[0]
+    for step_id in range(1, 30):
+        node.add_block("a", step_id)
+    assert len(node.cache._local.queue.get_blocks("a")) == 5
+
+
 async def test_workers_learn_which_clients_are_absent(create_cluster):
     cluster = await create_cluster(1)
     (node,) = cluster.nodes
@@ -187,7 +240,12 @@ async def test_workers_learn_which_clients_are_absent(create_cluster):
             client: LedgerEntry(batch_index=index)
             for client, index in zip("ab", batch_indexes, strict=True)
         }
-        cluster.version = replace(cluster.version, ledger=ledger, batch_count=max(batch_indexes))
+        cluster.version = replace(
+            cluster.version,
+            number=cluster.version.number + 1,
+            ledger=ledger,
+            batch_count=max(batch_indexes),
+        )
         node.publish()
         await wait_until(lambda expected=expected_clients: list_absent_clients() == expected)
 

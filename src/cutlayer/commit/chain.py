@@ -6,7 +6,7 @@ from collections.abc import Callable, Iterable, Mapping
 from cutlayer.commit.actions import Context, Swap, Write, WriteDelta, WriteSnapshot
 from cutlayer.commit.log import CommitRecord
 from cutlayer.commit.messages import Fetch, Synced, Transfer
-from cutlayer.commit.version import Candidate, Version, apply_delta
+from cutlayer.commit.version import Candidate, Delta, Version, apply_delta
 
 MAX_PENDING_WRITES = 8
 MAX_CANDIDATES = 32
@@ -93,6 +93,11 @@ class Chain:
             number = write.candidate.delta.number - (write.candidate.digest != self.version.digest)
         self.synced_number = max(self.synced_number, number)
         self._advance()
+
+    def list_deltas(self, first_number: int, last_number: int) -> list[Delta]:
+        """Return those committed deltas of an inclusive range that are still in memory."""
+        deltas = (candidate.delta for candidate in self._history)
+        return [delta for delta in deltas if first_number <= delta.number <= last_number]
 
     def answer_fetch(self, sender: int, fetch: Fetch) -> None:
         deltas = [candidate for candidate in self._history if candidate.delta.number > fetch.number]

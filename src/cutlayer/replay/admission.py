@@ -61,7 +61,7 @@ class RowCollector:
         return list(self._candidates)
 
     def list_pending_clients(self, now: float) -> list[str]:
-        """Return the clients for which `take_block` may have something to do."""
+        """Return the clients for which `take_block` may have something to do, in turn."""
         return [
             client
             for client, candidate in self._candidates.items()
@@ -125,6 +125,8 @@ class RowCollector:
             required_count = 1 if demand.missing_row_count else _MIN_REFRESH_ROW_COUNT
         if not demand.is_accepting or len(candidate.rows) < min(block_size, required_count):
             return None
+        # Clients take turns while the node accepts fewer blocks than are due.
+        self._candidates[client] = self._candidates.pop(client)
         recent = [candidate.rows.popleft() for _ in range(min(block_size, len(candidate.rows)))]
         # Rare rows come first, because a shrinking quota evicts a block's last rows.
         rare = self._select_rare_rows(candidate)[: max(1, len(recent) // 2)]

@@ -32,36 +32,51 @@ def get_quota(settings: ReplaySettings, clients: Mapping[str, ClientRecord]) -> 
     return Quota(settings.max_samples_per_client, budget // max(1, client_count))
 
 
-def update_cache(
-    settings: ReplaySettings,
-    cache: Mapping[str, CacheEntry],
-    clients: Mapping[str, ClientRecord],
-    commands: Sequence[CacheCommand],
-) -> dict[str, CacheEntry | None]:
-    """Apply `commands` and the current quota. Return the changed entries; None deletes one.
+class QuotaPolicy:
+    """Scans all entries only for a new registry, since nothing else changes the quota."""
 
-    `clients` is the registry of the new version. Applying a command twice changes nothing.
-    """
-    quota = get_quota(settings, clients)
-    entries = {
-        name: entry
-        for name, entry in cache.items()
-        if entry.row_count > quota.row_count
-        or entry.byte_count > quota.byte_count
-        or (entry.blocks and clients[name].state == "left")
-    }
-    for command in commands:
-        if record := clients.get(command.client):
-            entry = entries.get(command.client) or cache.get(command.client, EMPTY_CACHE_ENTRY)
-            entries[command.client] = _apply_command(entry, record, command)
+    def __init__(self, settings: ReplaySettings) -> None:
+        self._settings = settings
+        self._enforced_clients: Mapping[str, ClientRecord] | None = None
+        self._quota = Quota(0, 0)
 
-    changes: dict[str, CacheEntry | None] = {}
-    for name, entry in entries.items():
-        has_left = clients[name].state == "left"
-        entry = CacheEntry(erasures=entry.erasures) if has_left else _evict_rows(entry, quota)
-        if entry != cache.get(name, EMPTY_CACHE_ENTRY):
-            changes[name] = None if entry == EMPTY_CACHE_ENTRY else entry
-    return changes
+    def update_cache(
+        self,
+        cache: Mapping[str, CacheEntry],
+        clients: Mapping[str, ClientRecord],
+        commands: Sequence[CacheCommand],
+    ) -> dict[str, CacheEntry | None]:
+        """Apply `commands` and the current quota. Return the changed entries; None deletes one.
+
+        `clients` is the registry of the new version, and is never modified. Applying a command
+        twice changes nothing.
+        """
+        entries = {}
+        if clients is not self._enforced_clients:
+            self._quota = quota = get_quota(self._settings, clients)
+            entries = {
+                name: entry
+                for name, entry in cache.items()
+                if entry.row_count > quota.row_count
+                or entry.byte_count > quota.byte_count
+                or (entry.blocks and clients[name].state == "left")
+            }
+            # This round may never commit, so only a scan that finds nothing is final.
+            self._enforced_clients = None if entries else clients
+        for command in commands:
+            if record := clients.get(command.client):
+                entry = entries.get(command.client) or cache.get(command.client, EMPTY_CACHE_ENTRY)
+                entries[command.client] = _apply_command(entry, record, command)
+
+        changes: dict[str, CacheEntry | None] = {}
+        for name, entry in entries.items():
+            if clients[name].state == "left":
+                entry = CacheEntry(erasures=entry.erasures)
+            else:
+                entry = _evict_rows(entry, self._quota)
+            if entry != cache.get(name, EMPTY_CACHE_ENTRY):
+                changes[name] = None if entry == EMPTY_CACHE_ENTRY else entry
+        return changes
 
 
 def _apply_command(entry: CacheEntry, record: ClientRecord, command: CacheCommand) -> CacheEntry:

@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import math
 import time
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator
@@ -14,6 +15,7 @@ from cutlayer.commit.version import Version
 from cutlayer.protocol.cache_records import BlockRef
 from cutlayer.protocol.errors import UnavailableError
 from cutlayer.protocol.files import sync_directory
+from cutlayer.replay.block_queue import BlockQueue
 from cutlayer.replay.block_store import BlockStore, is_block_intact
 from cutlayer.replay.key_shares import SharedKey, ShareStore
 from cutlayer.replay.owned_files import get_owner_tag
@@ -43,7 +45,7 @@ class LocalCache:
     after it shows one. So nothing of a client is written after its erasure. A refused write and
     a disk error raise UnavailableError.
 
-    `byte_counts` and `key_counts` are each client's totals as of its last review.
+    `byte_count` and `key_count` are the totals as of each client's last review.
     """
 
     def __init__(self, directory: Path, server_index: int, version: Version) -> None:
@@ -52,10 +54,12 @@ class LocalCache:
         self.shares = ShareStore(directory, server_index)
         self.holdings: defaultdict[str, Holding] = defaultdict(Holding)
         self.changed_clients: set[str] = set()
-        self.byte_counts: dict[str, int] = {}
-        self.key_counts: dict[str, int] = {}
+        self.queue = BlockQueue()
+        self.byte_count = 0
+        self.key_count = 0
+        self.proven_at = -math.inf
+        self._counts: dict[str, tuple[int, int]] = {}
         self._server_index = server_index
-        self._current_until = 0.0
         self._incomplete_clients: set[str] = set()
         self._unlisted_since: dict[str, float] = {}
         self._disk_thread = ThreadPoolExecutor(1, "cache-disk")
@@ -66,11 +70,11 @@ class LocalCache:
 
     @property
     def is_current(self) -> bool:
-        return time.monotonic() < self._current_until
+        return time.monotonic() < self.proven_at + KEY_RETENTION_SECONDS
 
     def mark_current(self, proven_at: float) -> None:
         """Record that `version` includes every commit made before `proven_at`."""
-        self._current_until = max(self._current_until, proven_at + KEY_RETENTION_SECONDS)
+        self.proven_at = max(self.proven_at, proven_at)
         if self._initial_block_ids:
             for client, block in self.list_blocks():
                 if block.block_id in self._initial_block_ids:
@@ -109,10 +113,11 @@ class LocalCache:
         clients, self.changed_clients = self.changed_clients, set()
         for client in clients:
             holding, blocks = self.holdings[client], self.get_blocks(client)
-            self.key_counts[client] = len(holding.keys)
-            self.byte_counts[client] = sum(
-                block.byte_count for block in blocks if block.block_id in holding.stored_ids
-            )
+            byte_count = sum(b.byte_count for b in blocks if b.block_id in holding.stored_ids)
+            previous_byte_count, previous_key_count = self._counts.get(client, (0, 0))
+            self._counts[client] = (byte_count, len(holding.keys))
+            self.byte_count += byte_count - previous_byte_count
+            self.key_count += len(holding.keys) - previous_key_count
             self._incomplete_clients.discard(client)
             for block in blocks:
                 if block.key_id not in holding.keys or not holding.stored_ids.issuperset(
@@ -128,6 +133,9 @@ class LocalCache:
         self.changed_clients.add(client)
 
     def drop_keys(self) -> None:
+        """Forget every key, and the queued blocks, which carry theirs."""
+        for client in self.version.clients:
+            self.queue.remove_client(client)
         for holding in self.holdings.values():
             holding.keys.clear()
         self.changed_clients.update(self.holdings)
@@ -211,27 +219,36 @@ class LocalCache:
 
     async def expire_unlisted(self) -> None:
         """Destroy the keys and blocks that have been neither listed nor written for a while."""
-        files = await self._run_on_disk_thread(
-            lambda: self.shares.list_files() + self.blocks.list_files()
-        )
+        holdings = list(self.holdings.values())
+
+        def find_unlisted_ids() -> set[str]:
+            files = self.shares.list_files() + self.blocks.list_files()
+            item_ids = {item_id for _, item_id, _ in files}
+            for holding in holdings:
+                item_ids.update(holding.keys, holding.stored_ids)
+            return self._select_unlisted_ids(item_ids)
+
+        item_ids = await self._run_on_disk_thread(find_unlisted_ids)
         if not self.is_current:
             return
         now = time.monotonic()
-        item_ids = {item_id for _, item_id, _ in files}
-        for holding in self.holdings.values():
-            item_ids.update(holding.keys, holding.stored_ids)
-        for _, block in self.list_blocks():
-            item_ids.difference_update((block.block_id, block.key_id))
         self._unlisted_since = {item: self._unlisted_since.get(item, now) for item in item_ids}
         deadline = now - UNLISTED_RETENTION_SECONDS
         expired_ids = {item for item, since in self._unlisted_since.items() if since <= deadline}
-        if expired_ids:
+        # The search did not block the event loop, so a version may have listed some since.
+        if expired_ids and (expired_ids := self._select_unlisted_ids(expired_ids)):
             for client, holding in self.holdings.items():
                 holding.stored_ids = holding.stored_ids - expired_ids
                 for key_id in expired_ids.intersection(holding.keys):
                     del holding.keys[key_id]
                     self.changed_clients.add(client)
             await self._delete_files(lambda _, item_id: item_id in expired_ids)
+
+    def _select_unlisted_ids(self, item_ids: set[str]) -> set[str]:
+        item_ids = item_ids.copy()
+        for _, block in self.list_blocks():
+            item_ids.difference_update((block.block_id, block.key_id))
+        return {item_id for item_id in item_ids if item_id not in self.queue}
 
     def _prepare_write(self, client: str, item_id: str) -> None:
         if not self.may_hold(client):
@@ -242,9 +259,9 @@ class LocalCache:
         def delete_files() -> None:
             for store in (self.shares, self.blocks):
                 store.prepare_directory()
-                for owner_tag, item_id, path in store.list_files():
+                for owner_tag, item_id, name in store.list_files():
                     if is_selected(owner_tag, item_id):
-                        store.delete_file(path)
+                        store.delete_file(store.directory / name)
                 sync_directory(store.directory)
 
         await self._run_on_disk_thread(delete_files)

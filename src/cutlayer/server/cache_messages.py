@@ -58,7 +58,7 @@ class CacheUpdate(_Message, frozen=True):
     """From a node to its workers. None stands for a client that has left or is suspended."""
 
     quota: Quota
-    is_congested: bool
+    queued_byte_count: int
     clients: dict[str, ClientCache | None]
 
 

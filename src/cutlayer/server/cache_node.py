@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import logging
 from collections.abc import Awaitable, Callable, Iterable, Mapping
+from typing import Literal
 
 import msgspec
 
@@ -51,6 +52,7 @@ class NodeCache:
         self._eraser = Eraser(node.api, self._peers, self._local)
         self._quota = get_quota(self._settings, version.clients)
         self._recent_clients: set[str] = set()
+        self._trained_clients = set(version.ledger)
         self._observe_registry(version.clients)
         node.driver.version_listeners.append(self._observe_version)
         node.on_worker_start = self._start_worker
@@ -60,6 +62,7 @@ class NodeCache:
         """Run until cancelled."""
         passes_and_intervals = (
             (self._eraser.erase_pending, 0.05),
+            (self._replicator.spill_blocks, 0.1),
             (self._update_workers, 0.2),
             (self._repairer.recover_keys, 0.25),
             (self._repairer.fetch_blocks, 1.0),
@@ -82,8 +85,6 @@ class NodeCache:
             except TimeoutError:
                 logger.warning("no majority for %d s; holding no cache key", KEY_RETENTION_SECONDS)
                 self._local.drop_keys()
-                for client in self._local.version.clients:
-                    self._replicator.queue.remove_client(client)
                 self._send_instruction(DiscardRows(), self._node.pool.workers.values())
             else:
                 await asyncio.sleep(CONFIRMATION_INTERVAL_SECONDS)
@@ -91,11 +92,20 @@ class NodeCache:
     def _observe_version(self, previous: Version, version: Version) -> None:
         local = self._local
         local.version = version
-        for client in _list_changed_keys(previous.cache, version.cache):
+        deltas = self._node.driver.machine.chain.list_deltas(previous.number + 1, version.number)
+
+        def list_changed_clients(table: Literal["ledger", "cache", "clients"]) -> list[str]:
+            if len(deltas) == version.number - previous.number:
+                return list({client for delta in deltas for client in getattr(delta, table)})
+            # A snapshot has no deltas, and the largest deltas are not kept.
+            return _list_changed_keys(getattr(previous, table), getattr(version, table))
+
+        self._trained_clients.update(list_changed_clients("ledger"))
+        for client in list_changed_clients("cache"):
             local.changed_clients.add(client)
             if entry := previous.cache.get(client):
                 local.free_evicted_rows(client, entry.blocks)
-        if clients := _list_changed_keys(previous.clients, version.clients):
+        if clients := list_changed_clients("clients"):
             self._quota = get_quota(self._settings, version.clients)
             self._observe_registry(clients)
             self._send_changes()
@@ -105,7 +115,7 @@ class NodeCache:
             self._local.changed_clients.add(client)
             if self._local.has_left(client):
                 self._local.holdings.pop(client, None)
-                self._replicator.queue.remove_client(client)
+                self._local.queue.remove_client(client)
                 self._eraser.pending_clients.add(client)
 
     def _handle_worker_report(self, worker: WorkerHandle, payload: bytes) -> None:
@@ -122,14 +132,15 @@ class NodeCache:
         local, version = self._local, self._local.version
         cutoff = version.batch_count - get_absence_batch_count(len(version.ledger))
         # The clients that are not absent are few, however many are enrolled.
-        recent = {name for name, entry in version.ledger.items() if entry.batch_index >= cutoff}
+        candidates, self._trained_clients = self._recent_clients | self._trained_clients, set()
+        recent = {name for name in candidates if version.ledger[name].batch_index >= cutoff}
         local.changed_clients |= recent ^ self._recent_clients
         self._recent_clients = recent
         self._send_changes()
         self._node.gauges.update(
-            cache_bytes=sum(local.byte_counts.values()),
-            cache_keys=sum(local.key_counts.values()),
-            cache_queued_bytes=self._replicator.queue.byte_count,
+            cache_bytes=local.byte_count,
+            cache_keys=local.key_count,
+            cache_queued_bytes=local.queue.byte_count,
         )
 
     def _send_changes(self) -> None:
@@ -143,7 +154,7 @@ class NodeCache:
 
     def _build_update(self, clients: Iterable[str]) -> CacheUpdate:
         descriptions = {client: self._describe_client(client) for client in clients}
-        return CacheUpdate(self._quota, self._replicator.queue.is_congested, descriptions)
+        return CacheUpdate(self._quota, self._local.queue.byte_count, descriptions)
 
     def _describe_client(self, client: str) -> ClientCache | None:
         local = self._local
@@ -159,7 +170,7 @@ class NodeCache:
             ),
             block_count=len(blocks),
             listed_row_count=sum(block.row_count for block in blocks),
-            queued_row_count=self._replicator.queue.count_rows(client),
+            queued_row_count=local.queue.count_rows(client),
             label_counts=local.version.ledger.get(client, EMPTY_ENTRY).label_counts,
             is_absent=client not in self._recent_clients,
         )

@@ -5,6 +5,7 @@ import time
 
 import msgspec
 
+from cutlayer.commit.messages import Command
 from cutlayer.protocol.errors import CutlayerError
 from cutlayer.server.cache_local import LocalCache
 from cutlayer.server.cache_messages import (
@@ -26,7 +27,6 @@ _REQUEST_DECODER = msgspec.msgpack.Decoder(PeerRequest)
 class CachePeers:
     def __init__(self, node: Node, local: LocalCache) -> None:
         self.index = node.index
-        self.submit = node.driver.submit
         self.server_count = len(local.version.servers)
         self._local = local
         self._node = node
@@ -36,6 +36,12 @@ class CachePeers:
         """Wait until the local version has every earlier commit, and so every tombstone."""
         started_at = time.monotonic()
         await self._node.driver.read()
+        self._local.mark_current(started_at)
+
+    async def submit(self, command: Command) -> None:
+        """Commit `command`, which also confirms the version."""
+        started_at = time.monotonic()
+        await self._node.driver.submit(command)
         self._local.mark_current(started_at)
 
     async def call(self, index: int, request: PeerRequest) -> PeerReply | None:

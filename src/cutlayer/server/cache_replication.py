@@ -2,29 +2,36 @@
 
 import asyncio
 import contextlib
+import logging
+import time
 
 from cutlayer.protocol.cache_records import CacheCommand
 from cutlayer.protocol.errors import CutlayerError
+from cutlayer.replay import block_queue
 from cutlayer.replay.admission import NewBlock
-from cutlayer.replay.block_queue import BlockQueue, QueuedBlock
-from cutlayer.replay.block_store import encrypt_block
+from cutlayer.replay.block_queue import QueuedBlock
+from cutlayer.replay.block_store import encrypt_block, is_block_intact
 from cutlayer.replay.key_shares import SharedKey, create_key, get_threshold
+from cutlayer.replay.quota import EMPTY_CACHE_ENTRY
 from cutlayer.server.cache_local import LocalCache
 from cutlayer.server.cache_messages import StoreBlock
 from cutlayer.server.cache_peers import CachePeers
+from cutlayer.server.commit_driver import READ_TIMEOUT_SECONDS
 
 _RETRY_SECONDS = 0.5
 _MAX_SENDING_COUNT = 16
+
+logger = logging.getLogger(__name__)
 
 
 class Replicator:
     """Every server receives every block, so each may admit 1/N of `bytes_per_second`."""
 
     def __init__(self, peers: CachePeers, local: LocalCache, bytes_per_second: float) -> None:
-        self.queue = BlockQueue()
+        self._queue = local.queue
         self._peers = peers
         self._local = local
-        self._bytes_per_second = bytes_per_second / peers.server_count
+        self._bytes_per_second = bytes_per_second
         self._has_work = asyncio.Event()
         self._sending_slots = asyncio.Semaphore(_MAX_SENDING_COUNT)
 
@@ -33,23 +40,49 @@ class Replicator:
         local.changed_clients.add(client)
         if local.has_left(client):
             return
+        if self._queue.memory_byte_count > block_queue.MAX_MEMORY_BYTE_COUNT:
+            logger.warning("dropped a cache block of %r: the disk is behind the queue", client)
+            return
         key = self._select_key(client)
         block, content = encrypt_block(key, new.step_id, new.plaintext, new.row_count)
-        held_row_count = self.queue.count_rows(client)
+        held_row_count = self._queue.count_rows(client)
         held_row_count += sum(listed.row_count for listed in local.get_blocks(client))
-        self.queue.add_block(QueuedBlock(client, block, key, content, held_row_count))
+        self._queue.add_block(QueuedBlock(client, block, key, content, held_row_count))
         self._has_work.set()
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as tasks:
             while True:
                 await self._sending_slots.acquire()
-                while (queued := self.queue.find_next_block()) is None:
-                    self._has_work.clear()
-                    await self._has_work.wait()
+                queued = await self._wait_for_block()
                 queued.is_sending = True
                 tasks.create_task(self._send_block(queued, tasks))
-                await asyncio.sleep(queued.block.byte_count / self._bytes_per_second)
+                await asyncio.sleep(self._peers.server_count * self._get_copy_seconds(queued))
+
+    async def spill_blocks(self) -> None:
+        """Move the content of the blocks that exceed the queue's memory to this server's disk."""
+        while queued := self._queue.find_surplus_block():
+            await self._local.store_block(queued.client, queued.block, queued.content)
+            self._queue.release_content(queued)
+
+    async def _wait_for_block(self) -> QueuedBlock:
+        """Return the next block, dropping those that newer rows of their clients have evicted."""
+        while True:
+            if queued := self._queue.find_next_block():
+                entry = self._local.version.cache.get(queued.client, EMPTY_CACHE_ENTRY)
+                if queued.block.step_id > entry.evicted_step_id:
+                    return queued
+                self._remove_block(queued)
+            else:
+                self._has_work.clear()
+                await self._has_work.wait()
+
+    def _get_copy_seconds(self, queued: QueuedBlock) -> float:
+        return queued.block.byte_count / self._bytes_per_second
+
+    def _remove_block(self, queued: QueuedBlock) -> None:
+        self._queue.remove_block(queued)
+        self._local.changed_clients.add(queued.client)
 
     def _select_key(self, client: str) -> SharedKey:
         """Return the client's newest key, or a new one.
@@ -60,31 +93,56 @@ class Replicator:
         for block in reversed(self._local.get_blocks(client)):
             if key := self._local.get_key(client, block.key_id):
                 return key
-        queued = self.queue.get_blocks(client)
+        queued = self._queue.get_blocks(client)
         return queued[-1].key if queued else create_key(self._peers.server_count)
 
     async def _send_block(self, queued: QueuedBlock, tasks: asyncio.TaskGroup) -> None:
         """List the block, or else leave it in the queue for another attempt."""
+        client, block = queued.client, queued.block
         with contextlib.suppress(CutlayerError):
-            await self._peers.confirm_version()
-            if self._local.may_hold(queued.client) and await self._store_on_majority(queued, tasks):
-                await self._peers.submit(CacheCommand(queued.client, queued.block))
-                self.queue.remove_block(queued)
-                self._local.changed_clients.add(queued.client)
-        if queued in self.queue.get_blocks(queued.client):
+            content = queued.content or await self._local.read_block(client, block)
+            if content is not queued.content and not is_block_intact(
+                queued.key.secret, block, content
+            ):
+                self._remove_block(queued)
+            elif await self._store_on_majority(queued, content, tasks):
+                await self._peers.submit(CacheCommand(client, block))
+                self._remove_block(queued)
+        if block.block_id in self._queue:
             await asyncio.sleep(_RETRY_SECONDS)
         queued.is_sending = False
         self._sending_slots.release()
         self._has_work.set()
 
-    async def _store_on_majority(self, queued: QueuedBlock, tasks: asyncio.TaskGroup) -> bool:
-        """Return as soon as a majority has fsynced. The other calls continue in `tasks`."""
-        request = StoreBlock(queued.client, queued.block, queued.key, queued.content)
-        indices = range(self._peers.server_count)
-        calls = [tasks.create_task(self._peers.call(index, request)) for index in indices]
+    async def _store_on_majority(
+        self, queued: QueuedBlock, content: bytes, tasks: asyncio.TaskGroup
+    ) -> bool:
+        """Return as soon as a majority has fsynced. The other copies continue in `tasks`."""
+        request = StoreBlock(queued.client, queued.block, queued.key, content)
+        count, seconds = self._peers.server_count, self._get_copy_seconds(queued)
+        # All copies at once would hold up the event loop, and the deltas on this server's link.
+        calls = [
+            tasks.create_task(
+                self._store_copy((self._peers.index + rank) % count, request, rank * seconds)
+            )
+            for rank in range(count)
+        ]
         stored_count = 0
         for call in asyncio.as_completed(calls):
-            stored_count += await call is not None
-            if stored_count == get_threshold(len(calls)):
+            stored_count += await call
+            if stored_count == get_threshold(count):
                 return True
         return False
+
+    async def _store_copy(self, index: int, request: StoreBlock, delay_seconds: float) -> bool:
+        """A key leaves this server only on a proof that is as recent as the result of a read.
+
+        Under load, the commit that listed the previous block is such a proof.
+        """
+        await asyncio.sleep(delay_seconds)
+        if time.monotonic() > self._local.proven_at + READ_TIMEOUT_SECONDS:
+            try:
+                await self._peers.confirm_version()
+            except CutlayerError:
+                return False
+        return self._local.may_hold(request.client) and bool(await self._peers.call(index, request))

@@ -17,6 +17,7 @@ from cutlayer.protocol.task import Task
 from cutlayer.protocol.tensors import Batch
 from cutlayer.replay import sampling
 from cutlayer.replay.admission import Demand, NewBlock, RowCollector
+from cutlayer.replay.block_queue import is_block_accepted
 from cutlayer.replay.block_store import TAG_SIZE, BlockStore
 from cutlayer.replay.quota import Quota
 from cutlayer.replay.rows import Floats, RowCodec, Rows
@@ -60,7 +61,7 @@ class WorkerCache:
         self._sampler = sampling.ReplaySampler(self._codec, store, self._generator)
         self._clients: dict[str, ClientCache | None] = {}
         self._quota = Quota(0, 0)
-        self._is_congested = False
+        self._queued_byte_count = 0
         self._owed_row_count = 0.0
         link.on_cache_message = self._handle_instruction
 
@@ -114,7 +115,7 @@ class WorkerCache:
     def _handle_instruction(self, payload: bytes) -> None:
         instruction = _INSTRUCTION_DECODER.decode(payload)
         if isinstance(instruction, CacheUpdate):
-            self._quota, self._is_congested = instruction.quota, instruction.is_congested
+            self._quota, self._queued_byte_count = instruction.quota, instruction.queued_byte_count
             self._clients |= instruction.clients
             for client, cache in instruction.clients.items():
                 self._sampler.set_blocks(client, cache.readable_blocks if cache else ())
@@ -130,7 +131,9 @@ class WorkerCache:
             return Demand(0, 0, 0, False)
         row_limit = self._quota.get_row_limit(self._codec.dtype.itemsize + TAG_SIZE)
         missing_count = max(0, row_limit - cache.listed_row_count - cache.queued_row_count)
-        is_accepting = cache.queued_row_count == 0 or (missing_count > 0 and not self._is_congested)
+        is_accepting = is_block_accepted(
+            self._queued_byte_count, cache.queued_row_count, missing_count
+        )
         return Demand(row_limit, missing_count, cache.block_count, is_accepting)
 
     async def _seal_block(self, client: str, step_id: int, rows: Rows) -> None:
@@ -143,6 +146,7 @@ class WorkerCache:
         if cache := self._clients.get(client, ClientCache()):
             queued_row_count = cache.queued_row_count + len(rows)
             self._clients[client] = replace(cache, queued_row_count=queued_row_count)
+            self._queued_byte_count += rows.nbytes
             self._send_report(NewBlock(client, step_id, len(rows), rows.tobytes()))
 
     def _add_views(self, rows: Rows, replica: Replica) -> None:

@@ -22,7 +22,7 @@ from cutlayer.commit.store import VersionStore
 from cutlayer.commit.version import Version, create_first_version
 from cutlayer.protocol.deployment import ServerDirectory
 from cutlayer.protocol.errors import ConfigurationError, CutlayerError
-from cutlayer.replay.quota import update_cache
+from cutlayer.replay.quota import QuotaPolicy
 from cutlayer.server.backup import read_recovered_version
 from cutlayer.server.commit_driver import CommitDriver
 from cutlayer.server.control_api import ControlApi
@@ -78,7 +78,7 @@ class Node:
             index=self.index,
             server_count=len(config.servers),
             merge_rule=self.merge_rule,
-            update_cache=functools.partial(update_cache, task.replay),
+            update_cache=QuotaPolicy(task.replay).update_cache,
             max_write_bytes_per_second=task.merge.max_write_mib_per_second * 2**20,
         )
         machine = CommitMachine(
