@@ -53,7 +53,11 @@ def install_crash_points(trigger_directory: Path) -> None:
     from cutlayer.commit.actions import Send
     from cutlayer.commit.machine import CommitMachine
 
+    node_pid = os.getpid()
+
     def take_trigger(point: str) -> bool:
+        if os.getpid() != node_pid:  # Forked workers inherit the wrappers.
+            return False
         try:
             os.unlink(os.path.join(trigger_directory, point))
         except FileNotFoundError:

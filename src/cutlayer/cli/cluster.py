@@ -1,6 +1,7 @@
 """Commands that create and run servers: init, server, up."""
 
 import asyncio
+import gc
 import os
 import sys
 from pathlib import Path
@@ -51,11 +52,14 @@ def server_command(
 ) -> None:
     """Run one server in the foreground. It uses ports PORT to PORT+3."""
     _limit_library_threads()
+    gc.disable()  # Collections free almost nothing during imports, and add a sixth to their time.
     from cutlayer.server.node_process import run_node
 
+    gc.freeze()  # A collection in a forked worker would copy every page of these objects.
+    gc.enable()
     server_directory = ServerDirectory(directory)
     data_directory = (data_directory or server_directory.default_data_directory).absolute()
-    run_node(server_directory, data_directory, workers or _count_cores(), listen, device)
+    run_node(server_directory, data_directory, workers or count_cores(), listen, device)
 
 
 @click.command("up")
@@ -65,7 +69,7 @@ def server_command(
 def up_command(directory: Path, workers: int | None, device: str) -> None:
     """Run every server of DIRECTORY on this machine."""
     server_count = len(AdminDirectory(directory / "admin").config.servers)
-    workers = workers or max(1, _count_cores() // server_count)
+    workers = workers or max(1, count_cores() // server_count)
     options = ["--workers", str(workers), "--device", device, "--"]
     commands = [
         [sys.executable, "-m", "cutlayer", "server", *options, str(directory / f"server-{index}")]
@@ -91,8 +95,11 @@ async def _run_servers(commands: list[list[str]]) -> bool:
     return stopping.done()
 
 
-def _count_cores() -> int:
-    return len(os.sched_getaffinity(0))
+def count_cores() -> int:
+    """Count the cores that the affinity mask and a container's CPU quota leave."""
+    import joblib  # It imports NumPy, which must follow _limit_library_threads.
+
+    return int(joblib.cpu_count())
 
 
 def _limit_library_threads() -> None:

@@ -1,6 +1,5 @@
 """`cutlayer demo`."""
 
-import os
 import signal
 import tempfile
 from pathlib import Path
@@ -10,6 +9,7 @@ import click
 
 from cutlayer.bench.cluster import LocalCluster
 from cutlayer.bench.demo import run_demo
+from cutlayer.cli.cluster import count_cores
 
 
 @click.command("demo")
@@ -30,7 +30,7 @@ def demo_command(server_count: int, client_count: int, duration: int) -> None:
     With 3 servers or more, the coordinator is killed midway and then restarted.
     """
     signal.signal(signal.SIGTERM, signal.default_int_handler)
-    worker_count = max(1, min(client_count, len(os.sched_getaffinity(0))) // (2 * server_count))
+    worker_count = max(1, min(client_count, count_cores()) // (2 * server_count))
     click.echo(f"Starting {server_count} server(s) and {client_count} client process(es).")
     with (
         tempfile.TemporaryDirectory(prefix="cutlayer-demo-") as directory,

@@ -22,6 +22,7 @@ from cutlayer.server.inspection import Inspection
 from cutlayer.server.logs import configure_logging
 from cutlayer.server.node import Node
 from cutlayer.server.processes import watch_stop_signals
+from cutlayer.server.worker_process import WorkerProcess, fork_workers
 
 logger = logging.getLogger(__name__)
 
@@ -35,21 +36,22 @@ def run_node(
 ) -> None:
     """Serve until SIGINT or SIGTERM. Raises CutlayerError or OSError if the node cannot go on."""
     config = directory.config
-    configure_logging(f"server-{config.index}")
-    tune_process()
-    # The merge and disk threads would otherwise wait 5 ms for the GIL after each library call.
-    sys.setswitchinterval(0.0005)
     # Workers inherit both limits. A core dump would put keys and activations on the disk.
     resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
     _, descriptor_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (descriptor_limit, descriptor_limit))
+    workers = fork_workers(worker_count)
 
+    configure_logging(f"server-{config.index}")
+    tune_process()
+    # The merge and disk threads would otherwise wait 5 ms for the GIL after each library call.
+    sys.setswitchinterval(0.0005)
     data_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
     sync_directory(data_directory.parent)
     listen_host = listen_host or _choose_listen_host(config.servers[config.index].host)
     try:
         with lock_data_directory(data_directory):
-            uvloop.run(_serve(directory, data_directory, worker_count, listen_host, device))
+            uvloop.run(_serve(directory, data_directory, workers, listen_host, device))
     except ExceptionGroup as group:
         error: Exception = group
         while isinstance(error, ExceptionGroup):
@@ -73,20 +75,21 @@ def _choose_listen_host(advertised_host: str) -> str:
 async def _serve(
     directory: ServerDirectory,
     data_directory: Path,
-    worker_count: int,
+    workers: list[WorkerProcess],
     listen_host: str,
     device: str,
 ) -> None:
     stop_requested = watch_stop_signals()
     node = Node(directory, data_directory, listen_host, device)
+    node.pool.forked_processes += workers
     Enrollment(node)
     Inspection(node)
     Administration(node)
     cache = NodeCache(node)
     gc.freeze()
-    logger.info("serving %s with %d workers", node.servers[node.index], worker_count)
+    logger.info("serving %s with %d workers", node.servers[node.index], len(workers))
     async with asyncio.TaskGroup() as tasks:
-        running = [tasks.create_task(node.run(worker_count)), tasks.create_task(cache.run())]
+        running = [tasks.create_task(node.run(len(workers))), tasks.create_task(cache.run())]
         await stop_requested.wait()
         logger.info("draining")
         await node.drain()

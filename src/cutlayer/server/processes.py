@@ -7,8 +7,9 @@ import functools
 import os
 import signal
 import sys
+import traceback
 from asyncio.subprocess import DEVNULL, Process
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from pathlib import Path
 
 _PR_SET_PDEATHSIG = 1
@@ -41,7 +42,34 @@ async def start_child(
     )
 
 
-async def stop_child(process: Process) -> None:
+class ForkedChild:
+    """Calls `function` in a copy of this process, under the same rules as `start_child`."""
+
+    def __init__(self, function: Callable[[], None]) -> None:
+        self.returncode: int | None = None
+        parent_pid = os.getpid()
+        self.pid = os.fork()
+        if self.pid == 0:
+            # The child must never unwind into the stack that it shares with its parent.
+            try:
+                _set_parent_death_signal(parent_pid)
+                function()
+                os._exit(0)
+            except BaseException:
+                traceback.print_exc()
+            finally:
+                os._exit(1)
+
+    def kill(self) -> None:
+        if self.returncode is None:
+            os.kill(self.pid, signal.SIGKILL)
+
+    async def wait(self) -> None:
+        _, status = await asyncio.to_thread(os.waitpid, self.pid, 0)
+        self.returncode = os.waitstatus_to_exitcode(status)
+
+
+async def stop_child(process: Process | ForkedChild) -> None:
     """Kill `process` and wait for it. Children are crash-safe, so none needs a grace period."""
     with contextlib.suppress(ProcessLookupError):
         process.kill()

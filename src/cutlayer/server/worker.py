@@ -5,13 +5,10 @@ import contextlib
 import gc
 import logging
 import os
-import signal
 import socket
-import sys
 import time
 from pathlib import Path
 
-import msgspec
 import numpy as np
 import torch
 import uvloop
@@ -116,14 +113,7 @@ async def _run_worker(options: WorkerOptions) -> None:
     await worker.run()
 
 
-def main() -> None:
-    # Ctrl-C reaches the whole process group. The node drains first, and then ends its workers.
-    signal.signal(signal.SIGINT, signal.SIG_IGN)
-    signal.signal(signal.SIGTERM, signal.SIG_IGN)
+def run_worker(options: WorkerOptions) -> None:
     configure_logging(f"worker-{os.getpid()}")
     tune_process()
-    uvloop.run(_run_worker(msgspec.json.decode(sys.argv[1], type=WorkerOptions)))
-
-
-if __name__ == "__main__":
-    main()
+    uvloop.run(_run_worker(options))

@@ -12,7 +12,7 @@ class _Message(msgspec.Struct, frozen=True, tag=True):
 
 
 class WorkerOptions(msgspec.Struct, frozen=True):
-    """A worker's command line. The descriptors are inherited from the node."""
+    """What a worker starts from. The node sends it the descriptors."""
 
     server_directory: str
     data_directory: str

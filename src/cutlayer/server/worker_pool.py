@@ -5,23 +5,22 @@ import itertools
 import logging
 import os
 import socket
-import sys
 import time
 from collections.abc import Callable
 from dataclasses import dataclass, field
 from pathlib import Path
 
-import msgspec
-
 from cutlayer.protocol.errors import ConfigurationError
 from cutlayer.server import shared_memory
 from cutlayer.server.channel import Channel
-from cutlayer.server.processes import start_child, stop_child
-from cutlayer.server.worker_messages import ToNode, WorkerOptions
+from cutlayer.server.processes import stop_child
+from cutlayer.server.worker_messages import ToNode
+from cutlayer.server.worker_process import WorkerProcess, spawn_worker
 from cutlayer.tail.model import FlatArray, Layout
 
 STALL_SECONDS = 1.0
 KILL_SECONDS = 20.0
+START_TIMEOUT_SECONDS = 60.0
 RESTART_SECONDS = 0.2
 REQUEST_ID_BITS = 40
 
@@ -34,9 +33,8 @@ class WorkerHandle:
 
     index: int
     serial: int
-    process: asyncio.subprocess.Process
+    process: WorkerProcess
     channel: Channel[ToNode]
-    connections: socket.socket
     slots: FlatArray
     heard_at: float | None = None
     request_count: int = 0
@@ -44,13 +42,17 @@ class WorkerHandle:
 
 
 class WorkerPool:
-    """`on_start` is called when a worker is ready, and `on_stall` when it is stuck or dead."""
+    """`on_start` is called when a worker is ready, and `on_stall` when it is stuck or dead.
+
+    The pool uses up `forked_processes` before it spawns any.
+    """
 
     def __init__(
         self, server_directory: Path, data_directory: Path, device: str, layout: Layout
     ) -> None:
         self.workers: dict[int, WorkerHandle] = {}
         self.responsive: dict[int, WorkerHandle] = {}
+        self.forked_processes: list[WorkerProcess] = []
         self.on_message: Callable[[WorkerHandle, ToNode], None] = lambda worker, message: None
         self.on_start: Callable[[WorkerHandle], None] = lambda worker: None
         self.on_stall: Callable[[WorkerHandle], None] = lambda worker: None
@@ -87,54 +89,55 @@ class WorkerPool:
                 # Without a worker the connection is closed, and the client fails over at once.
                 with connection:
                     if self.responsive:
-                        worker = self.responsive[choose_worker()]
-                        socket.send_fds(worker.connections, [b"c"], [connection.fileno()])
+                        process = self.responsive[choose_worker()].process
+                        socket.send_fds(process.connections, [b"c"], [connection.fileno()])
             except OSError as error:
                 logger.warning("dropped a connection: %s", error)
                 await asyncio.sleep(0.01)
 
     async def _supervise(self, index: int) -> None:
+        start_timeout = START_TIMEOUT_SECONDS
         while True:
             worker = await self._start_worker(index)
             try:
-                while message := await worker.channel.receive():
+                async with asyncio.timeout(start_timeout):
+                    message = await worker.channel.receive()
+            except TimeoutError:
+                logger.error("worker %d did not start within %g s", index, start_timeout)
+                # A start that is slow, and not stuck, must succeed in the end.
+                start_timeout *= 2
+                continue
+            else:
+                while message:
+                    start_timeout = START_TIMEOUT_SECONDS
                     self._handle_message(worker, message)
+                    message = await worker.channel.receive()
             finally:
                 self.workers.pop(worker.serial, None)
                 self.responsive.pop(index, None)
                 worker.channel.close()
-                worker.connections.close()
-                await stop_child(worker.process)
+                worker.process.connections.close()
+                await stop_child(worker.process.child)
             if not self._has_started:
                 raise ConfigurationError(f"worker {index} failed to start; its error is above")
-            logger.error("worker %d ended with code %s", index, worker.process.returncode)
+            logger.error("worker %d ended with code %s", index, worker.process.child.returncode)
             self.on_stall(worker)
             await asyncio.sleep(RESTART_SECONDS)
 
     async def _start_worker(self, index: int) -> WorkerHandle:
         serial = next(self._serials)
+        process = self.forked_processes.pop() if self.forked_processes else await spawn_worker()
         channel, worker_channel = socket.socketpair()
-        connections, worker_connections = socket.socketpair(type=socket.SOCK_SEQPACKET)
-        connections.setblocking(False)
         slot_count = shared_memory.get_slot_count(self._slot_size)
         slots_descriptor = shared_memory.create_arrays(slot_count, self._slot_size)
-        descriptors = (
-            worker_channel.fileno(),
-            worker_connections.fileno(),
-            self._weights_descriptor,
-            slots_descriptor,
-        )
-        options = WorkerOptions(*self._paths, self._device, serial << REQUEST_ID_BITS, *descriptors)
-        command = [sys.executable, "-P", "-m", "cutlayer.server.worker"]
-        with worker_channel, worker_connections:
-            process = await start_child(
-                [*command, msgspec.json.encode(options).decode()], pass_fds=descriptors
+        with worker_channel:
+            process.send_options(
+                (*self._paths, self._device, serial << REQUEST_ID_BITS),
+                (worker_channel.fileno(), self._weights_descriptor, slots_descriptor),
             )
         slots = shared_memory.map_arrays(slots_descriptor, self._slot_size)
         os.close(slots_descriptor)
-        return WorkerHandle(
-            index, serial, process, await Channel.open(channel, ToNode), connections, slots
-        )
+        return WorkerHandle(index, serial, process, await Channel.open(channel, ToNode), slots)
 
     def _handle_message(self, worker: WorkerHandle, message: ToNode) -> None:
         is_first = worker.heard_at is None
