@@ -1,7 +1,7 @@
 """The connections between nodes, on mutual TLS. Delivery is best effort.
 
-Each node opens three connections to each peer, so that heartbeats and acknowledgements never
-queue behind weights, nor weights behind cache blocks.
+Each node opens four connections to each peer, so that heartbeats and acknowledgements never
+queue behind weights, nor weights behind cache blocks, nor relayed pieces behind a snapshot.
 """
 
 import asyncio
@@ -10,28 +10,36 @@ import itertools
 import logging
 import secrets
 from collections import deque
-from collections.abc import Awaitable, Callable, Iterable, Sequence
+from collections.abc import Awaitable, Callable, Collection, Iterable, Sequence
 from typing import Literal, TypeVar
 
 import msgspec
 
-from cutlayer.commit.messages import BulkMessage, Message
+from cutlayer.commit.messages import BulkMessage, Message, Proposal
 from cutlayer.protocol.certificates import SERVER_NAME
 from cutlayer.protocol.deployment import ServerDirectory
 from cutlayer.protocol.errors import CutlayerError, ErrorReply, OutcomeUnknownError
 from cutlayer.protocol.records import ServerAddress
 from cutlayer.server.channel import STREAM_BUFFER_BYTES, Channel, encode_frame, set_stall_timeout
+from cutlayer.server.relay import MAX_PIECE_COUNT, Piece, PieceRequest, Relay, RelayMessage
 
-PEER_PROTOCOL_VERSION = 1
+PEER_PROTOCOL_VERSION = 2
+# Smaller deltas go directly to each peer, which saves a one-way trip (journal/merge-path.md).
+MIN_RELAYED_BYTES = 2 << 20
 CONNECT_TIMEOUT_SECONDS = 1.0
 RECONNECT_SECONDS = 0.1
 WRITE_BYTES = 1 << 20
 STALL_TIMEOUT_SECONDS = 3.0
 
-Lane = Literal["control", "bulk", "call"]
+Lane = Literal["control", "bulk", "relay", "call"]
 ReplyT = TypeVar("ReplyT")
 CallHandler = Callable[[int, bytes], Awaitable[bytes]]
-_QUEUE_LENGTHS: dict[Lane, int] = {"control": 20_000, "bulk": 4, "call": 1024}
+_QUEUE_LENGTHS: dict[Lane, int] = {
+    "control": 20_000,
+    "bulk": 4,
+    "relay": MAX_PIECE_COUNT,
+    "call": 1024,
+}
 
 logger = logging.getLogger(__name__)
 
@@ -56,7 +64,7 @@ class _Return(msgspec.Struct, tag=True):
     error: ErrorReply | None = None
 
 
-_Frame = Message | _Hello | _Call | _Return
+_Frame = Message | RelayMessage | _Hello | _Call | _Return
 
 
 class _Outbox:
@@ -93,6 +101,8 @@ class PeerNetwork:
         self._handlers: dict[str, CallHandler] = {}
         self._calls: dict[int, asyncio.Future[_Return]] = {}
         self._call_ids = itertools.count(secrets.randbits(56))
+        self._relay = Relay(self._index, self.send, self._deliver_relayed)
+        self._relayed_delta = b""
         self._tasks = asyncio.TaskGroup()
 
     async def run(self, listen_host: str) -> None:
@@ -116,10 +126,13 @@ class PeerNetwork:
                 outbox.disconnect()
         self._servers = servers
 
-    def send(self, recipients: Iterable[int], message: Message) -> None:
-        self._enqueue(
-            recipients, "bulk" if isinstance(message, BulkMessage) else "control", message
-        )
+    def send(self, recipients: Collection[int], message: Message | RelayMessage) -> None:
+        if isinstance(message, Piece):
+            self._enqueue(recipients, "relay", message)
+        elif not isinstance(message, BulkMessage):
+            self._enqueue(recipients, "control", message)
+        elif not (isinstance(message, Proposal) and self._relay_proposal(recipients, message)):
+            self._enqueue(recipients, "bulk", message)
 
     def register(self, method: str, handler: CallHandler) -> None:
         """Answer calls of `method` with `handler(sender, payload)`. It may raise CutlayerError."""
@@ -156,6 +169,18 @@ class PeerNetwork:
         await asyncio.gather(*map(query_peer, peers))
         return replies
 
+    def _relay_proposal(self, recipients: Collection[int], proposal: Proposal) -> bool:
+        """Return whether it was relayed. A retransmission is not, so no commit needs a relay."""
+        delta = proposal.encoded_delta
+        if len(delta) < MIN_RELAYED_BYTES or delta == self._relayed_delta:
+            return False
+        self._relayed_delta = delta
+        connected = [peer for peer in recipients if self._outboxes[peer, "relay"].writer]
+        return self._relay.broadcast(connected, msgspec.msgpack.encode(proposal))
+
+    def _deliver_relayed(self, origin: int, frame: bytes) -> None:
+        self.on_message(origin, msgspec.msgpack.decode(frame, type=Proposal))
+
     def _enqueue(self, recipients: Iterable[int], lane: Lane, message: _Frame) -> None:
         frame = encode_frame(message)
         for peer in recipients:
@@ -172,8 +197,8 @@ class PeerNetwork:
                 await self._connect_and_send(peer, lane, outbox)
             if outbox.writer and lane == "control":
                 # The idle lanes would find out only by losing their next message.
-                self._outboxes[peer, "bulk"].disconnect()
-                self._outboxes[peer, "call"].disconnect()
+                for other_lane in _QUEUE_LENGTHS:
+                    self._outboxes[peer, other_lane].disconnect()
             outbox.writer = outbox.sending = None
             outbox.frames.clear()
             await asyncio.sleep(RECONNECT_SECONDS)
@@ -250,6 +275,8 @@ class PeerNetwork:
             future = self._calls.get(frame.call_id)
             if future and not future.done():
                 future.set_result(frame)
+        elif isinstance(frame, Piece | PieceRequest):
+            self._relay.receive(sender, frame)
         elif not isinstance(frame, _Hello):
             self.on_message(sender, frame)
 
