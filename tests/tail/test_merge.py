@@ -12,6 +12,7 @@ from hypothesis import strategies as st
 from numpy._core._multiarray_umath import __cpu_dispatch__
 
 from cutlayer.protocol.tensors import Batch
+from cutlayer.tail import merge, quantization
 from tests.tail.harness import TASK_DIRECTORY, Harness, create_batch, create_task
 
 RULES = ["muon", "mean", "sum"]
@@ -158,6 +159,20 @@ def test_round_without_batches_keeps_the_state(rule):
     harness = Harness(create_task(rule=rule))
     harness.run_round(create_batch())
     assert harness.rule.apply_update(harness.state, harness.compute_update([])) == harness.state
+
+
+def test_short_spans_and_threads_give_the_same_state(monkeypatch):
+    def train_rounds():
+        harness = Harness(create_task("build_batch_norm"))
+        for seed in range(3):
+            harness.run_round(create_batch(seed=seed))
+        return harness
+
+    expected = train_rounds()
+    monkeypatch.setattr(quantization, "SPAN_LENGTH", quantization.BLOCK_LENGTH)
+    monkeypatch.setattr(merge, "MIN_THREADED_PARAMETER_COUNT", 0)
+    assert expected.layout.hidden_count > quantization.SPAN_LENGTH
+    assert train_rounds().state == expected.state
 
 
 def test_apply_update_is_bit_identical_without_vector_instructions():
