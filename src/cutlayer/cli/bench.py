@@ -80,6 +80,13 @@ _series_option = click.option("--series", is_flag=True, help="Add per-second fig
     help="Only this fault; repeatable. See docs/benchmarking.md.",
 )
 @click.option("--fault-interval", type=_Number(0, 1e6), help="Mean seconds between faults.")
+@click.option(
+    "--reconnect-storm",
+    "disturbance",
+    flag_value="reconnect-storm",
+    default=None,
+    help="Only lose the connection before each phase, and resend in it.",
+)
 @click.option("--name-prefix", help="Start of the clients' names. Random by default.")
 @click.option("--first-client", type=click.IntRange(0, 10**6), default=0, help="First number.")
 @click.option("--start-at", type=_Number(1, 1e11), help="Unix time at which the load starts.")
