@@ -25,7 +25,7 @@ from cutlayer.protocol.records import ServerAddress
 from cutlayer.server import disk_identity, etcd_wal
 from cutlayer.server.disk_identity import DiskStamp, DiskState
 from cutlayer.server.etcd_cluster import EtcdCluster, build_peer_url
-from cutlayer.server.etcd_process import EtcdExit, build_flags, find_etcd_binary, run_etcd
+from cutlayer.server.etcd_process import EtcdExit, build_flags, find_etcd_command, run_etcd
 from cutlayer.server.etcd_wal import WalWatermark
 
 logger = logging.getLogger(__name__)
@@ -68,7 +68,7 @@ class EtcdMember:
     ) -> None:
         self.is_ready = False
         self.problem = "starting"
-        self._binary = find_etcd_binary()
+        self._command = find_etcd_command()
         self._server_directory = server_directory
         self._data_directory = data_directory
         self._etcd_directory = disk_identity.get_etcd_directory(data_directory)
@@ -201,7 +201,7 @@ class EtcdMember:
         is_founding = self._marker.state == "founding"
         address = self._gateway.servers[self._index]
         arguments = [
-            self._binary,
+            *self._command,
             *build_flags(self._server_directory, self._etcd_directory, self._listen_host, address),
             f"--name={self._index}",
             f"--initial-advertise-peer-urls={peer_urls[self._index]}",

@@ -5,6 +5,7 @@ import collections
 import re
 import shutil
 import socket
+import subprocess
 from collections.abc import Sequence
 from dataclasses import dataclass
 from pathlib import Path
@@ -16,7 +17,7 @@ from cutlayer.server.processes import start_child, stop_child
 
 QUOTA_BYTES = 1 << 30
 
-# etcd 3.4 to 3.6 accept all of these. journal/etcd.md has the measurements behind the values.
+# etcd 3.4 to 3.7 accept all of these. journal/etcd.md has the measurements behind the values.
 _FIXED_FLAGS = (
     "--heartbeat-interval=40",
     "--election-timeout=400",
@@ -31,8 +32,6 @@ _FIXED_FLAGS = (
     "--log-outputs=stderr",
     "--client-cert-auth",
     "--peer-client-cert-auth",
-    # The CA authenticates a peer. Its source address differs from its certificate behind NAT.
-    "--experimental-peer-skip-client-san-verification",
 )
 # Nothing is inherited: ETCD_* variables conflict with flags, and HTTPS_PROXY reroutes peers.
 _ENVIRONMENT = {"GOMAXPROCS": "2", "ETCD_UNSUPPORTED_ARCH": "arm64"}
@@ -68,14 +67,25 @@ class EtcdExit:
         return f"etcd exited with code {self.exit_code}: {self.output[:600] or 'no output'}"
 
 
-def find_etcd_binary() -> str:
+def find_etcd_command() -> list[str]:
+    """Return the etcd on PATH, with the one flag whose name depends on its version."""
     binary = shutil.which("etcd")
-    if binary is None:
+    version: tuple[int, ...] = ()
+    if binary:
+        output = subprocess.run([binary, "--version"], env=_ENVIRONMENT, capture_output=True).stdout
+        if match := re.search(rb"etcd Version: (\d+)\.(\d+)\.(\d+)", output):
+            version = tuple(map(int, match.groups()))
+    # Earlier releases can lose writes or diverge after a crash, according to etcd's changelog.
+    if not binary or version < (3, 4, 22) or (3, 5) <= version < (3, 5, 6):
+        found = f"{binary} has version {'.'.join(map(str, version)) or 'unknown'}"
         raise ConfigurationError(
-            "a cluster of several servers needs the program `etcd` (3.4.23 to 3.6) on PATH; "
+            "a cluster of several servers needs the program `etcd` on PATH, in version 3.4.22, "
+            f"3.5.6 or later, but {found if binary else 'there is none'}; "
             "install it, for example with `apt-get install etcd-server`"
         )
-    return binary
+    # The CA authenticates a peer. Its source address differs from its certificate behind NAT.
+    prefix = "experimental-" if version < (3, 6) else ""
+    return [binary, f"--{prefix}peer-skip-client-san-verification"]
 
 
 def build_flags(
