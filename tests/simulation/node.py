@@ -137,6 +137,9 @@ class Process:
                     self._start_write()
             case actions.RunMerge():
                 self._call_later(world.draw_delay(0.005), self._finish_merge, action)
+            case actions.ApplyDelta():
+                finish_apply = self.machine.finish_apply
+                self._call_later(world.draw_delay(0.003), finish_apply, action.compute())
             case actions.Publish():
                 world.checker.check_publication(self, action.version)
                 for request_id in action.request_ids:

@@ -96,7 +96,7 @@ PLANTED_BUGS = {
         "acknowledged is committed",
     ),
     "no-deadline-for-a-contribution": PlantedBug(
-        Contributor, "is_overdue", "if not self._submitted", "if True", "every request is answered"
+        Contributor, "is_overdue", "if not self.has_work", "if True", "every request is answered"
     ),
     "never-resend-a-proposal": PlantedBug(
         Coordinator,

@@ -61,6 +61,13 @@ class RunMerge:
 
 
 @dataclass(frozen=True)
+class ApplyDelta:
+    """Call `compute`, which is pure and may run in a thread, then call `finish_apply`."""
+
+    compute: Callable[[], Version]
+
+
+@dataclass(frozen=True)
 class Publish:
     """`version` is committed. It is the first here to include the steps and commands listed."""
 
@@ -99,7 +106,16 @@ class ReportDiscard:
 
 Write = WriteDelta | WriteSnapshot
 Action = (
-    Send | Write | Swap | RunMerge | Publish | AllowTraining | AllowRead | Refuse | ReportDiscard
+    Send
+    | Write
+    | Swap
+    | RunMerge
+    | ApplyDelta
+    | Publish
+    | AllowTraining
+    | AllowRead
+    | Refuse
+    | ReportDiscard
 )
 
 

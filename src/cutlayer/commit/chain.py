@@ -2,8 +2,9 @@
 
 from collections import deque
 from collections.abc import Callable, Iterable, Mapping
+from functools import partial
 
-from cutlayer.commit.actions import Context, Swap, Write, WriteDelta, WriteSnapshot
+from cutlayer.commit.actions import ApplyDelta, Context, Swap, Write, WriteDelta, WriteSnapshot
 from cutlayer.commit.log import CommitRecord
 from cutlayer.commit.messages import Fetch, Synced, Transfer
 from cutlayer.commit.version import Candidate, Delta, Version, apply_delta
@@ -34,6 +35,7 @@ class Chain:
         self._context = context
         self._candidates: dict[bytes, Candidate] = {}
         self._results: dict[bytes, Version] = {}
+        self._applying: set[bytes] = set()
         self._committed_digests: dict[int, bytes] = {}
         self._history: deque[Candidate] = deque(maxlen=MAX_HISTORY_LENGTH)
         self._written: set[bytes] = set()
@@ -92,6 +94,12 @@ class Chain:
         else:
             number = write.candidate.delta.number - (write.candidate.digest != self.version.digest)
         self.synced_number = max(self.synced_number, number)
+        self._advance()
+
+    def finish_apply(self, result: Version) -> None:
+        self._applying.remove(result.digest)
+        if result.digest in self._candidates:
+            self._results[result.digest] = result
         self._advance()
 
     def list_deltas(self, first_number: int, last_number: int) -> list[Delta]:
@@ -166,9 +174,14 @@ class Chain:
         while candidate := self._candidates.get(
             self._committed_digests.get(self.version.number + 1, b"")
         ):
+            if candidate.digest in self._applying:
+                break
             self._write(candidate)
             self._has_gap_on_disk |= candidate.digest not in self._written
-            self._set_version(self._compute_result(candidate))
+            self._set_version(
+                self._results.get(candidate.digest)
+                or apply_delta(self.version, candidate, self._context.merge_rule)
+            )
             if candidate.digest in self._synced:
                 self.synced_number = self.version.number
             self._history.append(candidate)
@@ -179,12 +192,6 @@ class Chain:
             self._lag_target = (self.record.number, self._context.now)
         self._write_snapshot_if_due()
         self._acknowledge_proposal()
-
-    def _compute_result(self, candidate: Candidate) -> Version:
-        if candidate.digest not in self._results:
-            rule = self._context.merge_rule
-            self._results[candidate.digest] = apply_delta(self.version, candidate, rule)
-        return self._results[candidate.digest]
 
     def _set_version(self, version: Version) -> None:
         self.version = version
@@ -238,7 +245,12 @@ class Chain:
         if candidate is None or candidate.delta.parent != self.version.digest:
             return
         self._write(candidate)
-        self._compute_result(candidate)
-        if digest in self._synced:
+        if digest not in self._results:
+            # The checksum is verified during the fsync, and before the acknowledgement.
+            if digest not in self._applying:
+                self._applying.add(digest)
+                compute = partial(apply_delta, self.version, candidate, self._context.merge_rule)
+                self._context.actions.append(ApplyDelta(compute))
+        elif digest in self._synced:
             self._proposal = None
             self._context.send(Synced(digest), sender)

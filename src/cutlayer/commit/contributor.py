@@ -40,6 +40,7 @@ class Contributor:
         self._sent_epoch = 0
         self._resend_at = 0.0
         self._cut_at = 0.0
+        self._has_new_proposal = False
         self._progress_at = 0.0
 
     @property
@@ -47,8 +48,8 @@ class Contributor:
         return bool(self._submitted or self._open.request_ids)
 
     def is_overdue(self, version: Version) -> bool:
-        """Whether nothing submitted was merged for so long that its requests need an answer."""
-        if not self._submitted:
+        """Whether nothing was merged for so long that the waiting requests need an answer."""
+        if not self.has_work:
             return False
         write_seconds = version.tensor_byte_count / self._context.max_write_bytes_per_second
         return self._context.now - self._progress_at > MAX_COMMIT_SECONDS + 2 * write_seconds
@@ -60,16 +61,17 @@ class Contributor:
             self._open.gradient_sum = slot.copy()
         else:
             self._open.gradient_sum += slot
-        self._open.request_ids.append(request_id)
+        self._add_request(request_id)
         self._open.steps.append(step)
         self._open.replicas.add(replica)
 
     def add_command(self, request_id: int, command: Command) -> None:
-        self._open.request_ids.append(request_id)
+        self._add_request(request_id)
         self._open.commands.append(command)
 
     def observe_proposal(self, delta: Delta, cut_delay: float) -> None:
         self._cut_at = self._context.now + cut_delay
+        self._has_new_proposal = True
         cursor = delta.cursors.get(self._context.index)
         if cursor and cursor.incarnation == self.incarnation:
             self._proposed_sequence = max(self._proposed_sequence, cursor.sequence)
@@ -107,18 +109,27 @@ class Contributor:
         self._open = _Open()
         self._submitted.clear()
 
-    def submit(self, coordinator: int, epoch: int) -> None:
-        """Resend what may be lost, and cut a contribution once the previous one is proposed."""
+    def resend_if_due(self, coordinator: int, epoch: int) -> None:
         now = self._context.now
         if epoch != self._sent_epoch or now >= self._resend_at:
             for contribution, _ in self._submitted:
                 self._context.send(contribution, coordinator)
             self._sent_epoch = epoch
             self._resend_at = now + RESEND_SECONDS
-        is_due = self._proposed_sequence == self._sequence and now >= self._cut_at
-        if is_due and self._open.request_ids:
+
+    def cut_if_due(self, coordinator: int) -> None:
+        """Submit one contribution a round, even if the previous one just missed its round."""
+        now, unproposed_count = self._context.now, self._sequence - self._proposed_sequence
+        is_due = unproposed_count == 0 or (unproposed_count == 1 and self._has_new_proposal)
+        if is_due and now >= self._cut_at and self._open.request_ids:
+            self._has_new_proposal = False
             self._context.send(self._cut(), coordinator)
             self._resend_at = now + RESEND_SECONDS
+
+    def _add_request(self, request_id: int) -> None:
+        if not self.has_work:
+            self._progress_at = self._context.now
+        self._open.request_ids.append(request_id)
 
     def _cut(self) -> Contribution:
         cut, self._open = self._open, _Open()
@@ -132,7 +143,5 @@ class Contributor:
             gradient_sum=b"" if cut.gradient_sum is None else rule.encode_sum(cut.gradient_sum),
             replica_count=len(cut.replicas),
         )
-        if not self._submitted:
-            self._progress_at = self._context.now
         self._submitted.append((contribution, cut.request_ids))
         return contribution

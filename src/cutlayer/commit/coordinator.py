@@ -59,6 +59,12 @@ class Coordinator:
         started_at = self._round.first_swap_at if self._round else None
         return started_at is not None and self._context.now - started_at > MAX_SWAP_SECONDS
 
+    @property
+    def is_idle(self) -> bool:
+        """Whether a round may start now."""
+        is_ready = self._round is None and self._chain.is_current
+        return is_ready and self._context.now >= self._next_merge_at
+
     def accept_contribution(self, node: int, contribution: Contribution) -> None:
         if self._observe_incarnation(node, contribution.incarnation):
             self._queues[node][contribution.sequence] = contribution
@@ -79,17 +85,32 @@ class Coordinator:
         if self._round and self._round.candidate and self._round.candidate.digest == digest:
             self._round.synced_nodes.add(node)
 
+    def start_round(self) -> None:
+        """Merge the contributions that have arrived, if any. The coordinator must be idle."""
+        new_round = _Round([], set())
+        for node, queue in self._queues.items():
+            if queue:
+                self._take_contributions(node, queue, new_round)
+        if new_round.contributions:
+            self._round = new_round
+            compute = partial(
+                merge_round,
+                self._chain.version,
+                self.epoch,
+                new_round.contributions,
+                self._context.merge_rule,
+                self._context.update_cache,
+            )
+            self._context.actions.append(RunMerge(compute, partial(self._finish_merge, new_round)))
+
     def advance(self) -> None:
-        """Take the next step of the current round, or start one."""
+        """Take the next step of the current round."""
         now, current = self._context.now, self._round
-        if current and current.candidate and self._chain.version.digest == current.candidate.digest:
-            self._context.send(Committed(self._chain.record), *self._context.peers)
-            current = self._round = None
-        if current is None:
-            if self._chain.is_current and now >= self._next_merge_at:
-                self._start_round()
-        elif current.candidate is None:
+        if current is None or current.candidate is None:
             return
+        if self._chain.version.digest == current.candidate.digest:
+            self._context.send(Committed(self._chain.record), *self._context.peers)
+            self._round = None
         elif len(current.synced_nodes) >= self._context.majority:
             if current.next_swap_at is not None and now >= current.next_swap_at:
                 self._commit(current, current.candidate)
@@ -117,23 +138,6 @@ class Coordinator:
         self._context.send(Rejection(incarnation, reason), node)
         if incarnation == self._incarnations[node]:
             self._set_incarnation(node, incarnation + 1)
-
-    def _start_round(self) -> None:
-        new_round = _Round([], set())
-        for node, queue in self._queues.items():
-            if queue:
-                self._take_contributions(node, queue, new_round)
-        if new_round.contributions:
-            self._round = new_round
-            compute = partial(
-                merge_round,
-                self._chain.version,
-                self.epoch,
-                new_round.contributions,
-                self._context.merge_rule,
-                self._context.update_cache,
-            )
-            self._context.actions.append(RunMerge(compute, partial(self._finish_merge, new_round)))
 
     def _take_contributions(
         self, node: int, queue: dict[int, Contribution], new_round: _Round

@@ -127,8 +127,9 @@ class CommitMachine:
 
     def finish_merge(self, merge: RunMerge, result: MergeResult) -> None:
         merge.on_result(result)
-        if result is not None:
-            self._contributor.observe_proposal(result[0].delta, 0.0)
+
+    def finish_apply(self, result: Version) -> None:
+        self.chain.finish_apply(result)
 
     def add_request(self, request: Request) -> None:
         """Ask for admission. The answer is AllowTraining, AllowRead or Refuse."""
@@ -198,7 +199,12 @@ class CommitMachine:
         self._send_heartbeat_if_due(coordinator)
         if coordinator is not None and not self.problem:
             self._admission.set_session(coordinator, epoch, self._contributor.incarnation)
-            self._contributor.submit(coordinator, epoch)
+            self._contributor.resend_if_due(coordinator, epoch)
+            # The coordinator's own contribution does not travel, so it is cut last.
+            if self._coordinator is None or self._coordinator.is_idle:
+                self._contributor.cut_if_due(coordinator)
+        if self._coordinator and self._coordinator.is_idle and not self.context.own_messages:
+            self._coordinator.start_round()
         if self._is_admission_stale:
             self._is_admission_stale = False
             self._admission.advance()

@@ -32,7 +32,9 @@ def merge_round(
     batch_count, sample_count = version.batch_count, version.sample_count
     registry = RegistryChanges(version)
     cache_commands: list[CacheCommand] = []
-    for _, contribution in contributions:
+    replica_counts: dict[int, int] = {}
+    for node, contribution in contributions:
+        replica_counts[node] = max(replica_counts.get(node, 0), contribution.replica_count)
         for step in contribution.steps:
             batch_count += 1
             sample_count += step.row_count
@@ -61,7 +63,7 @@ def merge_round(
             tensors,
             [contribution.gradient_sum for contribution in trained],
             batch_count=batch_count - version.batch_count,
-            replica_count=sum(contribution.replica_count for contribution in trained),
+            replica_count=sum(replica_counts.values()),
             merged_sample_count=version.sample_count,
         )
         if update is None:

@@ -6,7 +6,8 @@ import itertools
 import logging
 import time
 from collections.abc import Callable, Iterator
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import Future, ThreadPoolExecutor
+from typing import TypeVar
 
 import torch
 
@@ -29,6 +30,7 @@ BYTES_PER_TIME_SCALE = 24 << 20
 LARGE_MERGE_THREAD_COUNT = 4
 
 Answer = actions.Publish | actions.AllowTraining | actions.AllowRead | actions.Refuse
+ResultT = TypeVar("ResultT")
 
 logger = logging.getLogger(__name__)
 
@@ -166,11 +168,15 @@ class CommitDriver:
             case actions.Send():
                 self._peers.send(action.recipients, action.message)
             case actions.WriteDelta() | actions.WriteSnapshot():
-                self._tasks.create_task(self._write(action))
+                # Submitted here, so that it starts before any computation on the event loop.
+                written = self._disk_thread.submit(self._store.write, action)
+                self._tasks.create_task(self._finish_write(action, written))
             case actions.Swap():
                 self._tasks.create_task(self._swap(action))
             case actions.RunMerge():
                 self._tasks.create_task(self._merge(action))
+            case actions.ApplyDelta():
+                self._tasks.create_task(self._apply(action))
             case actions.ReportDiscard():
                 logger.warning("discarded the unmerged steps: %s", action.reason)
             case actions.Publish():
@@ -199,10 +205,9 @@ class CommitDriver:
         else:
             future.set_result(result)
 
-    async def _write(self, write: actions.Write) -> None:
-        loop = asyncio.get_running_loop()
+    async def _finish_write(self, write: actions.Write, written: Future[None]) -> None:
         with self.stage_times.measure("fsync"):
-            await loop.run_in_executor(self._disk_thread, self._store.write, write)
+            await asyncio.wrap_future(written)
         with self.update() as machine:
             machine.finish_write(write)
 
@@ -218,13 +223,22 @@ class CommitDriver:
             machine.finish_swap(swap, result)
 
     async def _merge(self, merge: actions.RunMerge) -> None:
-        loop = asyncio.get_running_loop()
         with self.stage_times.measure("merge"):
-            if self._is_state_small:
-                # In a thread, a short merge spends more time waiting for the GIL than computing.
-                result = merge.compute()
-            else:
-                result = await loop.run_in_executor(self._merge_thread, merge.compute)
+            result = await self._run_computation(merge.compute)
         self._proposed_at = time.monotonic()
         with self.update() as machine:
             machine.finish_merge(merge, result)
+
+    async def _apply(self, apply: actions.ApplyDelta) -> None:
+        result = await self._run_computation(apply.compute)
+        with self.update() as machine:
+            machine.finish_apply(result)
+
+    async def _run_computation(self, compute: Callable[[], ResultT]) -> ResultT:
+        """In a thread, a short computation would mostly wait for the GIL."""
+        if not self._is_state_small:
+            return await asyncio.wrap_future(self._merge_thread.submit(compute))
+        # uvloop writes to sockets between iterations, and the messages queued so far are urgent.
+        for _ in range(2):
+            await asyncio.sleep(0)
+        return compute()
