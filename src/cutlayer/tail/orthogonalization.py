@@ -24,13 +24,12 @@ def orthogonalize(matrix: FlatArray) -> FlatArray:
     gram = matrix @ matrix.T
     norm = math.sqrt(gram.trace()) + 1e-12
     gram /= norm * norm
-    linear_term = linear * np.eye(len(gram), dtype=np.float32)
     factors = []
     for iteration in range(ITERATION_COUNT):
-        factor = gram @ gram
+        factor = gram @ gram.T  # NumPy computes only one triangle of this product.
         factor *= quintic
         factor += cubic * gram
-        factor += linear_term
+        factor.flat[:: len(factor) + 1] += linear
         factors.append(factor)
         if iteration < ITERATION_COUNT - 1:
             gram = factor @ gram @ factor
