@@ -17,12 +17,16 @@ import numpy as np
 from PIL import Image
 
 from cutlayer.bench.cluster import LocalCluster
+from cutlayer.protocol.task import REFERENCE_TASK_FILE, load_task
 from cutlayer.reference.images import SyntheticClinic
 
 _CHUNK_SIZE = 1000
+_EXISTING_FILE = click.Path(exists=True, path_type=Path)
 
 
-def write_dataset(directory: Path, count: int, film: Path | None) -> list[str]:
+def write_dataset(
+    directory: Path, count: int, film: Path | None, class_names: tuple[str, ...]
+) -> list[str]:
     """Write the images and the label file, and return the options that name them."""
     images = directory / "images"
     images.mkdir()
@@ -37,40 +41,38 @@ def write_dataset(directory: Path, count: int, film: Path | None) -> list[str]:
             else:
                 pixels = np.clip(scan[0] * 40 + 128, 0, 255).astype(np.uint8)
                 Image.fromarray(pixels).save(images / str(index), "PNG")
-            lines.append(f"{index},{label},{index // 3}")
+            lines.append(f"{index},{class_names[label] if class_names else label},{index // 3}")
     (directory / "labels.csv").write_text("\n".join(lines))
     return ["--images", str(images), "--labels", str(directory / "labels.csv")]
 
 
 @click.command(help=__doc__)
 @click.option("--count", default=80_000, show_default=True, help="Number of files.")
-@click.option("--film", type=click.Path(exists=True, path_type=Path), help="An image to repeat.")
-@click.option("--task", type=click.Path(exists=True, path_type=Path), help="The task file.")
-@click.option("--batch-size", default="32", show_default=True)
+@click.option("--film", type=_EXISTING_FILE, help="An image to repeat.")
+@click.option("--task", type=_EXISTING_FILE, default=REFERENCE_TASK_FILE, help="The task file.")
+@click.option("--batch-size", help="Default: the task's.")
 @click.option("--cpus", required=True, help="The clinic's cores, such as 0-3.")
+@click.option("--device", default="cpu", show_default=True, help="The server's torch device.")
 def measure_clinic(
-    count: int, film: Path | None, task: Path | None, batch_size: str, cpus: str
+    count: int, film: Path | None, task: Path, batch_size: str | None, cpus: str, device: str
 ) -> None:
     with (
         tempfile.TemporaryDirectory() as directory,
-        LocalCluster(Path(directory, "cluster"), task_file=task) as cluster,
+        LocalCluster(Path(directory, "cluster"), task_file=task, device=device) as cluster,
     ):
         (state,) = cluster.join_clients(["clinic"])
-        options = ["--state", str(state), *write_dataset(Path(directory), count, film), "--json"]
+        dataset = write_dataset(Path(directory), count, film, load_task(task).task.class_names)
+        train = ["train", "--batch-size", batch_size] if batch_size else ["train"]
         for title, arguments, count_key in (
             ("first check", ["train", "--check"], "usable_samples"),
             ("second check", ["train", "--check"], "usable_samples"),
-            (
-                "epoch from the cache",
-                ["train", "--epochs", "1", "--batch-size", batch_size],
-                "trained_samples",
-            ),
+            ("epoch from the cache", [*train, "--epochs", "1"], "trained_samples"),
             ("evaluate", ["evaluate"], "sample_count"),
         ):
             command = ["taskset", "-c", cpus, sys.executable, "-m", "cutlayer", *arguments]
             started_at = time.monotonic()
-            report = json.loads(subprocess.check_output([*command, *options]))
-            seconds = time.monotonic() - started_at
+            output = subprocess.check_output([*command, "--state", state, *dataset, "--json"])
+            seconds, report = time.monotonic() - started_at, json.loads(output)
             click.echo(f"{title}: {seconds:.1f} s, {report[count_key] / seconds:.1f} samples/s")
         cache_size = sum(path.stat().st_size for path in (state / "image-cache").iterdir())
         click.echo(f"image cache: {cache_size / 1e6:.0f} MB; {report}")

@@ -3,6 +3,7 @@
 import shutil
 import types
 from collections import Counter
+from concurrent.futures import Future
 
 import pytest
 import torch
@@ -10,7 +11,7 @@ from torch import nn
 from torch.utils.data import TensorDataset
 
 from cutlayer import StepResult, Trainer
-from cutlayer.client import tensor_file
+from cutlayer.client import tensor_file, trainer
 from cutlayer.client.checkpoint import CheckpointStore
 from cutlayer.protocol.errors import ConfigurationError, FormatVersionError, StepConflictError
 from cutlayer.protocol.task import ClinicSettings, TaskSettings
@@ -25,8 +26,9 @@ class CrashError(Exception):
 class LedgerClient:
     """Applies each step ID once, and records the labels, which here identify the samples."""
 
-    def __init__(self, state_directory):
+    def __init__(self, state_directory, overlap_steps=False):
         self.state_directory = state_directory
+        self.clinic = ClinicSettings(overlap_steps=overlap_steps)
         self.batches = []
         self.faults = {}
         self.in_flight = None
@@ -34,10 +36,18 @@ class LedgerClient:
     def get_session(self, timeout=None):
         return types.SimpleNamespace(
             task=TASK,
-            clinic=ClinicSettings(),
+            clinic=self.clinic,
             last_step_id=len(self.batches),
             sample_count=sum(map(len, self.batches)),
         )
+
+    def start_step(self, *arguments, **options):
+        future = Future()
+        try:
+            future.set_result(self.train_step(*arguments, **options))
+        except (CrashError, StepConflictError) as error:
+            future.set_exception(error)
+        return future
 
     def train_step(self, activations, labels, step_id, timeout):
         if self.in_flight:
@@ -58,10 +68,10 @@ class LedgerClient:
         return [sample for batch in self.batches for sample in batch]
 
 
-@pytest.fixture
-def ledger(tmp_path):
+@pytest.fixture(params=[False, True], ids=["sequential", "overlapped"])
+def ledger(tmp_path, request):
     (tmp_path / "state").mkdir()
-    return LedgerClient(tmp_path / "state")
+    return LedgerClient(tmp_path / "state", request.param)
 
 
 def create_trainer(ledger):
@@ -147,13 +157,28 @@ def test_steps_that_a_restored_cluster_lost_are_trained_again(ledger):
 
 
 def test_resumed_head_equals_an_uninterrupted_one(ledger, tmp_path):
-    uninterrupted = create_trainer(LedgerClient(tmp_path))
+    uninterrupted = create_trainer(LedgerClient(tmp_path, ledger.clinic.overlap_steps))
     train(None, trainer=uninterrupted)
     stale_trainer = create_trainer(ledger)
-    crash(ledger, 6, "before commit")
+    # Overlapped gradients are late by one update, except after the start of an epoch or a run.
+    crash(ledger, 9 if ledger.clinic.overlap_steps else 6, "before commit")
     train(ledger, trainer=stale_trainer)
     expected = uninterrupted.head.state_dict()
     torch.testing.assert_close(create_trainer(ledger).head.state_dict(), expected, rtol=0, atol=0)
+
+
+def test_large_head_is_saved_less_often(ledger, monkeypatch):
+    clock = types.SimpleNamespace(monotonic=lambda: 3.0 * len(ledger.batches))
+    monkeypatch.setattr(trainer, "time", clock)
+    saved_steps = []
+
+    def save_head(store, checkpoint, head, optimizer):
+        saved_steps.append(checkpoint.step_id)
+        return 18 << 20
+
+    monkeypatch.setattr(CheckpointStore, "save_head", save_head)
+    train(ledger)
+    assert saved_steps == [1, 7, 13, 16]
 
 
 def test_second_trainer_on_one_state_directory_is_refused(ledger):

@@ -73,6 +73,7 @@ class LocalCluster:
         task_file: Path | None = None,
         worker_count: int = 1,
         *,
+        device: str = "cpu",
         hosts: Sequence[str] = (),
         command_prefixes: Mapping[int, Sequence[str]] | None = None,
     ) -> None:
@@ -82,6 +83,7 @@ class LocalCluster:
         self.admin_directory = directory / "cluster" / "admin"
         self.command_prefixes = dict(command_prefixes or {})
         self._task_file = task_file
+        self._device = device
         self._hosts = hosts or ["127.0.0.1"] * server_count
         self._processes: dict[int, subprocess.Popen[bytes]] = {}
 
@@ -134,6 +136,7 @@ class LocalCluster:
             *self.command_prefixes.get(index, ()),
             *(sys.executable, "-m", "cutlayer", "server", str(self.get_server_directory(index))),
             *("--workers", str(self.worker_count), "--listen", self.addresses[index].host),
+            *("--device", self._device),
         ]
         with self.get_log_file(index).open("ab") as log_file:
             self._processes[index] = start_process(

@@ -7,6 +7,7 @@ import os
 import threading
 import weakref
 from collections.abc import Callable, Coroutine
+from concurrent.futures import Future
 from typing import Any, Generic, Protocol, Self, TypeVar
 
 _CLOSE_TIMEOUT_SECONDS = 1.0
@@ -38,7 +39,15 @@ def _get_loop() -> asyncio.AbstractEventLoop:
 
 def run_blocking(coroutine: Coroutine[Any, Any, ResultT]) -> ResultT:
     """Return the result of `coroutine`. KeyboardInterrupt cancels it."""
-    future = asyncio.run_coroutine_threadsafe(coroutine, _get_loop())
+    return wait_for_result(start_coroutine(coroutine))
+
+
+def start_coroutine(coroutine: Coroutine[Any, Any, ResultT]) -> Future[ResultT]:
+    return asyncio.run_coroutine_threadsafe(coroutine, _get_loop())
+
+
+def wait_for_result(future: Future[ResultT]) -> ResultT:
+    """KeyboardInterrupt cancels `future`."""
     try:
         # Windows delivers Ctrl-C only between waits.
         while not future.done():

@@ -71,10 +71,12 @@ class CheckpointStore:
 
     def save_head(
         self, checkpoint: Checkpoint, head: nn.Module, optimizer: torch.optim.Optimizer
-    ) -> None:
+    ) -> int:
+        """Return the size of the file in bytes."""
         state = optimizer.state_dict()["state"]
         sections = {f"optimizer.{index}": tensors for index, tensors in state.items()}
         write_tensor_file(self._head_path, checkpoint, {"head": head.state_dict(), **sections})
+        return self._head_path.stat().st_size
 
     def read_schedule(self) -> Schedule | None:
         if not self._schedule_path.exists():

@@ -1,6 +1,7 @@
 """The blocking client library. See docs/client.md, and AsyncClient for each method's contract."""
 
 import functools
+from concurrent.futures import Future
 from pathlib import Path
 from typing import Self, TypeVar, Unpack
 
@@ -8,7 +9,7 @@ import msgspec
 import torch
 
 from cutlayer.client.async_client import AsyncClient, ClientOptions, StepResult
-from cutlayer.client.blocking import BlockingWrapper, run_blocking
+from cutlayer.client.blocking import BlockingWrapper, run_blocking, start_coroutine, wait_for_result
 from cutlayer.protocol.api import SessionReply
 from cutlayer.protocol.cache_records import ErasureReport
 
@@ -60,10 +61,22 @@ class Client(BlockingWrapper[AsyncClient]):
         timeout: float | None = None,
     ) -> StepResult:
         """Train the tail on one batch at most once. See AsyncClient.train_step for the errors."""
+        future = self.start_step(activations, labels, step_id=step_id, timeout=timeout)
+        return wait_for_result(future)
+
+    def start_step(
+        self,
+        activations: torch.Tensor,
+        labels: torch.Tensor,
+        *,
+        step_id: int | None = None,
+        timeout: float | None = None,
+    ) -> Future[StepResult]:
+        """Start `train_step` without waiting. A cancelled step may still be applied."""
         client = self._get_instance()
         # Encoded in the calling thread, whose accelerator stream produced the tensors.
         batch = client.encode_step(activations, labels)
-        return run_blocking(client.send_step(batch, step_id=step_id, timeout=timeout))
+        return start_coroutine(client.send_step(batch, step_id=step_id, timeout=timeout))
 
     def predict(self, activations: torch.Tensor, *, timeout: float | None = None) -> torch.Tensor:
         """Return the committed tail's outputs. Nothing is trained or cached."""

@@ -6,8 +6,6 @@ from cutlayer.protocol.api import SessionReply
 from cutlayer.protocol.errors import ConfigurationError
 from cutlayer.protocol.task import ClinicSettings, TaskSettings
 
-_BATCH_SIZE = 32
-
 
 class TaskDescription(msgspec.Struct, frozen=True):
     """The `[task]` and `[clinic]` tables of the task file."""
@@ -26,7 +24,7 @@ class TaskDescription(msgspec.Struct, frozen=True):
 
     @property
     def default_batch_size(self) -> int:
-        return min(_BATCH_SIZE, self.task.max_batch_size)
+        return min(self.clinic.batch_size, self.task.max_batch_size)
 
     @property
     def is_multilabel(self) -> bool:

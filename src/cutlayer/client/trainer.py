@@ -1,5 +1,6 @@
 """Resumable training of a clinic's head on any PyTorch dataset."""
 
+import contextlib
 import logging
 import math
 import time
@@ -13,15 +14,18 @@ from torch.utils.data import DataLoader, Dataset
 from tqdm import tqdm
 
 from cutlayer.client.checkpoint import Checkpoint, CheckpointStore
-from cutlayer.client.classifier import Classifier, Evaluation, run_head
+from cutlayer.client.classifier import Classifier, Evaluation
 from cutlayer.client.client import Client
 from cutlayer.client.head_rules import create_head_optimizer, step_head_optimizer
 from cutlayer.client.models import build_head
 from cutlayer.client.schedule import Schedule, compute_sample_ids, split_into_batches
+from cutlayer.client.step_pipeline import StepPipeline
 from cutlayer.client.task_description import TaskDescription
-from cutlayer.protocol.errors import ConfigurationError, StepConflictError
+from cutlayer.protocol.errors import ConfigurationError
 
-CHECKPOINT_INTERVAL_SECONDS = 2.0
+MIN_CHECKPOINT_INTERVAL_SECONDS = 2.0
+MAX_CHECKPOINT_BYTES_PER_SECOND = 1 << 20
+_MAX_INTERRUPTED_STEP_COUNT = 2
 
 _logger = logging.getLogger(__name__)
 
@@ -49,7 +53,7 @@ class Trainer:
         self.head = build_head(self._description) if head is None else head
         self._optimizer = create_head_optimizer(self.head)
         self._checkpoint = Checkpoint(self._description, step_id=0, update_count=0)
-        self._saved_at = 0.0
+        self._next_save_at = 0.0
         self._load_checkpoint()
 
     def train(
@@ -123,7 +127,8 @@ class Trainer:
     ) -> tuple[Schedule, list[list[int]]]:
         """Read the ledger into `summary`, and return the batches that the current epoch lacks."""
         session = self._client.get_session(timeout=math.inf)
-        if not summary.trained_steps and session.last_step_id > self._checkpoint.step_id:
+        lost_update_count = session.last_step_id - self._checkpoint.step_id
+        if not summary.trained_steps and lost_update_count > _MAX_INTERRUPTED_STEP_COUNT:
             _logger.warning(
                 "the head's checkpoint is from step %d, and the servers have applied step %d; "
                 "the batches in between are not sent again",
@@ -142,37 +147,43 @@ class Trainer:
         """Train `loader`'s batches. Return early if the ledger may have moved in another way."""
         self.head.train().zero_grad()
         loss_sum, row_count = 0.0, 0
-        with tqdm(loader, f"epoch {title}", unit="batch", disable=None) as progress:
-            for images, labels in progress:
-                activations = run_head(self.head, images)
-                try:
-                    result = self._client.train_step(
-                        activations, labels, step_id=summary.last_step_id + 1, timeout=math.inf
-                    )
-                except StepConflictError:
-                    return
+        pipeline = StepPipeline(self._client, self.head, self._description.clinic.overlap_steps)
+        started_at = time.monotonic()
+        with (
+            tqdm(loader, f"epoch {title}", unit="batch", disable=None) as progress,
+            contextlib.closing(pipeline.run_steps(progress, summary.last_step_id + 1)) as steps,
+        ):
+            for activations, result in steps:
                 torch.autograd.backward(activations, result.gradient)
                 self._update_head(result.step_id)
-                loss_sum, row_count = loss_sum + result.loss * len(labels), row_count + len(labels)
+                loss_sum += result.loss * len(activations)
+                row_count += len(activations)
                 summary.last_step_id, summary.loss = result.step_id, loss_sum / row_count
                 summary.trained_steps += 1
-                summary.trained_samples += len(labels)
+                summary.trained_samples += len(activations)
                 progress.set_postfix(loss=summary.loss, refresh=False)
-                if result.duplicate:
-                    return
-        _logger.info("epoch %s: loss %.4f on %d samples", title, summary.loss, row_count)
+        if row_count:
+            seconds = time.monotonic() - started_at
+            _logger.info(
+                "epoch %s: loss %.4f on %d samples, %.0f samples/s; "
+                "%.0f%% of the time went to waiting for the link and the servers",
+                *(title, summary.loss, row_count, row_count / seconds),
+                100 * pipeline.wait_seconds / seconds,
+            )
 
     def _update_head(self, step_id: int) -> None:
         update_count = self._checkpoint.update_count + 1
         scale = self._description.clinic.head_learning_rate_scale
         step_head_optimizer(self._optimizer, update_count, scale)
         self._checkpoint = Checkpoint(self._description, step_id, update_count)
-        if time.monotonic() - self._saved_at >= CHECKPOINT_INTERVAL_SECONDS:
+        if time.monotonic() >= self._next_save_at:
             self._save_checkpoint()
 
     def _load_checkpoint(self) -> None:
         self._checkpoint = self._store.load_head(self.head, self._optimizer) or self._checkpoint
 
     def _save_checkpoint(self) -> None:
-        self._store.save_head(self._checkpoint, self.head, self._optimizer)
-        self._saved_at = time.monotonic()
+        byte_count = self._store.save_head(self._checkpoint, self.head, self._optimizer)
+        self._next_save_at = time.monotonic() + max(
+            MIN_CHECKPOINT_INTERVAL_SECONDS, byte_count / MAX_CHECKPOINT_BYTES_PER_SECOND
+        )

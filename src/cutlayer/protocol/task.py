@@ -61,6 +61,11 @@ class ClinicSettings(Settings, frozen=True):
     pixel_mean: Annotated[float, Meta(ge=0, le=1)] = 0.5
     pixel_std: PositiveFloat = 0.25
     head_learning_rate_scale: PositiveFloat = 1.0
+    batch_size: PositiveInt = 32
+    # Runs the head while a step is in flight, which gains up to a half with the ResNet example.
+    # It is off because gradients come one update late, the head needs twice the memory, and it
+    # cannot be TorchScript. Turn it on for a large head (journal/clinic-input.md).
+    overlap_steps: bool = False
 
 
 class MergeSettings(Settings, frozen=True):
