@@ -1,8 +1,11 @@
 """The clinic's commands against a real server."""
 
+import contextlib
 import csv
 import json
 import shutil
+import signal
+import sqlite3
 import subprocess
 import sys
 
@@ -63,6 +66,37 @@ def test_commands_name_the_fix_for_a_mistake(tmp_path, dataset, state_directory)
     assert "input" in run("evaluate", *state, *dataset, "--output", labels, exit_code=2).stderr
     labels.write_text("image,label\nabsent.png,0\n")
     assert "row 2" in run("train", *state, *dataset, exit_code=1).stderr
+
+
+def test_only_training_on_a_present_directory_prunes_the_image_cache(
+    tmp_path, dataset, state_directory
+):
+    def count_cached_images():
+        path = state_directory / "image-cache" / "images.sqlite"
+        with contextlib.closing(sqlite3.connect(path)) as database:
+            return database.execute("SELECT count(*) FROM images").fetchone()[0]
+
+    train, images = ["train", "--state", state_directory, *dataset, "--epochs", 1], dataset[1]
+    run(*train, "--check")
+    mounted = images.rename(tmp_path / "mounted")
+    images.mkdir()
+    run(*train, exit_code=1)
+    assert count_cached_images() == 60
+    (mounted.replace(images) / "scan-000").unlink()
+    run(*train)
+    assert count_cached_images() == 59
+
+
+def test_sigterm_saves_the_head(dataset, state_directory, client):
+    train = ["train", "--state", state_directory, *dataset, "--epochs", 999, "--batch-size", 1]
+    with subprocess.Popen([sys.executable, "-m", "cutlayer", *map(str, train)]) as process:
+        try:
+            wait_until(lambda: client.get_session().last_step_id >= 6)
+            step_id = client.get_session().last_step_id
+        finally:
+            process.terminate()
+    assert process.returncode == -signal.SIGTERM
+    assert CheckpointStore(state_directory).read_checkpoint().step_id >= step_id - 1
 
 
 def test_killed_training_resumes_and_leaves_a_model_to_keep(tmp_path, dataset):

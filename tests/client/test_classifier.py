@@ -36,6 +36,7 @@ def test_learning_rate_decays_to_its_floor():
         ((5, 1, 0), {}, [0.75, 0.25, 0]),
         ((5, 1, 0), {"balance_labels": False}, [0.5, 0.5, 0]),
         ((0, 1, 9, 3, 1, 0), {"loss": "multilabel"}, [0.2, 0.5, 0.5]),
+        ((0, 1, 0, 3, 1, 0), {"loss": "multilabel"}, [0.2, 0.5, 0]),
     ],
 )
 def test_probabilities_undo_the_label_balancing(label_counts, changes, expected):

@@ -1,5 +1,8 @@
 """The commands that train a clinic's head: `train` and `finetune`."""
 
+import contextlib
+import signal
+from collections.abc import Iterator
 from pathlib import Path
 
 import click
@@ -26,6 +29,27 @@ _BYTES_PER_MEGABIT = 125_000
 _MAX_SINGLE_THREAD_PARAMETER_COUNT = 100_000
 
 
+class _TerminatedError(BaseException):
+    """The process received SIGTERM."""
+
+
+@contextlib.contextmanager
+def _unwind_on_sigterm() -> Iterator[None]:
+    """Let `systemctl stop` and a shutdown save the head, and then die of the signal."""
+
+    def raise_terminated(*_: object) -> None:
+        raise _TerminatedError
+
+    previous_handler = signal.signal(signal.SIGTERM, raise_terminated)
+    try:
+        yield
+    except _TerminatedError:
+        signal.signal(signal.SIGTERM, signal.SIG_DFL)
+        signal.raise_signal(signal.SIGTERM)
+    finally:
+        signal.signal(signal.SIGTERM, previous_handler)
+
+
 @click.command("train")
 @clinic_input.state_option(required=True)
 @clinic_input.dataset_options
@@ -36,7 +60,7 @@ _MAX_SINGLE_THREAD_PARAMETER_COUNT = 100_000
     show_default=True,
     help="Passes over the images in total, earlier runs included.",
 )
-@click.option("--batch-size", type=click.IntRange(1), help="[default: 32]")
+@click.option("--batch-size", type=click.IntRange(1), help="[default: the task's]")
 @clinic_input.holdout_option
 @click.option("--max-mbit", type=click.FloatRange(0.01, 1e6), help="A bandwidth cap in Mbit/s.")
 @clinic_input.head_option
@@ -45,6 +69,7 @@ _MAX_SINGLE_THREAD_PARAMETER_COUNT = 100_000
 @clinic_input.json_option
 @clinic_input.proxy_option
 @clinic_input.show_log()
+@_unwind_on_sigterm()
 def train_command(
     state: Path,
     source: DatasetSource,
@@ -66,12 +91,17 @@ def train_command(
     with clinic_input.connect(state, proxy=proxy, max_bytes_per_second=rate) as (client, session):
         description = TaskDescription.from_session(session)
         head_module = build_head(description, head)
-        if head_weights:
+        if checkpoint := CheckpointStore(state).read_checkpoint():
+            unused = ", not from --head-weights" if head_weights else ""
+            click.echo(f"The head continues from step {checkpoint.step_id}{unused}", err=True)
+        elif head_weights:
             load_weights(head_module, read_safetensors(head_weights)[1], "head", head_weights)
         _tune_process_for(head_module)
         trainer = Trainer(client, head_module)
         with source.open(state, description) as (inventory, cache):
             source.require_samples(inventory)
+            # Not earlier, and in no other command: an unmounted share would empty the cache.
+            cache.remove_deleted_files()
             samples, held_out = split_by_patient(inventory.samples, holdout)
             click.echo(f"{len(samples)} training images, {len(held_out)} held out", err=True)
             summary = trainer.train(

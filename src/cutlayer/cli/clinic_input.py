@@ -4,6 +4,7 @@ import contextlib
 import functools
 import json
 import logging
+import os
 from collections import Counter
 from collections.abc import Callable, Iterator, Mapping
 from dataclasses import dataclass, fields
@@ -36,6 +37,8 @@ _SESSION_TIMEOUT_SECONDS = 30.0
 def _check_output_file(_: click.Context, __: click.Parameter, path: Path | None) -> Path | None:
     if path and not path.parent.is_dir():
         raise click.BadParameter(f"the directory {path.parent} does not exist")
+    if path and not os.access(path.parent, os.W_OK):
+        raise click.BadParameter(f"the directory {path.parent} is not writable")
     return path
 
 

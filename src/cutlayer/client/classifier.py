@@ -1,5 +1,6 @@
 """A head with a tail, on the servers or in a file: probabilities, accuracy and AUROC."""
 
+import math
 import statistics
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
@@ -51,6 +52,9 @@ class Classifier:
         if self.label_counts:
             counts = torch.tensor(self.label_counts, dtype=torch.float32)
             logits -= MultilabelLoss(balance_labels).compute_positive_weights(counts).log()
+            is_unlabeled = counts.view(2, -1).sum(dim=0) == 0
+            if not is_unlabeled.all():
+                logits[:, is_unlabeled] = -math.inf  # The head has never been trained on them.
         return logits.sigmoid()
 
     def predict_dataset(self, dataset: Dataset[Any]) -> tuple[Tensor, Tensor]:

@@ -54,6 +54,18 @@ def test_polarity_is_inverted_at_most_once(path, photometric, shape, expected):
     assert_decodes_to(path, expected)
 
 
+def test_blank_window_function_means_linear(path):
+    write_dicom(path, quantize(12), WindowCenter=2048, WindowWidth=4096, VOILUTFunction="")
+    assert_decodes_to(path, RAMP)
+
+
+def test_uniform_image_is_skipped(path):
+    write_dicom(path, quantize(12), WindowCenter=-3000, WindowWidth=100)
+    assert decode_image(path, SIZE).reason == "blank"
+    Image.new("L", (99, 77), 131).save(path, "PNG")
+    assert decode_image(path, SIZE).reason == "blank"
+
+
 def test_signed_pixels(path):
     assert_decodes_to(write_dicom(path, quantize(12, "i2") - 2048), RAMP)
 

@@ -131,6 +131,28 @@ def test_numeric_class_names_are_never_read_as_indices(read):
     assert (list_labels(label_file), list_problems(label_file)) == ([0], [(3, "unknown_label")])
 
 
+def test_indices_are_explained_and_refused_where_they_are_ambiguous(read):
+    assert "0 = Edema, 2 = Épanchement" in read("image,label\na,0\nb,2\nc\n").notes[0]
+    assert read(PLAIN).notes == []
+    with pytest.raises(ConfigurationError, match="--alias 1=Edema"):
+        read("image,label\na,1\nb,3\n")
+    assert list_labels(read("image,label\na,3\n", aliases={"3": "Épanchement"})) == [2]
+    label_file = read("image,label\na,0\nb,1\n", is_multilabel=True)
+    assert list_problems(label_file) == [(2, "unknown_label"), (3, "unknown_label")]
+
+
+def test_findings_may_be_joined_by_punctuation_that_no_name_contains(read):
+    content = 'image,label\na,"Edema, Épanchement"\nb,Edema;Épanchement\n'
+    assert list_labels(read(content, is_multilabel=True)) == [(1, 0, 1)] * 2
+    label_file = read(content, True, ("Edema", "Épanchement", "Edema, Épanchement"))
+    assert list_labels(label_file) == [(0, 0, 1)]
+
+
+def test_rows_that_nobody_filled_in_are_pointed_out(read):
+    content = "image,patient," + ",".join(CLASSES) + "\na,1,1,0,0\nb,2,,,\nc,3\n"
+    assert "2 rows, such as [3, 4]" in read(content, is_multilabel=True).notes[-1]
+
+
 def test_flags_name_the_columns(read):
     content = PLAIN.replace("image,label,patient", "Bild,Befund,Nr")
     label_file = read(content, image_column="bild", label_column="befund", patient_column="nr")

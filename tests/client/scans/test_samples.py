@@ -40,8 +40,8 @@ def test_every_skipped_row_has_a_number_and_a_reason(tmp_path, cache):
     images = tmp_path / "images"
     for name in ("b.png", "patient07/c.png", "unlisted.png"):
         write_png(images / name)
-    write_dicom(images / "a.png", np.zeros((8, 8), "u2"), PatientID="overridden")
-    write_dicom(images / "d", np.zeros((8, 8), "u2"), PatientID="from-header")
+    write_dicom(images / "a.png", np.eye(8, dtype="u2"), PatientID="overridden")
+    write_dicom(images / "d", np.eye(8, dtype="u2"), PatientID="from-header")
     write_report(images / "report")
     rows = ["a.png,0,P1", "A.PNG,0,P1", "b.png,0", "b,1", "c.png,1", "d,1", "report,0", "e.png,0"]
     (tmp_path / "labels.csv").write_text("\n".join(["image,label,patient", *rows]))
@@ -63,12 +63,12 @@ def test_every_skipped_row_has_a_number_and_a_reason(tmp_path, cache):
 
 def test_patient_id_that_all_files_share_is_ignored(tmp_path, cache):
     for name in "ab":
-        write_dicom(tmp_path / name, np.zeros((8, 8), "u2"), PatientID="Anonymous")
+        write_dicom(tmp_path / name, np.eye(8, dtype="u2"), PatientID="Anonymous")
     (tmp_path / "labels.csv").write_text("image,label\na,0\nb,0")
     label_file = read_labels(tmp_path / "labels.csv", ("x",), False, LabelOptions())
     inventory = collect_samples(label_file, ImageDirectory(tmp_path), cache)
     assert len({sample.group for sample in inventory.samples}) == 2
-    assert "no patient ID" in inventory.notes[0]
+    assert "no patient ID" in inventory.notes[-1]
 
 
 def create_samples(patients):

@@ -9,6 +9,7 @@ from collections.abc import Iterator, Sequence
 from concurrent.futures.process import BrokenProcessPool, ProcessPoolExecutor
 from pathlib import Path
 
+import joblib
 from tqdm import tqdm
 
 from cutlayer.client.scans.images import DecodedImage, DecodeFailure, decode_image
@@ -27,7 +28,7 @@ def decode_images(paths: Sequence[Path], image_size: int) -> Iterator[DecodedIma
     with tqdm(desc="decoding", total=len(paths), unit="file", disable=None, delay=1) as progress:
         while done_count < len(paths):
             pool = ProcessPoolExecutor(
-                1 if is_isolating_crash else min(_MAX_PROCESS_COUNT, os.cpu_count() or 1),
+                1 if is_isolating_crash else min(_MAX_PROCESS_COUNT, joblib.cpu_count()),
                 multiprocessing.get_context("spawn"),
                 initializer=_initialize_process,
             )

@@ -17,6 +17,7 @@ MAX_PIXEL_COUNT = 64_000_000
 
 _LUMA_WEIGHTS = np.array([0.299, 0.587, 0.114], dtype=np.float32)
 _COMMON_BIT_DEPTHS = (8, 10, 12, 14, 16)
+_TRANSFORM_DEFAULTS = {"RescaleSlope": 1, "RescaleIntercept": 0, "VOILUTFunction": "LINEAR"}
 _TRANSFER_SYNTAX_BY_ENCODING = {
     (True, True): uid.ImplicitVRLittleEndian,
     (False, True): uid.ExplicitVRLittleEndian,
@@ -26,7 +27,7 @@ _TRANSFER_SYNTAX_BY_ENCODING = {
 Brightness = NDArray[np.float32]
 """A two-dimensional image from 0 (black) to 1 (white)."""
 
-FailureReason = Literal["not_an_image", "damaged", "unsupported", "unreadable"]
+FailureReason = Literal["not_an_image", "damaged", "unsupported", "unreadable", "blank"]
 
 
 @dataclass(frozen=True)
@@ -66,7 +67,10 @@ def decode_image(path: Path, image_size: int) -> DecodedImage | DecodeFailure:
         is_system_error = isinstance(error, OSError) and error.errno is not None
         detail = " ".join(str(error).split())[:200] or type(error).__name__
         return DecodeFailure("unreadable" if is_system_error else "damaged", detail)
-    return DecodedImage(np.rint(np.asarray(resized).clip(0, 1) * WHITE).astype(np.uint16), patient)
+    pixels = np.rint(np.asarray(resized).clip(0, 1) * WHITE).astype(np.uint16)
+    if pixels.min() == pixels.max():
+        return DecodeFailure("blank", "it is uniformly gray, or its DICOM window hides every pixel")
+    return DecodedImage(pixels, patient)
 
 
 def _check_pixel_count(width: int, height: int) -> None:
@@ -129,9 +133,9 @@ def _read_dicom_dataset(path: Path) -> pydicom.Dataset:
 
 def _compute_brightness(stored_values: NDArray[np.int64], dataset: pydicom.Dataset) -> Brightness:
     """Apply the modality LUT, the VOI LUT or window, and the polarity to every storable value."""
-    for keyword in ("RescaleSlope", "RescaleIntercept"):
+    for keyword, default in _TRANSFORM_DEFAULTS.items():
         if not dataset.get(keyword):  # Blank, absent, or a slope of 0.
-            setattr(dataset, keyword, int(keyword == "RescaleSlope"))
+            setattr(dataset, keyword, default)
     values = apply_modality_lut(stored_values, dataset)
     if dataset.get("VOILUTSequence") and dataset.VOILUTSequence[0].get("LUTData"):
         values = _apply_voi_table(values, dataset)

@@ -117,7 +117,10 @@ class _RowParser:
                     f"--alias {alias}={name}: {name!r} is not one of {list(class_names)}"
                 )
         # If a class is named "1", the cell "2" could be a name or an index, so indices are off.
-        self._accepts_indices = not any(name.isdecimal() for name in self._class_indices)
+        # In a multilabel task, 0 and 1 more likely mean normal and abnormal than two findings.
+        self._accepts_indices = not (is_multilabel or any(map(str.isdecimal, self._class_indices)))
+        has_punctuation = any(re.search("[;,]", name) for name in (*class_names, *options.aliases))
+        self._finding_separator = re.compile(r"\|" if has_punctuation else "[|;,]")
         self._values = {
             **dict.fromkeys(("1", "yes", "y", "true", "x", "positive"), POSITIVE),
             **dict.fromkeys(("0", "no", "n", "false", "negative"), NEGATIVE),
@@ -155,7 +158,9 @@ class _RowParser:
                     f"no column is named {name or role!r} among {header[:30]}; "
                     f"name the right one with --{role}-column"
                 )
-        return self._describe_finding_columns(table) if self._finding_columns else []
+        if self._finding_columns:
+            return self._describe_finding_columns(table)
+        return self._describe_indices(table) if self._accepts_indices else []
 
     def parse_row(self, number: int, cells: Cells) -> LabelRow:
         if any(cells[len(self._header) :]):
@@ -174,7 +179,7 @@ class _RowParser:
         label: Label
         if self._finding_columns:
             label = self._parse_finding_cells(cells)
-        elif not text.strip("| "):
+        elif not text.strip("|;, "):
             raise RowError("missing_label", f"image {image!r} has no label")
         elif self._is_multilabel:
             label = self._parse_joined_findings(text)
@@ -210,6 +215,21 @@ class _RowParser:
             if self._is_multilabel and key in self._class_indices
         }
 
+    def _describe_indices(self, table: Table) -> list[str]:
+        """Say how numbers are read. Numbers that start at 1 would shift every class."""
+        column, class_count = self._columns["label"] or 0, len(self._class_names)
+        keys = {_normalize(cells[column]) for cells in table.rows.values() if cells[column:]}
+        if {"1", str(class_count)} <= keys and "0" not in keys:
+            raise ConfigurationError(
+                f"the labels go from 1 to {class_count}, and the task's classes count from 0; "
+                f"write the class names, or pass --alias 1={self._class_names[0]} and so on"
+            )
+        pairs = [f"{i} = {name}" for i, name in enumerate(self._class_names) if str(i) in keys]
+        note = (
+            f"Numbers are read as {', '.join(pairs[:20])}. Change that with --alias NUMBER=CLASS."
+        )
+        return [note] if pairs else []
+
     def _describe_finding_columns(self, table: Table) -> list[str]:
         indices = list(self._finding_columns.values())
         for index, name in enumerate(self._class_names):
@@ -237,6 +257,16 @@ class _RowParser:
             notes.append(
                 f"Columns {empty} are blank in every row. Delete them if nobody assessed them."
             )
+        blank_rows = [
+            number
+            for number, cells in table.rows.items()
+            if not any(cell for i, cell in enumerate(cells) if i in self._finding_columns)
+        ]
+        if blank_rows and self._options.blank == "negative":
+            notes.append(
+                f"{len(blank_rows)} rows, such as {blank_rows[:3]}, are blank for every finding "
+                "and count as healthy. Delete them if nobody has read those images."
+            )
         return notes
 
     def _parse_class(self, text: str) -> int:
@@ -252,7 +282,8 @@ class _RowParser:
         )
 
     def _parse_joined_findings(self, text: str) -> tuple[int, ...]:
-        names = {_normalize(name): name.strip() for name in text.split("|") if name.strip()}
+        parts = self._finding_separator.split(text)
+        names = {_normalize(name): name.strip() for name in parts if name.strip()}
         positives = set()
         for key, name in names.items():
             if key in _NO_FINDING_NAMES and key not in self._class_indices:

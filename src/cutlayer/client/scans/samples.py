@@ -75,7 +75,6 @@ def collect_samples(
         problems += repeated
         if len(repeated) < len(rows):
             accepted_rows[name] = rows[0]
-    cache.remove_deleted_files()
     images = cache.update([directory.paths[name] for name in accepted_rows])
     # An anonymizer may give every file the same PatientID, which then identifies nobody.
     header_ids = {image.patient for image in images.values() if isinstance(image, CachedImage)}
