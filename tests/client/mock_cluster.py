@@ -80,7 +80,7 @@ class Attempt:
             "servers_revision": self.cluster.servers_revision,
         }
         gradient = 2 * self.batch.activations if gradient is None else gradient
-        tensors = encode_tensor("gradient", gradient, "float32")
+        tensors = b"".join(encode_tensor("gradient", gradient, "float32"))
         await self.write(encode_frame(api.FrameKind.TENSORS, tensors))
         result = msgspec.json.encode(fields | overrides)
         await self.write(encode_frame(api.FrameKind.RESULT, result))

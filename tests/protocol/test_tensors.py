@@ -40,7 +40,7 @@ def replace_first_value(value):
 def test_round_trip_error_is_bounded_by_each_rows_magnitude(shape, exponent, wire_format):
     tensor = torch.randn(shape, generator=torch.Generator().manual_seed(0)) * 10.0**exponent
     tensor[1:2] = 0
-    decoded = decode_tensor("gradient", encode_tensor("gradient", tensor, wire_format))
+    decoded = decode_tensor("gradient", b"".join(encode_tensor("gradient", tensor, wire_format)))
     assert decoded.dtype == torch.float32
     assert decoded.shape == tensor.shape
     for row, decoded_row in zip(tensor, decoded, strict=True):

@@ -285,9 +285,9 @@ class AsyncClient:
             expected_shape = None if is_custom_loss else (batch.shape[0], session.task.class_count)
 
         def parse_reply(reply: Reply) -> tuple[BatchResult, torch.Tensor]:
-            result = decode_message(reply.result, BatchResult)
+            result = decode_message(reply.body, BatchResult)
             try:
-                tensor = decode_tensor("gradient" if step_id else "outputs", reply.body)
+                tensor = decode_tensor("gradient" if step_id else "outputs", reply.tensors)
             except errors.CutlayerError as error:
                 raise BadReplyError(str(error)) from error
             if result.step_id != step_id or expected_shape not in (None, tensor.shape):

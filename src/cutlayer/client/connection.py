@@ -61,10 +61,10 @@ class Request:
 
 @dataclass(frozen=True)
 class Reply:
-    """For a streamed request, `body` is the TENSORS frame and `result` the RESULT frame."""
+    """For a streamed request, `body` is the RESULT frame and `tensors` the TENSORS frame."""
 
     body: bytes
-    result: bytes = b""
+    tensors: bytes | bytearray = b""
 
 
 @dataclass(frozen=True)
@@ -82,7 +82,7 @@ class LinkOptions:
             )
 
 
-def decode_message(content: bytes, message_type: type[MessageT]) -> MessageT:
+def decode_message(content: bytes | bytearray, message_type: type[MessageT]) -> MessageT:
     try:
         return msgspec.json.decode(content, type=message_type)
     except (ValueError, msgspec.DecodeError) as error:
@@ -235,7 +235,7 @@ class Connection:
             self._paced_until = start + byte_count / self._rate
             await asyncio.sleep(self._paced_until - now)
 
-    async def _read_up_to(self, stream: aiohttp.StreamReader, size: int) -> bytes:
+    async def _read_up_to(self, stream: aiohttp.StreamReader, size: int) -> bytearray:
         """Return `size` bytes, or fewer at the end of the reply."""
         chunks = []
         while size and (chunk := await stream.read(min(size, self._chunk_size or size))):
@@ -243,9 +243,9 @@ class Connection:
             size -= len(chunk)
             self.received_at = time.monotonic()
             await self._pace(len(chunk))
-        return b"".join(chunks)
+        return bytearray().join(chunks)
 
-    async def _read_exactly(self, stream: aiohttp.StreamReader, size: int) -> bytes:
+    async def _read_exactly(self, stream: aiohttp.StreamReader, size: int) -> bytearray:
         content = await self._read_up_to(stream, size)
         if len(content) < size:
             raise BadReplyError("the reply ended before its RESULT frame")
@@ -255,7 +255,7 @@ class Connection:
         content = await self._read_up_to(stream, max_size + 1)
         if len(content) > max_size:
             raise BadReplyError(f"the reply exceeds {max_size} bytes")
-        return content
+        return bytes(content)
 
     async def _read_error(self, response: aiohttp.ClientResponse, request: Request) -> Exception:
         content = await self._read_body(response.content, MAX_MESSAGE_SIZE)
@@ -278,12 +278,12 @@ class Connection:
             elif kind == FrameKind.RESULT and tensors is not None:
                 # Only a reply that was read to its end leaves the connection reusable.
                 await self._read_body(stream, 0)
-                return Reply(tensors, payload)
+                return Reply(bytes(payload), tensors)
             elif kind == FrameKind.ERROR:
                 raise _decode_error(payload)
             elif kind != FrameKind.PROGRESS:
                 raise BadReplyError(f"unexpected frame of kind {kind}")
 
 
-def _decode_error(content: bytes) -> CutlayerError:
+def _decode_error(content: bytes | bytearray) -> CutlayerError:
     return decode_message(content, ErrorReply).to_error()

@@ -1,27 +1,28 @@
 """Batches and replies as safetensors bodies, and the validation of a received batch."""
 
 import math
-from collections.abc import Callable
 from dataclasses import dataclass
-from typing import Any, Literal, get_args
+from typing import Literal, get_args
 
 import numpy as np
-import safetensors
-import safetensors.torch
 import torch
 import xxhash
 from torch import Tensor
 
 from cutlayer.protocol.errors import BatchTooLargeError, InvalidBatchError
 from cutlayer.protocol.task import TaskSettings
+from cutlayer.protocol.tensor_body import (
+    LENGTH_SIZE,
+    MAX_HEADER_SIZE,
+    ParsedTensor,
+    parse_tensors,
+    serialize_tensors,
+)
 
 WireFormat = Literal["float32", "bfloat16", "int8"]
 
-MAX_HEADER_SIZE = 4096
 UNKNOWN_LABEL = -1.0
 
-_deserialize: Callable[[bytes], list[tuple[str, dict[str, Any]]]] = safetensors.deserialize
-_DTYPES = {"F32": torch.float32, "BF16": torch.bfloat16, "I8": torch.int8, "I64": torch.int64}
 _WIRE_FORMATS: dict[torch.dtype, WireFormat] = {
     torch.float32: "float32",
     torch.bfloat16: "bfloat16",
@@ -48,14 +49,17 @@ def encode_batch(activations: Tensor, labels: Tensor | None, wire_format: WireFo
     tensors = _compress("activations", activations, wire_format)
     if labels is not None:
         _check_argument("labels", labels, (torch.int64, torch.float32))
-        # safetensors refuses tensors that share memory, as labels and activations may.
-        tensors["labels"] = labels.detach().cpu().clone(memory_format=torch.contiguous_format)
-    return safetensors.torch.save(tensors)
+        tensors["labels"] = _make_contiguous(labels)
+    return b"".join(serialize_tensors(tensors))
 
 
-def decode_batch(body: bytes, task: TaskSettings, *, labeled: bool) -> Batch:
-    """Parse a request body and check it against the task. Raises InvalidBatchError."""
-    tensors, digest = _parse_body(body, with_digest=True)
+def decode_batch(body: bytes | bytearray, task: TaskSettings, *, labeled: bool) -> Batch:
+    """Parse a request body and check it against the task. Raises InvalidBatchError.
+
+    The batch may share memory with a mutable `body`.
+    """
+    parsed = parse_tensors(body)
+    tensors = {name: entry.tensor for name, entry in parsed.items()}
     expected_names = ["activations", "labels"] if labeled else ["activations"]
     if sorted(tensors.keys() - {"activations_scale"}) != expected_names:
         raise InvalidBatchError(f"the body has tensors {sorted(tensors)}; send {expected_names}")
@@ -79,7 +83,7 @@ def decode_batch(body: bytes, task: TaskSettings, *, labeled: bool) -> Batch:
     if labeled:
         _check_labels(tensors["labels"], shape[0], task)
     wire_format = _WIRE_FORMATS[tensors["activations"].dtype]
-    return Batch(activations, tensors.get("labels"), wire_format, digest)
+    return Batch(activations, tensors.get("labels"), wire_format, _compute_digest(parsed))
 
 
 def get_max_body_size(task: TaskSettings) -> int:
@@ -90,17 +94,17 @@ def get_max_body_size(task: TaskSettings) -> int:
     value_count = math.prod(task.activation_shape)
     scale_count = task.activation_shape[0] if len(task.activation_shape) > 1 else 1
     activation_size = max(4 * value_count, value_count + 4 * scale_count)
-    return 8 + MAX_HEADER_SIZE + task.max_batch_size * (activation_size + label_size)
+    return LENGTH_SIZE + MAX_HEADER_SIZE + task.max_batch_size * (activation_size + label_size)
 
 
-def encode_tensor(name: str, tensor: Tensor, wire_format: WireFormat) -> bytes:
-    """Return a reply body that holds one float32 tensor."""
-    return safetensors.torch.save(_compress(name, tensor, wire_format))
+def encode_tensor(name: str, tensor: Tensor, wire_format: WireFormat) -> list[memoryview]:
+    """Return the parts of a reply body. They may share memory with the float32 `tensor`."""
+    return serialize_tensors(_compress(name, tensor, wire_format))
 
 
-def decode_tensor(name: str, body: bytes) -> Tensor:
+def decode_tensor(name: str, body: bytes | bytearray) -> Tensor:
     """Return the float32 tensor of a reply body. Raises InvalidBatchError if it is malformed."""
-    tensors, _ = _parse_body(body, with_digest=False)
+    tensors = {key: entry.tensor for key, entry in parse_tensors(body).items()}
     if name not in tensors:
         raise InvalidBatchError(f"the body has tensors {sorted(tensors)}; expected {name!r}")
     return _decompress(name, tensors)
@@ -130,12 +134,16 @@ def _get_scale_shape(shape: tuple[int, ...]) -> tuple[int, ...]:
     return shape[:group_rank] + (1,) * (len(shape) - group_rank)
 
 
+def _make_contiguous(tensor: Tensor) -> Tensor:
+    return tensor.detach().cpu().resolve_neg().contiguous()
+
+
 def _compress(name: str, tensor: Tensor, wire_format: WireFormat) -> dict[str, Tensor]:
     if wire_format not in get_args(WireFormat):
         raise InvalidBatchError(
             f"wire_format is {wire_format!r}; use one of {get_args(WireFormat)}"
         )
-    tensor = tensor.detach().cpu().resolve_neg().contiguous()
+    tensor = _make_contiguous(tensor)
     if wire_format == "int8":
         values, scale = quantize_int8(tensor)
         return {name: values, f"{name}_scale": scale}
@@ -158,32 +166,13 @@ def _decompress(name: str, tensors: dict[str, Tensor]) -> Tensor:
     return values.float().mul_(scale)
 
 
-def _parse_body(body: bytes, *, with_digest: bool) -> tuple[dict[str, Tensor], bytes]:
-    header_size = int.from_bytes(body[:8], "little")
-    if header_size > MAX_HEADER_SIZE:
-        raise InvalidBatchError(
-            f"the body declares a header of {header_size} bytes; send safetensors with a header "
-            f"of at most {MAX_HEADER_SIZE}"
-        )
-    try:
-        entries = _deserialize(body)
-    except safetensors.SafetensorError as error:
-        raise InvalidBatchError(f"the body is not valid safetensors: {error}") from error
-    tensors = {}
+def _compute_digest(parsed: dict[str, ParsedTensor]) -> bytes:
     digest = xxhash.xxh3_128()
-    for name, entry in sorted(entries, key=lambda item: item[0]):
-        dtype, shape, data = entry["dtype"], tuple(entry["shape"]), entry["data"]
-        if dtype not in _DTYPES:
-            raise InvalidBatchError(f"{name} has dtype {dtype}; send float32, or int64 for labels")
-        if not data or not 1 <= len(shape) <= 16:
-            raise InvalidBatchError(
-                f"{name} has shape {shape}; send at least one row, in 1 to 16 dimensions"
-            )
-        tensors[name] = torch.frombuffer(data, dtype=_DTYPES[dtype]).view(shape)
-        if with_digest:
-            digest.update(f"{name}:{dtype}:{shape}".encode())
-            digest.update(data)
-    return tensors, digest.digest()
+    for name in sorted(parsed):
+        dtype_name, data, tensor = parsed[name]
+        digest.update(f"{name}:{dtype_name}:{tuple(tensor.shape)}".encode())
+        digest.update(data)
+    return digest.digest()
 
 
 def _check_argument(name: str, value: object, dtypes: tuple[torch.dtype, ...]) -> None:
@@ -199,8 +188,7 @@ def _check_argument(name: str, value: object, dtypes: tuple[torch.dtype, ...]) -
 
 
 def _get_finite_magnitude(name: str, tensor: Tensor) -> float:
-    values = tensor.numpy()
-    minimum, maximum = float(values.min()), float(values.max())
+    minimum, maximum = map(float, tensor.aminmax())
     if not (math.isfinite(minimum) and math.isfinite(maximum)):
         raise InvalidBatchError(f"{name} contains NaN or infinity; send finite values only")
     return max(-minimum, maximum)

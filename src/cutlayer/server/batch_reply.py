@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+from collections.abc import Sequence
 
 import msgspec
 from aiohttp import web
@@ -30,17 +31,17 @@ class PlainReply:
 
     def __init__(self, request: web.BaseRequest) -> None:
         self._request = request
-        self._tensors = b""
+        self._body_parts: Sequence[memoryview] = ()
 
     async def send_progress(self) -> None:
         pass
 
-    async def send_tensors(self, tensors: bytes) -> None:
-        self._tensors = tensors
+    async def send_tensors(self, body_parts: Sequence[memoryview]) -> None:
+        self._body_parts = body_parts
 
     async def finish(self, result: api.BatchResult) -> web.StreamResponse:
         return web.Response(
-            body=self._tensors,
+            body=b"".join(self._body_parts),
             content_type="application/octet-stream",
             headers={api.RESULT_HEADER: msgspec.json.encode(result).decode()},
         )
@@ -60,10 +61,10 @@ class StreamReply(PlainReply):
 
     async def send_progress(self) -> None:
         if not self._lock.locked():
-            await self._send_frame(FrameKind.PROGRESS, b"")
+            await self._send_frame(FrameKind.PROGRESS)
 
-    async def send_tensors(self, tensors: bytes) -> None:
-        await self._send_frame(FrameKind.TENSORS, tensors)
+    async def send_tensors(self, body_parts: Sequence[memoryview]) -> None:
+        await self._send_frame(FrameKind.TENSORS, *body_parts)
 
     async def finish(self, result: api.BatchResult) -> web.StreamResponse:
         await self._send_frame(FrameKind.RESULT, msgspec.json.encode(result))
@@ -76,18 +77,24 @@ class StreamReply(PlainReply):
         await self._send_frame(FrameKind.ERROR, msgspec.json.encode(ErrorReply.from_error(error)))
         return self._response
 
-    async def _send_frame(self, kind: FrameKind, payload: bytes) -> None:
-        """A lost connection is ignored: the step's fate does not depend on it."""
+    async def _send_frame(
+        self, kind: FrameKind, head: bytes | memoryview = b"", *parts: memoryview
+    ) -> None:
+        """Send a payload of a short `head` and `parts`.
+
+        A lost connection is ignored: the step's outcome does not depend on it.
+        """
         async with self._lock:
             if self._is_finished:
                 return
             self._is_finished = kind in (FrameKind.RESULT, FrameKind.ERROR)
-            start = api.FRAME_HEADER.pack(kind, len(payload)) + payload[:CHUNK_BYTES]
+            start = api.FRAME_HEADER.pack(kind, len(head) + sum(map(len, parts))) + head
             with contextlib.suppress(OSError):
                 await self._response.prepare(self._request)
                 if self._is_finished:
-                    await self._response.write_eof(start + payload[CHUNK_BYTES:])
+                    await self._response.write_eof(start)
                     return
                 await self._response.write(start)
-                for offset in range(CHUNK_BYTES, len(payload), CHUNK_BYTES):
-                    await self._response.write(memoryview(payload)[offset : offset + CHUNK_BYTES])
+                for part in parts:
+                    for offset in range(0, len(part), CHUNK_BYTES):
+                        await self._response.write(part[offset : offset + CHUNK_BYTES])

@@ -161,7 +161,7 @@ class HttpApi:
             raise errors.InvalidRequestError(
                 f"Content-Length is {request.content_length}; send at most {limit} bytes"
             )
-        body = await self._read_body(request, None)
+        body = bytes(await self._read_body(request, None))
         with self._open_request() as pending:
             path = request.path.encode(errors="replace").decode()
             self._link.send(
@@ -172,7 +172,7 @@ class HttpApi:
             reply = await pending.receive(messages.ControlReply)
         return web.Response(body=reply.body, content_type=reply.content_type)
 
-    async def _read_body(self, request: web.BaseRequest, upload: _Upload | None) -> bytes:
+    async def _read_body(self, request: web.BaseRequest, upload: _Upload | None) -> bytearray:
         """Memory is charged as bytes arrive, so a stalled upload holds only what it has sent."""
         chunks = []
         try:
@@ -195,7 +195,7 @@ class HttpApi:
             ) from None
         if upload:
             upload.received_at = None
-        return b"".join(chunks)
+        return bytearray().join(chunks)
 
     def _check_overload(self, limit: int) -> None:
         if self._buffered_bytes > limit:

@@ -1,0 +1,99 @@
+"""The safetensors format, written and read without copying the tensors' data.
+
+The `safetensors` package copies a body twice to write it and once to read it, and a step does each
+twice (journal/transport.md). The tests check this module against that package.
+"""
+
+import math
+from collections.abc import Mapping
+from typing import Annotated, NamedTuple
+
+import msgspec
+import torch
+from torch import Tensor
+
+from cutlayer.protocol.errors import InvalidBatchError
+
+MAX_HEADER_SIZE = 4096
+LENGTH_SIZE = 8
+
+_METADATA_KEY = "__metadata__"
+_DTYPES = {"F32": torch.float32, "BF16": torch.bfloat16, "I8": torch.int8, "I64": torch.int64}
+_DTYPE_NAMES = {dtype: name for name, dtype in _DTYPES.items()}
+
+
+class _HeaderEntry(msgspec.Struct, frozen=True):
+    dtype: str
+    shape: tuple[Annotated[int, msgspec.Meta(ge=0)], ...]
+    data_offsets: tuple[int, int]
+
+
+class ParsedTensor(NamedTuple):
+    """`tensor` shares memory with `data`."""
+
+    dtype_name: str
+    data: memoryview
+    tensor: Tensor
+
+
+def serialize_tensors(tensors: Mapping[str, Tensor]) -> list[memoryview]:
+    """Return a body's parts: the header, and a view of each contiguous CPU tensor."""
+    entries, parts, offset = {}, [], 0
+    # With the largest elements first, every tensor is aligned.
+    for name, tensor in sorted(tensors.items(), key=lambda item: (-item[1].itemsize, item[0])):
+        offsets = (offset, offset := offset + tensor.nbytes)
+        entries[name] = _HeaderEntry(_DTYPE_NAMES[tensor.dtype], tuple(tensor.shape), offsets)
+        parts.append(tensor.as_strided([tensor.numel()], [1]).view(torch.uint8).numpy().data)
+    header = msgspec.json.encode(entries)
+    header += b" " * (-len(header) % LENGTH_SIZE)
+    return [memoryview(len(header).to_bytes(LENGTH_SIZE, "little") + header), *parts]
+
+
+def parse_tensors(body: bytes | bytearray) -> dict[str, ParsedTensor]:
+    """Return views of `body`, or of a copy if it is immutable. Raises InvalidBatchError."""
+    header_size = int.from_bytes(body[:LENGTH_SIZE], "little")
+    if header_size > MAX_HEADER_SIZE:
+        raise InvalidBatchError(
+            f"the body declares a header of {header_size} bytes; send safetensors with a header "
+            f"of at most {MAX_HEADER_SIZE}"
+        )
+    data_start = LENGTH_SIZE + header_size
+    tensors, offset = {}, 0
+    for name, entry in _parse_header(body[LENGTH_SIZE:data_start]):
+        if (dtype := _DTYPES.get(entry.dtype)) is None:
+            raise InvalidBatchError(
+                f"{name} has dtype {entry.dtype}; send float32, or int64 for labels"
+            )
+        if 0 in entry.shape or not 1 <= len(entry.shape) <= 16:
+            raise InvalidBatchError(
+                f"{name} has shape {entry.shape}; send at least one row, in 1 to 16 dimensions"
+            )
+        start, offset = offset, offset + math.prod(entry.shape) * dtype.itemsize
+        if entry.data_offsets != (start, offset) or data_start + offset > len(body):
+            raise _create_format_error(
+                f"{name} of shape {entry.shape} has data_offsets {entry.data_offsets} "
+                f"in a body of {len(body)} bytes"
+            )
+        data = memoryview(body)[data_start + start : data_start + offset]
+        if data.readonly or (data_start + start) % dtype.itemsize:
+            data = memoryview(bytearray(data))
+        tensor = torch.frombuffer(data, dtype=dtype).view(entry.shape)
+        tensors[name] = ParsedTensor(entry.dtype, data, tensor)
+    if data_start + offset != len(body):
+        raise _create_format_error(f"it has {len(body)} bytes; expected {data_start + offset}")
+    return tensors
+
+
+def _parse_header(header: bytes | bytearray) -> list[tuple[str, _HeaderEntry]]:
+    """Return the entries in the order of their data."""
+    try:
+        items = msgspec.json.decode(header, type=dict[str, object])
+        msgspec.convert(items.pop(_METADATA_KEY, None), dict[str, str] | None)
+        entries = msgspec.convert(items, dict[str, _HeaderEntry])
+    except (msgspec.DecodeError, UnicodeError, RecursionError) as error:
+        raise _create_format_error(str(error)) from error
+    return sorted(entries.items(), key=lambda item: item[1].data_offsets)
+
+
+def _create_format_error(problem: str) -> InvalidBatchError:
+    return InvalidBatchError(f"the body is not valid safetensors: {problem}")
