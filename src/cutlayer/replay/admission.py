@@ -95,10 +95,13 @@ class RowCollector:
         )
         selected = self._generator.permutation(len(labels))[:count].tolist()
         rare = self._find_rare_rows(candidate, labels) if self._is_multilabel else []
-        rows = {
-            index: self._codec.quantize_rows(activations[index, None], labels[index, None])
-            for index in {*selected, *(index for index, _ in rare)}
-        }
+        rows = {}
+        if indices := list({*selected, *(index for index, _ in rare)}):
+            quantized = self._codec.quantize_rows(activations[indices], labels[indices])
+            # Each row is copied, so that it does not keep the others in memory.
+            rows = {
+                index: row.copy() for index, row in zip(indices, quantized[:, None], strict=True)
+            }
         candidate.rows.extend(rows[index] for index in selected)
         while len(candidate.rows) > capacity:
             candidate.rows.popleft()

@@ -50,11 +50,12 @@ class RowCodec:
     def quantize_rows(self, activations: Floats, labels: NDArray[Any]) -> Rows:
         """Return rows without views. The labels of a custom loss are not kept."""
         rows = np.zeros(len(activations), self.dtype)
-        grouped = activations.reshape(rows["values"].shape)
-        minimums = grouped.min(axis=2, keepdims=True)
-        scales = np.maximum(grouped.max(axis=2, keepdims=True) / 255 - minimums / 255, 1e-30)
-        rows["minimums"], rows["scales"] = minimums, scales
-        rows["values"] = np.minimum((grouped - minimums) / scales + 0.5, 255)
+        # torch reduces and broadcasts over a short last axis three times as fast as numpy.
+        grouped = torch.from_numpy(activations).reshape(rows["values"].shape)
+        minimums = grouped.amin(dim=2, keepdim=True)
+        scales = (grouped.amax(dim=2, keepdim=True) / 255 - minimums / 255).clamp_(min=1e-30)
+        rows["minimums"], rows["scales"] = minimums.numpy(), scales.numpy()
+        rows["values"] = (grouped - minimums).div_(scales).add_(0.5).clamp_(max=255).numpy()
         if self._task.loss == "cross_entropy":
             rows["targets"][np.arange(len(rows)), labels] = 1
         elif self._task.loss == "multilabel":
@@ -93,7 +94,6 @@ class RowCodec:
 
     def _dequantize_rows(self, rows: Rows) -> Floats:
         activations = rows["values"].astype(np.float32)
-        # torch broadcasts over a short last axis three times as fast as numpy.
         scales, minimums = (torch.from_numpy(rows[name].copy()) for name in ("scales", "minimums"))
         torch.from_numpy(activations).mul_(scales).add_(minimums)
         return activations.reshape(-1, *self._shape)
