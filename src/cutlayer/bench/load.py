@@ -124,11 +124,10 @@ class LoadGenerator:
     def _create_plans(self) -> list[LoadPlan]:
         settings, participants = self._settings, self._participants
         invitations = self._admin.invite([participant.name for participant in participants])
-        default_count = min(
-            len(settings.cpus or os.sched_getaffinity(0)),
-            len(participants) // _MIN_CLIENTS_PER_PROCESS,
+        default_count = limit_process_count(
+            len(settings.cpus or os.sched_getaffinity(0)), len(participants)
         )
-        count = max(1, min(settings.process_count or default_count, len(participants)))
+        count = min(settings.process_count or default_count, len(participants))
         plans = []
         for index in range(count):
             part = participants[
@@ -160,6 +159,11 @@ class LoadGenerator:
                 f"the clients need rows {first_row} to {last_row} of the counting tail; choose "
                 f"--first-client and --clients so that these are unused and below {ROW_COUNT}"
             )
+
+
+def limit_process_count(process_count: int, client_count: int) -> int:
+    """Return at most `process_count`, and fewer if a process would have too few clients."""
+    return max(1, min(process_count, client_count // _MIN_CLIENTS_PER_PROCESS))
 
 
 def read_final_entries(

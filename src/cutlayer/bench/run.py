@@ -13,7 +13,7 @@ from cutlayer.bench.cluster import LocalCluster
 from cutlayer.bench.cpus import build_pinning_prefix, split_cpus
 from cutlayer.bench.fault_kinds import NETWORK_FAULTS
 from cutlayer.bench.history import Event, Fault, Phase
-from cutlayer.bench.load import LoadGenerator, LoadSettings
+from cutlayer.bench.load import LoadGenerator, LoadSettings, limit_process_count
 from cutlayer.bench.monitor import (
     export_counts,
     observe_digests,
@@ -117,7 +117,7 @@ def run_local(
         settings = dataclasses.replace(settings, cpus=load_cpus)
     elif settings.process_count is None:
         # Unpinned, each side takes what the other leaves idle, which gains about 10%.
-        process_count = min(len(load_cpus) * 5 // 4, max(1, settings.client_count // 4))
+        process_count = limit_process_count(len(load_cpus) * 5 // 4, settings.client_count)
         settings = dataclasses.replace(settings, process_count=process_count)
     with start_local_cluster(cluster_settings, directory, settings.seed) as (cluster, faults):
 
