@@ -9,8 +9,8 @@ TICK = 0.1
 WORKERS = range(4)
 
 
-def simulate(client_servers, get_step_seconds, seconds=60):
-    """Every client sends one batch a tick.
+def simulate(client_servers, get_step_seconds, seconds=60, send_probability=1.0):
+    """Every client sends one batch a tick, with `send_probability`.
 
     Returns each server's final client count, and the moves made once the loads had built up.
     """
@@ -25,6 +25,8 @@ def simulate(client_servers, get_step_seconds, seconds=60):
         counts = Counter(server for server, _ in placements.values())
         gauges = {index: router.get_gauges(len(WORKERS)) for index, router in enumerate(routers)}
         for client, (server, worker) in random.sample(list(placements.items()), len(placements)):
+            if random.random() > send_probability:
+                continue
             router = routers[server]
             router.record_batch(client, worker, 1_000_000)
             router.step_seconds.append(get_step_seconds(server, counts[server]))
@@ -49,6 +51,12 @@ def test_a_returned_server_gets_its_share():
 def test_a_server_of_half_the_speed_gets_about_half_the_clients():
     counts, _ = simulate([0, 1, 2] * 40, lambda server, count: count * (2 if server == 0 else 1))
     assert counts == pytest.approx([26, 47, 47], abs=5)
+
+
+def test_noisy_loads_of_equal_servers_move_few_clients():
+    counts, move_count = simulate([0, 1, 2] * 40, lambda server, count: 0.2, send_probability=0.1)
+    assert counts == pytest.approx([40, 40, 40], abs=4)
+    assert move_count < 60  # Of 7,000 steps.
 
 
 @pytest.mark.parametrize("client_servers", [[0], [0, 1, 2] * 4])

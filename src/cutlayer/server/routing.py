@@ -15,11 +15,12 @@ DECAY_SECONDS = 3.0
 SERVER_TOLERANCE = 0.04
 WORKER_TOLERANCE = 0.10
 MOVE_INTERVAL_SECONDS = 0.05
+MOVE_GAIN = 0.25
 LATENCY_TOLERANCE = 0.12
 MIN_LATENCY_SAMPLES = 10
 MIN_CAPACITY_FACTOR = 0.1
-INTEGRAL_GAIN = 0.2
-PROPORTIONAL_GAIN = 0.25
+INTEGRAL_GAIN = 0.1
+PROPORTIONAL_GAIN = 0.5
 COORDINATOR_COST_PER_PEER = 0.12
 SLOW_START_SECONDS = 10
 
@@ -64,7 +65,7 @@ class Router:
         if self._latency and others:
             ratio *= statistics.median(others) / self._latency
         # A saturated server's load stays flat as clients leave: the integral alone oscillates.
-        self._damping = min(1.5, max(0.5, ratio)) ** PROPORTIONAL_GAIN
+        self._damping = min(1.3, max(0.5, ratio)) ** PROPORTIONAL_GAIN
         factor = self._capacity_factor * min(1.2, max(0.6, ratio)) ** INTEGRAL_GAIN
         limit = 1 / (1 + is_coordinator * COORDINATOR_COST_PER_PEER * len(peers))
         self._capacity_factor = min(limit, max(MIN_CAPACITY_FACTOR, factor))
@@ -128,11 +129,16 @@ class Router:
 def _choose_target(
     members: Mapping[int, tuple[float, float]], source: int, client_load: float, tolerance: float
 ) -> int | None:
-    """Given each member's (load, capacity), pick one with room if `source` has too much."""
+    """Given each member's (load, capacity), pick one with room if `source` has too much.
+
+    The chance of a move is proportional to the excess. Loads are noisy and lag by seconds, so
+    moving at any excess overshoots, and the clients swing between the members.
+    """
     loads, capacities = zip(*members.values(), strict=True)
     fair_load = sum(loads) / sum(capacities)
     source_load, source_capacity = members[source]
-    if source_load - client_load / 2 <= fair_load * source_capacity * (1 + tolerance):
+    limit = fair_load * source_capacity * (1 + tolerance)
+    if random.random() * limit >= MOVE_GAIN * (source_load - client_load / 2 - limit):
         return None
     room = {
         member: fair_load * capacity - load
