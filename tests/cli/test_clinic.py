@@ -64,6 +64,7 @@ def test_commands_name_the_fix_for_a_mistake(tmp_path, dataset, state_directory)
     assert "cutlayer train" in run("evaluate", *state, *dataset, exit_code=1).stderr
     assert "cutlayer join" in run("train", "--state", tmp_path, *dataset, exit_code=1).stderr
     assert "input" in run("evaluate", *state, *dataset, "--output", labels, exit_code=2).stderr
+    assert "--holdout" in run("train", *state, *dataset, "--holdout", "nan", exit_code=2).stderr
     labels.write_text("image,label\nabsent.png,0\n")
     assert "row 2" in run("train", *state, *dataset, exit_code=1).stderr
 

@@ -3,6 +3,8 @@
 import asyncio
 import contextlib
 import datetime
+import subprocess
+import sys
 import time
 import types
 
@@ -19,6 +21,7 @@ from cutlayer.client.state import StateDirectory
 from cutlayer.protocol import certificates
 from cutlayer.protocol.certificates import Authority
 from cutlayer.protocol.deployment import ServerDirectory
+from cutlayer.protocol.invitation import Invitation
 from cutlayer.protocol.records import ServerAddress
 from tests.scan_files import write_scans
 
@@ -115,8 +118,9 @@ async def test_training_passes_through_a_proxy(cluster, state, tmp_path):
         options = {"state": state.path, "images": images, "labels": labels, "epochs": 1}
         arguments = [f"--{name}={value}" for name, value in options.items()]
         arguments = ["train", *arguments, f"--proxy=127.0.0.1:{port}"]
-        result = await asyncio.to_thread(CliRunner().invoke, main, arguments)
-    assert result.exit_code == 0 and tunnels
+        command = [sys.executable, "-m", "cutlayer", *arguments]
+        result = await asyncio.to_thread(subprocess.run, command, capture_output=True, text=True)
+    assert result.returncode == 0 and tunnels
     assert "epoch 1/1: loss" in result.stderr
 
 
@@ -132,7 +136,28 @@ async def test_unreachable_proxy(state):
         assert await list_problems(state, f"user:secret@127.0.0.1:{port}") == ["proxy_unreachable"]
 
 
-async def test_tls_inspection(cluster, state):
+async def run_failing_join(cluster, name, port, tmp_path, *options):
+    """Join through `port` instead of the server's, and return the error output."""
+    invitations = await asyncio.to_thread(cluster.admin.invite, [name])
+    servers = (ServerAddress("127.0.0.1", port),)
+    invitation = msgspec.structs.replace(Invitation.decode(invitations[name]), servers=servers)
+    arguments = ["join", invitation.encode(), f"--state={tmp_path / 'new'}", "--timeout=2"]
+    result = await asyncio.to_thread(CliRunner().invoke, main, [*arguments, *options])
+    assert result.exit_code == 1
+    return result.stderr
+
+
+async def test_failed_join_names_the_fix(cluster, client_name, tmp_path):
+    with reserve_port_block() as port:
+        output = await run_failing_join(cluster, f"{client_name}b", port, tmp_path)
+    assert f"outbound TCP port {port}" in output
+
+
+async def test_malformed_proxy(state):
+    assert await list_problems(state, "http://user:secret@[x") == ["proxy_unreachable"]
+
+
+async def test_tls_inspection(cluster, state, client_name, tmp_path):
     replace_identity(state, Authority.generate("Inspecting firewall"))
     context = certificates.create_tls_context([], state.identity_file, server_side=True)
     context.verify_mode = 0
@@ -140,6 +165,8 @@ async def test_tls_inspection(cluster, state):
     async with serve(lambda reader, writer: relay(reader, writer, *upstream), context) as port:
         set_server_port(state, port)
         assert await list_problems(state) == ["tls_inspection"]
+        output = await run_failing_join(cluster, f"{client_name}b", port, tmp_path)
+    assert "exempt this address from TLS inspection" in output
 
 
 async def test_server_of_another_cluster(state):

@@ -4,6 +4,7 @@ import contextlib
 import functools
 import json
 import logging
+import math
 import os
 from collections import Counter
 from collections.abc import Callable, Iterator, Mapping
@@ -42,6 +43,12 @@ def _check_output_file(_: click.Context, __: click.Parameter, path: Path | None)
     return path
 
 
+def _refuse_nan(_: click.Context, __: click.Parameter, value: float) -> float:
+    if math.isnan(value):
+        raise click.BadParameter(f"{value} is not a number")
+    return value
+
+
 def _parse_aliases(_: click.Context, __: click.Parameter, pairs: tuple[str, ...]) -> dict[str, str]:
     for pair in pairs:
         if "=" not in pair:
@@ -68,6 +75,7 @@ holdout_option = click.option(
     "--holdout",
     type=click.FloatRange(0, 0.9),
     default=0.1,
+    callback=_refuse_nan,
     show_default=True,
     help="The fraction of the patients that is kept out of training, for `evaluate`.",
 )

@@ -7,8 +7,14 @@ import click
 import msgspec
 
 from cutlayer.cli.options import json_option, proxy_option, state_option
-from cutlayer.client.doctor import diagnose
+from cutlayer.client.doctor import Diagnosis, diagnose
 from cutlayer.client.state import StateDirectory
+
+
+def format_diagnosis(diagnosis: Diagnosis) -> str:
+    if not diagnosis.fix:
+        return f"ok      {diagnosis.subject}: {diagnosis.cause}"
+    return f"PROBLEM {diagnosis.subject}: {diagnosis.cause}\n        Fix: {diagnosis.fix}"
 
 
 @click.command("doctor")
@@ -21,10 +27,6 @@ def doctor_command(state_directory: Path, proxy: str | None, as_json: bool) -> N
     if as_json:
         click.echo(msgspec.json.encode(diagnoses))
     else:
-        for diagnosis in diagnoses:
-            status = "PROBLEM" if diagnosis.fix else "ok"
-            click.echo(f"{status:8}{diagnosis.subject}: {diagnosis.cause}")
-            if diagnosis.fix:
-                click.echo(f"{'':8}Fix: {diagnosis.fix}")
+        click.echo("\n".join(map(format_diagnosis, diagnoses)))
     if any(diagnosis.fix for diagnosis in diagnoses):
         raise SystemExit(1)

@@ -6,9 +6,12 @@ from pathlib import Path
 
 import click
 
+from cutlayer.cli.doctor import format_diagnosis
 from cutlayer.cli.options import proxy_option, state_option
+from cutlayer.client.doctor import diagnose_failed_join
 from cutlayer.client.enrollment import redeem_invitation
 from cutlayer.client.state import StateDirectory
+from cutlayer.protocol.errors import AuthenticationError, OutcomeUnknownError, UnavailableError
 from cutlayer.protocol.invitation import Invitation
 
 
@@ -21,5 +24,12 @@ def join_command(invitation: str, state_directory: Path, proxy: str | None, time
     """Redeem an invitation. With "-", read it from standard input. Repeating this is safe."""
     decoded = Invitation.decode(sys.stdin.read() if invitation == "-" else invitation)
     state = StateDirectory(state_directory)
-    asyncio.run(redeem_invitation(decoded, state, timeout=timeout, proxy=proxy))
+    try:
+        asyncio.run(redeem_invitation(decoded, state, timeout=timeout, proxy=proxy))
+    except (UnavailableError, OutcomeUnknownError, AuthenticationError):
+        # `doctor` needs a completed join, and most network problems show before that.
+        for diagnosis in asyncio.run(diagnose_failed_join(state, decoded.servers, proxy)):
+            if diagnosis.fix:
+                click.echo(format_diagnosis(diagnosis), err=True)
+        raise
     click.echo(f"Joined as {decoded.name}. Keep {state_directory} private: it holds the key.")

@@ -4,7 +4,7 @@ import asyncio
 import datetime
 import ssl
 import time
-import urllib.parse
+from collections.abc import Sequence
 from dataclasses import dataclass
 
 import aiohttp
@@ -71,6 +71,18 @@ async def diagnose(
     return [*diagnoses, certificate]
 
 
+async def diagnose_failed_join(
+    state: StateDirectory,
+    servers: Sequence[ServerAddress],
+    proxy: str | None,
+    timeout: float = 10.0,
+) -> list[Diagnosis]:
+    """Check every server. A join that never got the CA leaves nothing to verify them with."""
+    context = state.server_ca_file.exists() and create_caller_context(state.server_ca_file)
+    probes = [_ServerProbe(state, address, proxy, timeout) for address in servers]
+    return await asyncio.gather(*(probe.check_health(context) for probe in probes))
+
+
 def _check_clock(offset: float) -> Diagnosis:
     if abs(offset) <= MAX_CLOCK_OFFSET_SECONDS:
         return Diagnosis("clock", "ok", f"within {abs(offset):.0f} s of the servers' clock")
@@ -99,7 +111,7 @@ class _ServerProbe:
     timeout: float
     clock_offset: float | None = None
 
-    async def check_health(self, context: ssl.SSLContext) -> Diagnosis:
+    async def check_health(self, context: ssl.SSLContext | bool) -> Diagnosis:
         subject = f"server {self.address}"
         try:
             health = await self._fetch_health(context)
@@ -152,7 +164,7 @@ class _ServerProbe:
 
     def _describe_route(self) -> str:
         proxy = select_proxy(self.address, self.proxy)
-        authority = urllib.parse.urlsplit(proxy or "").netloc.rpartition("@")[2]  # No password.
+        authority = (proxy or "").rpartition("@")[2].rpartition("//")[2].rstrip("/")  # No password.
         return f" through the proxy {authority}" if proxy else ""
 
     async def _explain_server_certificate(
