@@ -1,20 +1,46 @@
 import asyncio
+import sys
+import threading
 from unittest.mock import Mock
 
 import pytest
 
+from cutlayer import Client
+from cutlayer.bench.cluster import LocalCluster, wait_until
 from cutlayer.commit.actions import Send
 from cutlayer.commit.messages import Synced
+from cutlayer.server import commit_driver
 from cutlayer.server.commit_driver import CommitDriver
+
+HANGING_SERVER_SCRIPT = """
+import os, runpy, sys, threading
+from cutlayer.commit import coordinator
+from cutlayer.server import commit_driver
+
+def merge_or_hang(*arguments, merge_round=coordinator.merge_round, trigger=sys.argv[1]):
+    if os.path.exists(trigger):
+        threading.Event().wait()
+    return merge_round(*arguments)
+
+coordinator.merge_round = merge_or_hang
+commit_driver.SMALL_STATE_BYTES, commit_driver.MAX_COMPUTATION_SECONDS = 0, 12
+del sys.argv[: sys.argv.index("cutlayer")]
+runpy.run_module("cutlayer", run_name="__main__")
+"""
+
+
+def create_driver():
+    machine = Mock()
+    machine.chain.version.tensor_byte_count = 0
+    machine.context.max_write_bytes_per_second = 1.0
+    machine.take_actions.return_value = []
+    return CommitDriver(machine, Mock(), Mock(), Mock())
 
 
 @pytest.mark.timeout(60)
 async def test_a_failed_action_ends_the_driver_though_its_caller_goes_on():
-    machine, peers = Mock(), Mock()
-    machine.chain.version.tensor_byte_count = 0
-    machine.context.max_write_bytes_per_second = 1.0
-    machine.take_actions.return_value = []
-    driver = CommitDriver(machine, Mock(), Mock(), peers)
+    driver = create_driver()
+    machine, peers = driver.machine, driver._peers
     running = asyncio.create_task(driver.run(lambda: True))
     await asyncio.sleep(0)
 
@@ -26,3 +52,35 @@ async def test_a_failed_action_ends_the_driver_though_its_caller_goes_on():
     with pytest.raises(ExceptionGroup) as raised:
         await running
     assert raised.group_contains(OverflowError)
+
+
+def test_a_coordinator_whose_merge_thread_hangs_is_replaced_and_exits(tmp_path, make_batch):
+    triggers = [tmp_path / f"hang-{index}" for index in range(3)]
+    prefixes = {
+        index: [sys.executable, "-c", HANGING_SERVER_SCRIPT, str(trigger)]
+        for index, trigger in enumerate(triggers)
+    }
+    with (
+        LocalCluster(tmp_path, 3, command_prefixes=prefixes) as cluster,
+        Client(cluster.join_clients(["clinic"])[0]) as client,
+    ):
+        hung = cluster.get_coordinator()
+        triggers[hung].touch()
+        assert client.train_step(*make_batch(), timeout=60).step_id == 1
+        assert cluster.get_coordinator() != hung
+        assert cluster.is_running(hung)
+        wait_until(lambda: not cluster.is_running(hung))
+        assert "the merge thread hangs" in cluster.get_log_file(hung).read_text()
+
+
+async def test_a_merge_that_was_only_slow_doubles_the_timeout(monkeypatch):
+    monkeypatch.setattr(commit_driver, "FIRST_STALL_TIMEOUT_SECONDS", 0.01)
+    driver, may_finish = create_driver(), threading.Event()
+    driver.machine.election.may_lead = True
+    merging = asyncio.create_task(driver._run_in_thread(may_finish.wait))
+    while driver.machine.election.may_lead:
+        await asyncio.sleep(0.01)
+    may_finish.set()
+    assert await merging
+    assert driver.machine.election.may_lead
+    assert driver._stall_timeout == 0.02

@@ -26,6 +26,7 @@ class Election:
         self.leading_epoch: int | None = None
         self.is_voting = False
         self.is_retired = False
+        self.may_lead = True
         self._context = context
         self._chain = chain
         self._heard_at: dict[int, float] = {}
@@ -80,12 +81,13 @@ class Election:
         if self.is_retired:
             return
         record = self._chain.record
-        if self.leading_epoch != record.epoch or not self.has_majority or self._chain.alarm:
+        is_eligible = self.may_lead and self.has_majority and not self._chain.alarm
+        if self.leading_epoch != record.epoch or not is_eligible:
             self.leading_epoch = None
         may_swap = self._next_swap_at is not None and self._context.now >= self._next_swap_at
         if not self.is_voting:
             self._start_voting(may_swap and is_log_ready)
-        elif self._should_campaign() and may_swap:
+        elif self._should_campaign() and self.may_lead and may_swap:
             self._swap(replace(record, epoch=record.epoch + 1, coordinator=self._context.index))
 
     def _update_connected(self) -> None:

@@ -4,12 +4,11 @@ import asyncio
 import contextlib
 import itertools
 import logging
+import os
 import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
 from typing import TypeVar
-
-import torch
 
 from cutlayer.commit import actions
 from cutlayer.commit.admission import Request
@@ -27,7 +26,8 @@ READ_TIMEOUT_SECONDS = 2.0
 COMMAND_TIMEOUT_SECONDS = 15.0
 SMALL_STATE_BYTES = 8 << 20
 BYTES_PER_TIME_SCALE = 24 << 20
-LARGE_MERGE_THREAD_COUNT = 4
+FIRST_STALL_TIMEOUT_SECONDS = 1.5
+MAX_COMPUTATION_SECONDS = 60.0
 
 Answer = actions.Publish | actions.AllowTraining | actions.AllowRead | actions.Refuse
 ResultT = TypeVar("ResultT")
@@ -65,9 +65,9 @@ class CommitDriver:
         self._futures: dict[int, asyncio.Future[Version]] = {}
         self._request_ids = itertools.count(-1, -1)
         self._disk_thread = ThreadPoolExecutor(1, "disk")
-        self._merge_thread = ThreadPoolExecutor(
-            1, "merge", torch.set_num_threads, (LARGE_MERGE_THREAD_COUNT,)
-        )
+        # The second thread applies the next coordinator's deltas while a stalled merge runs on.
+        self._merge_threads = ThreadPoolExecutor(2, "merge")
+        self._stall_timeout = FIRST_STALL_TIMEOUT_SECONDS * self._time_scale
         self._tasks = asyncio.TaskGroup()
         self._is_running = False
         self._is_flushing = False
@@ -237,8 +237,30 @@ class CommitDriver:
     async def _run_computation(self, compute: Callable[[], ResultT]) -> ResultT:
         """In a thread, a short computation would mostly wait for the GIL."""
         if not self._is_state_small:
-            return await asyncio.wrap_future(self._merge_thread.submit(compute))
+            return await self._run_in_thread(compute)
         # uvloop writes to sockets between iterations, and the messages queued so far are urgent.
         for _ in range(2):
             await asyncio.sleep(0)
         return compute()
+
+    async def _run_in_thread(self, compute: Callable[[], ResultT]) -> ResultT:
+        """Heartbeats go on while the thread hangs, so no peer would notice that it does.
+
+        A computation that was only slow doubles the timeout, so that any tail commits in the end.
+        """
+        future = asyncio.wrap_future(self._merge_threads.submit(compute))
+        await asyncio.wait([future], timeout=self._stall_timeout)
+        if future.done():
+            return future.result()
+        logger.warning(
+            "a merge has run for %.1f s; this server will not coordinate until it ends",
+            self._stall_timeout,
+        )
+        self.machine.election.may_lead = False
+        await asyncio.wait([future], timeout=MAX_COMPUTATION_SECONDS * self._time_scale)
+        if not future.done():
+            logger.error("the merge thread hangs; exiting")
+            os._exit(1)  # A normal exit would wait for the thread.
+        self.machine.election.may_lead = True
+        self._stall_timeout *= 2
+        return future.result()
