@@ -10,19 +10,22 @@ import pytest
 import uvloop
 
 from cutlayer.bench.ports import reserve_port_block
+from cutlayer.commit.messages import Proposal
 from cutlayer.protocol.deployment import ServerDirectory
 from cutlayer.protocol.records import ServerAddress
+from cutlayer.server import relay
 from cutlayer.server.initialize import create_cluster_directory
-from cutlayer.server.peers import PeerNetwork, _Return
+from cutlayer.server.peers import MIN_RELAYED_BYTES, PeerNetwork, _Return
 
 
 @pytest.fixture(scope="module")
 def directories(tmp_path_factory):
     directory = tmp_path_factory.mktemp("peers") / "cluster"
-    with reserve_port_block() as first_port, reserve_port_block() as second_port:
-        addresses = [ServerAddress("127.0.0.1", port) for port in (first_port, second_port)]
+    with contextlib.ExitStack() as stack:
+        ports = [stack.enter_context(reserve_port_block()) for _ in range(5)]
+        addresses = [ServerAddress("127.0.0.1", port) for port in ports]
         create_cluster_directory(directory, addresses, None)
-        yield [ServerDirectory(directory / f"server-{index}") for index in range(2)]
+        yield [ServerDirectory(directory / f"server-{index}") for index in range(5)]
 
 
 async def reset_during_handshake(listener, context):
@@ -39,7 +42,7 @@ async def reset_during_handshake(listener, context):
 
 
 def test_node_reconnects_to_a_peer_that_dies_during_the_handshake(directories):
-    own, peer = directories
+    own, peer = directories[:2]
     servers = own.config.servers
 
     async def run_network():
@@ -63,3 +66,29 @@ async def test_call_is_cancelled_even_as_its_reply_arrives(directories):
     call.cancel()
     with pytest.raises(asyncio.CancelledError):
         await call
+
+
+async def test_only_the_first_transmission_of_a_large_proposal_is_relayed(directories, monkeypatch):
+    monkeypatch.setattr(relay, "PROGRESS_INTERVAL_SECONDS", 60)
+    # Server 4 is down.
+    origin, *recipients = [PeerNetwork(each, each.config.servers) for each in directories[:4]]
+    received = asyncio.Queue()
+    for network in recipients:
+        network.on_message = lambda *arguments: received.put_nowait(arguments)
+
+    async def count_sent_copies(proposal):
+        sent_bytes = origin.sent_bytes
+        origin.send((1, 2, 3, 4), proposal)
+        assert [await received.get() for _ in recipients] == [(0, proposal)] * 3
+        return round((origin.sent_bytes - sent_bytes) / len(proposal.encoded_delta))
+
+    async with asyncio.timeout(30), asyncio.TaskGroup() as tasks:
+        running = [tasks.create_task(each.run("127.0.0.1")) for each in (origin, *recipients)]
+        while any(len(each._inbound) < 3 * 4 for each in (origin, *recipients)):
+            await asyncio.sleep(0.02)
+        large = Proposal(bytes(MIN_RELAYED_BYTES), 0.5)
+        assert await count_sent_copies(large) == 1
+        assert await count_sent_copies(large) == 3
+        assert await count_sent_copies(Proposal(bytes(MIN_RELAYED_BYTES - 1), 0.0)) == 3
+        for task in running:
+            task.cancel()

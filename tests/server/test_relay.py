@@ -92,3 +92,11 @@ async def test_too_few_relays_leave_the_frame_to_the_caller():
     network = Network()
     assert not network.nodes[0].broadcast([1, 2], FRAME)
     assert not network.sent_bytes
+
+
+async def test_relay_that_trickles_its_pieces_is_bypassed():
+    network, loop = Network(), asyncio.get_running_loop()
+    delays = (0.9 * relay.PROGRESS_INTERVAL_SECONDS * index for index in range(1, 99))
+    send = network.nodes[3]._send
+    network.nodes[3]._send = lambda *arguments: loop.call_later(next(delays), send, *arguments)
+    assert await network.broadcast(RECIPIENTS, FRAME * 4) > 1
