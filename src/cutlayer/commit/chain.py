@@ -50,7 +50,7 @@ class Chain:
         self._lag_target = (0, 0.0)
         for candidate in stored:
             self._add_candidate(candidate)
-        self._advance()
+            self._advance()
 
     @property
     def is_current(self) -> bool:
