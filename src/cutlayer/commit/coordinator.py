@@ -27,12 +27,15 @@ PROPOSAL_RETRY_SECONDS = 1.0
 SWAP_RETRY_SECONDS = 0.02
 MAX_SWAP_SECONDS = 1.5
 WRITE_BURST_SECONDS = 1.0
+GATHER_TO_MERGE_RATIO = 2.0
+MAX_GATHER_SECONDS = 0.2
 
 
 @dataclass
 class _Round:
     contributions: list[tuple[int, Contribution]]
     clients: set[str]
+    started_at: float
     candidate: Candidate | None = None
     proposed_at: float = 0.0
     synced_nodes: set[int] = field(default_factory=set)
@@ -52,6 +55,8 @@ class Coordinator:
         self._queues: dict[int, dict[int, Contribution]] = defaultdict(dict)
         self._round: _Round | None = None
         self._next_merge_at = 0.0
+        self._expected_nodes: set[int] = set()
+        self._gather_until = 0.0
 
     @property
     def is_stalled(self) -> bool:
@@ -61,7 +66,15 @@ class Coordinator:
 
     @property
     def is_idle(self) -> bool:
-        """Whether a round may start now."""
+        """Whether a round may start now.
+
+        A large tail's contributions are still in transit when the previous round commits. Waiting
+        for them is faster than merging them a round later (journal/merge-path.md).
+        """
+        if self._context.now < self._gather_until and not all(
+            self._queues[node] for node in self._expected_nodes
+        ):
+            return False
         is_ready = self._round is None and self._chain.is_current
         return is_ready and self._context.now >= self._next_merge_at
 
@@ -87,7 +100,7 @@ class Coordinator:
 
     def start_round(self) -> None:
         """Merge the contributions that have arrived, if any. The coordinator must be idle."""
-        new_round = _Round([], set())
+        new_round = _Round([], set(), self._context.now)
         for node, queue in self._queues.items():
             if queue:
                 self._take_contributions(node, queue, new_round)
@@ -181,6 +194,9 @@ class Coordinator:
             return
         candidate, version = result
         current.candidate = candidate
+        self._expected_nodes = set(candidate.delta.cursors) - {self._context.index}
+        gather_seconds = GATHER_TO_MERGE_RATIO * (self._context.now - current.started_at)
+        self._gather_until = self._context.now + min(gather_seconds, MAX_GATHER_SECONDS)
         # A token bucket bounds the bytes written to each disk, whatever the tail's size.
         self._next_merge_at = (
             max(self._next_merge_at, self._context.now - WRITE_BURST_SECONDS)
