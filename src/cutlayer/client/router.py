@@ -26,6 +26,7 @@ _HEALTH_REQUEST = Request("GET", "/health", max_reply_size=MAX_MESSAGE_SIZE)
 _HEAD_START_SECONDS = 0.3
 _STAGGER_SECONDS = 0.06
 _TICK_SECONDS = 0.015
+_MAX_DELAY_FACTOR = 5.0
 _TIMEOUT_TICK_SECONDS = 0.1
 _UNAVAILABLE_PENALTY_SECONDS = 0.3
 _WARNING_DELAY_SECONDS = 2.0
@@ -40,7 +41,10 @@ class CertificateExpiredError(OSError):
 
 
 class Router:
-    """The servers of one cluster. `addresses` overrides the routes' addresses by index."""
+    """The servers of one cluster. `addresses` overrides the routes' addresses by index.
+
+    `probe_seconds` is the duration of the latest successful probe.
+    """
 
     def __init__(
         self,
@@ -52,6 +56,7 @@ class Router:
         self.options = options
         self.certificate_expires_at = math.inf
         self.has_verified_server = False
+        self.probe_seconds = 0.0
         self._addresses = addresses or {}
 
     def get_address(self, index: int) -> ServerAddress:
@@ -68,11 +73,16 @@ class Router:
     def schedule_probes(
         self, first: int | None = None, *, last: int | None = None
     ) -> dict[int, float]:
-        """Return each server's start delay in seconds. Server `first` gets a head start."""
+        """Return each server's start delay in seconds. Server `first` gets a head start.
+
+        The delays stretch while probes are slow. Otherwise every search on a congested network
+        would start a handshake with every server.
+        """
+        factor = min(_MAX_DELAY_FACTOR, max(1.0, 2 * self.probe_seconds / _HEAD_START_SECONDS))
         indexes = sorted(self.shuffle_indexes(), key=lambda index: (index != first, index == last))
         head_start = 0.0 if first is None else _HEAD_START_SECONDS
         return {
-            index: 0.0 if index == first else head_start + rank * _STAGGER_SECONDS
+            index: 0.0 if index == first else factor * (head_start + rank * _STAGGER_SECONDS)
             for rank, index in enumerate(indexes)
         }
 
@@ -166,8 +176,10 @@ class _Race:
 
     async def _poll_health(self, connection: Connection) -> None:
         for delay in generate_backoff_delays():
+            started_at = time.monotonic()
             try:
                 if (health := await _request_health(connection)).available:
+                    self._router.probe_seconds = time.monotonic() - started_at
                     return
                 if not self._requires_majority:
                     await asyncio.sleep(_UNAVAILABLE_PENALTY_SECONDS)
