@@ -55,7 +55,8 @@ a paused member never answers at all (prototype). Options:
 Resending is safe because records never repeat. Its price: a result other than `new` does not prove
 that the register never held `new`. The simulation applies swaps twice for that reason.
 
-The member that answered is preferred for 5 s, and then the local one is tried again.
+The member that answered is preferred for 5 s, and then the local one is tried again. The interval
+is now twice the median of the last 9 swaps, within 100 to 400 ms: see [scale.md](scale.md).
 
 Heartbeat and election timeout of 50 and 500 ms stopped writes for at most 860 ms, and 30 and 300 ms
 for at most 681 ms (prototype). 40 and 400 ms leave more of the 2 s to the rest of the failover.

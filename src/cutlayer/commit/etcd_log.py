@@ -5,7 +5,9 @@ import base64
 import contextlib
 import itertools
 import ssl
+import statistics
 import time
+from collections import deque
 from collections.abc import Mapping, Sequence
 
 import msgspec
@@ -19,7 +21,9 @@ from cutlayer.protocol.records import ServerAddress
 FORMAT_VERSION = 1
 RECORD_KEY = b"cutlayer/record"
 SWAP_TIMEOUT_SECONDS = 1.5
-_RESEND_INTERVAL_SECONDS = 0.1
+_MIN_RESEND_SECONDS = 0.1
+_MAX_RESEND_SECONDS = 0.4
+_DURATION_COUNT = 9
 _LOCAL_RETRY_INTERVAL_SECONDS = 5.0
 
 
@@ -44,6 +48,7 @@ class EtcdLog:
         self._initial = initial
         self._preferred_index = own_index
         self._preference_expires_at = 0.0
+        self._durations = deque([0.0] * _DURATION_COUNT, maxlen=_DURATION_COUNT)
         others = [index for index in range(len(servers)) if index != own_index]
         self._rotation = itertools.cycle([*others, own_index])
 
@@ -64,13 +69,16 @@ class EtcdLog:
             attempts[asyncio.create_task(self._send_transaction(index, request))] = index
 
         start_attempt(first_index)
-        resend_at = started_at + _RESEND_INTERVAL_SECONDS
+        # On a congested network every swap is slow, and resends would only add connections.
+        typical_seconds = statistics.median(self._durations)
+        interval = min(_MAX_RESEND_SECONDS, max(_MIN_RESEND_SECONDS, 2 * typical_seconds))
+        resend_at = started_at + interval
         # A refusal is passed on to the next member at once, but once per member and interval.
         failover_count = 0
         try:
             while (now := time.monotonic()) < started_at + SWAP_TIMEOUT_SECONDS:
                 if now >= resend_at:
-                    resend_at, failover_count = now + _RESEND_INTERVAL_SECONDS, 0
+                    resend_at, failover_count = now + interval, 0
                     for index in {first_index, next(self._rotation)}:
                         start_attempt(index)
                 if not attempts:
@@ -92,6 +100,7 @@ class EtcdLog:
                     if index != first_index:
                         self._preferred_index = index
                         self._preference_expires_at = now + _LOCAL_RETRY_INTERVAL_SECONDS
+                    self._durations.append(time.monotonic() - started_at)
                     return record
         finally:
             cancel_calls(attempts)
