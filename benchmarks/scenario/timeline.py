@@ -6,7 +6,7 @@ from typing import Literal, NamedTuple
 
 import msgspec
 
-FULL_DURATION_SECONDS = 720.0
+FULL_DURATION_SECONDS = 840.0
 MIN_CLIENT_COUNT = 10
 
 Group = Literal["region", "slow", "delayed", "lossy", "steady", "leaver", "absent", "joiner"]
@@ -45,9 +45,9 @@ EVENTS = {
     "all_train": (520, "clients: all train, unpaced"),
     "majority_loss": (640, "FAULT: power off the smallest majority"),
     "majority_return": (655, "FAULT: restart those servers"),
-    "end": (720, "clients: finish the current step; the joiners evaluate"),
-    "deadline": (750, "clients: abandon any unfinished call"),
-    "final_ledger": (755, "monitor: read the final ledger"),
+    "end": (840, "clients: finish the current step; the joiners evaluate"),
+    "deadline": (870, "clients: abandon any unfinished call"),
+    "final_ledger": (875, "monitor: read the final ledger"),
 }
 
 

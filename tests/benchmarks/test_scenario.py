@@ -54,7 +54,7 @@ def test_every_group_has_members_and_client_count_clients_remain(client_count):
 
 
 def test_full_size_offers_the_peak_rate_from_400_clients():
-    timeline = Timeline(1000, 720, 20_000, 0)
+    timeline = Timeline(1000, 840, 20_000, 0)
     members = timeline.list_members("region", "slow", "delayed", "lossy", "steady")
     assert len(members) == 400
     assert sum(member.rate for member in members) == pytest.approx(20_000, rel=0.01)

@@ -25,6 +25,14 @@ def test_first_server_follows_the_route_weights():
     assert counts[2] / 8000 == pytest.approx(0.75, abs=0.04)
 
 
+@pytest.mark.parametrize(("probe_seconds", "factor"), [(0.1, 1), (0.45, 3), (8, 5)])
+def test_probe_delays_stretch_after_a_slow_probe(probe_seconds, factor):
+    router = Router([Route(ServerAddress("host", 1), 1)] * 3, LinkOptions(False))
+    router.probe_seconds = probe_seconds
+    delays = sorted(router.schedule_probes(0).values())
+    assert delays == pytest.approx([0, factor * 0.36, factor * 0.42])
+
+
 def test_backoff_is_jittered_and_capped():
     delays = list(itertools.islice(generate_backoff_delays(), 50))
     assert delays[0] <= 0.05 and max(delays) <= 1 and len(set(delays)) == 50
