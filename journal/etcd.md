@@ -100,10 +100,24 @@ the fsync.
 
 ## Versions
 
-Only 3.4.23 was available to run. The flags, the gateway's field names, the handling of peer URLs, the
-WAL's frame format and the error texts that the supervisor matches were checked against the source of
-3.6.14; the flags and error texts against 3.5.33 too. 3.7 removes
-`--experimental-peer-skip-client-san-verification`.
+At first only 3.4.23 was run. conda-forge stops at 3.4.16. 3.5.16 and 3.5.30 are Debian's packages.
+3.6.14 and 3.7.1 were built from their tags with Debian's Go libraries, so their dependencies are not
+those of the official binaries (bbolt 1.4.3, for example), and 3.6.14 lacks the request logging of its
+gRPC proxy, which we do not use.
+
+On each, the same 66 tests passed: `test_etcd_member`, `test_disk_identity`, `test_disk_loss`,
+`test_commit_logs`, `operations/test_servers` and `bench/test_faults`. They cover what `etcd_wal.py`
+assumes, and the WAL's frame format is the same in the source of 3.4.23 and 3.7.1. The three error
+texts that prove lost state are still in the source of 3.6.14 and 3.7.1. A rolling upgrade of three
+servers through 3.4.23, 3.5.30, 3.6.14 and 3.7.1, with steps between all restarts, discarded no member.
+
+One flag differs: `--experimental-peer-skip-client-san-verification` lost its prefix.
+
+| Option | Verdict |
+|---|---|
+| Drop the flag | Breaks servers behind NAT. |
+| Set both names as `ETCD_*` variables, since unknown ones only warn | By its source, 3.6 refuses both together. |
+| **Choose the name from `etcd --version`** | Chosen. It also lets the server refuse the releases that etcd's changelog advises against, such as conda-forge's. |
 
 ## Mistakes
 

@@ -81,3 +81,15 @@ both endpoints in run 2, and `promtool` accepts the metrics and the alert rules.
 The tests fail without the drain, without the guard on `restore`, without the guard on `suspend`,
 and with a constant offset for a recovery. The replacement test passed without the address check in
 the hello, since clients ride out the disturbance; `test_peers_ignore_a_replaced_machine` was added.
+
+## Following the deployment steps
+
+The steps of `docs/operations.md` were run on a minimal Debian 12 root, with one copy and one network
+namespace for each of six servers, the operator and a clinic, and with the port table as each server's
+firewall. They covered the first start, a clinic's training, two servers down, a replacement, a backup,
+a restore and a recovery. Two things stood in: `cp` for `scp`, and for systemd, which did not run as
+PID 1, each unit's `ExecStart` as its user on a read-only root. So the units themselves have still only
+passed `systemd-analyze verify`.
+
+`python3 -m venv` failed, because `python3-venv` was not in the package list. The clinic's steps were
+too vague to paste: they named neither the program's path nor the state directory's owner.
