@@ -16,6 +16,7 @@ MAX_HISTORY_LENGTH = 64
 DELTAS_PER_SNAPSHOT = 100
 FETCH_DELAY_SECONDS = 0.25
 FETCH_RETRY_SECONDS = 0.5
+MAX_APPLY_WAIT_SECONDS = 1.0
 
 
 class Chain:
@@ -174,7 +175,7 @@ class Chain:
         while candidate := self._candidates.get(
             self._committed_digests.get(self.version.number + 1, b"")
         ):
-            if candidate.digest in self._applying:
+            if candidate.digest in self._applying and self.lag_seconds < MAX_APPLY_WAIT_SECONDS:
                 break
             self._write(candidate)
             self._has_gap_on_disk |= candidate.digest not in self._written
