@@ -70,9 +70,8 @@ it stays within 1% of the float64 iteration, down to rank 1.
 For the three matrices alone (Zen 5): MKL 3.8 ms, oneDNN 3.1, OpenBLAS 2.6, and an exact
 eigendecomposition 3.8.
 
-Large tails remain slow. For the ResNet-18 example (8.4 million parameters, a 17 MB update), one call
-on a busy Zen 5 core took 0.76 s for `compute_update` and 0.05 s for `apply_update`. Sharding the
-matrices over the nodes would divide the first; it has not been tried.
+For the ResNet-18 example (8.4 million parameters, a 17 MB update), one call on a busy Zen 5 core
+then took 0.76 s for `compute_update` and 0.05 s for `apply_update`. merge-path.md has what followed.
 
 ## Mixed batch sizes
 
