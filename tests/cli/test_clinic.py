@@ -133,6 +133,8 @@ def test_killed_training_resumes_and_leaves_a_model_to_keep(tmp_path, dataset):
     run("finetune", *state, *dataset, "--tail-weights", tmp_path / "tail", "--output", model)
     assert CheckpointStore(state_directory).read_checkpoint() == checkpoint
     assert run_json("evaluate", *state, *dataset, "--model", model) == evaluation
+    mistake = ["evaluate", *state, *dataset, "--model", tmp_path / "tail"]
+    assert "cutlayer finetune" in run(*mistake, exit_code=1).stderr
     shutil.rmtree(state_directory)
     run("predict", "--model", model, *dataset[:2], "--output", tmp_path / "offline.csv")
     assert read_predictions(tmp_path / "offline.csv") == expected

@@ -91,3 +91,13 @@ def test_own_head_has_a_private_seed_and_must_fit_the_task(tmp_path):
     assert not torch.equal(*weights)
     with pytest.raises(ConfigurationError, match=r"\(64, 8, 8\).*\(64, 16, 16\)"):
         build_head(describe_task(ClinicSettings(image_size=32)), function)
+
+
+@pytest.mark.parametrize(
+    ("suffix", "message"),
+    [("", "FILE.py:FUNCTION"), (":Linear", "failed: TypeError"), (":ReLU", "no trainable")],
+)
+def test_unusable_own_head_is_a_configuration_error(tmp_path, suffix, message):
+    (tmp_path / "unusable_heads.py").write_text("from torch.nn import Linear, ReLU")
+    with pytest.raises(ConfigurationError, match=message):
+        build_head(describe_task(), f"{tmp_path / 'unusable_heads.py'}{suffix}")

@@ -27,6 +27,8 @@ def build_head(description: TaskDescription, own_function: str | None = None) ->
     with torch.random.fork_rng(devices=[]):
         torch.default_generator.manual_seed(secrets.randbits(63))
         head = _build_module("head", description.clinic.head, _BUILT_IN_HEADS, own_function)
+        if not any(parameter.requires_grad for parameter in head.parameters()):
+            raise ConfigurationError(f"--head {own_function} has no trainable parameter")
         input_shape = (1, description.clinic.image_size, description.clinic.image_size)
         try:
             with torch.no_grad():
@@ -72,10 +74,15 @@ def _build_module(
             )
         return built_ins[name]()
     source, _, function_name = own_function.rpartition(":")
+    if not (source and function_name.isidentifier()):
+        raise ConfigurationError(f"--{role} is {own_function!r}; expected FILE.py:FUNCTION")
     path = Path(source)
     reference = f"{path.name.removesuffix('.py')}:{function_name}"
     build_module = import_function(f"--{role}", reference, path.parent)
-    module = build_module()
+    try:
+        module = build_module()
+    except Exception as error:
+        raise ConfigurationError(f"--{role} {own_function} failed: {error!r}") from error
     if not isinstance(module, nn.Module):
         raise ConfigurationError(
             f"--{role} {own_function} returned {type(module).__name__}, not a torch.nn.Module"

@@ -16,7 +16,7 @@ from cutlayer.client.head_rules import create_head_optimizer, step_head_optimize
 from cutlayer.client.models import build_head, build_tail, load_weights
 from cutlayer.client.task_description import TaskDescription
 from cutlayer.client.tensor_file import read_tensor_file, write_tensor_file
-from cutlayer.protocol.errors import ConfigurationError
+from cutlayer.protocol.errors import ConfigurationError, FormatVersionError
 from cutlayer.tail.losses import CrossEntropyLoss, MultilabelLoss
 
 _logger = logging.getLogger(__name__)
@@ -43,7 +43,11 @@ class OfflineModel:
         cls, path: Path, head_function: str | None = None, tail_function: str | None = None
     ) -> "OfflineModel":
         """Read a model file. It holds no code: name the functions of models not built in."""
-        header, sections = read_tensor_file(path, ModelHeader)
+        try:
+            header, sections = read_tensor_file(path, ModelHeader)
+        except FormatVersionError as error:
+            hint = "a model file is the --output of `cutlayer finetune`, not an exported tail"
+            raise FormatVersionError(f"{error}; {hint}") from error
         head = build_head(header.description, head_function)
         tail = build_tail(header.description, tail_function)
         load_weights(head, sections.get("head", {}), "head", path)
