@@ -28,6 +28,7 @@ from cutlayer.tail.replica import Replica
 FLOPS_PER_SAMPLE = 6 * (64 * 64 * 9 * 64 + 128 * 64 * 9 * 16 + 2048 * 64 + 64 * 10)
 # Several inputs, so that none is still in the L2 cache when its turn comes.
 INPUT_COUNT = 7
+POOLED_BATCH_COUNT = 4
 
 
 def create_pass(tail: nn.Module, row_count: int, bfloat16: bool = False) -> Callable[[], object]:
@@ -45,13 +46,40 @@ def create_pass(tail: nn.Module, row_count: int, bfloat16: bool = False) -> Call
     return run_pass
 
 
+def create_pooled_passes(row_count: int) -> dict[str, Callable[[], object]]:
+    """Return ways to get the gradients of POOLED_BATCH_COUNT batches that total `row_count` rows.
+
+    Clipping needs each batch's own weight gradient, which the plain pass over all rows lacks.
+    """
+    tail, shape = build_tail(), (POOLED_BATCH_COUNT, row_count // POOLED_BATCH_COUNT)
+    activations = torch.rand(*shape, *ACTIVATION_SHAPE, requires_grad=True)
+    labels, parameters = torch.randint(CLASS_COUNT, shape), dict(tail.named_parameters())
+    run_small_pass = create_pass(tail, shape[1])
+
+    def compute_loss(weights: dict, rows: torch.Tensor, row_labels: torch.Tensor) -> torch.Tensor:
+        return functional.cross_entropy(torch.func.functional_call(tail, weights, rows), row_labels)
+
+    def run_shared_forward() -> None:
+        outputs = tail(activations.flatten(0, 1)).unflatten(0, shape)
+        for loss in map(functional.cross_entropy, outputs, labels):
+            torch.autograd.grad(loss, [activations, *parameters.values()], retain_graph=True)
+
+    differentiate_each = torch.vmap(torch.func.grad(compute_loss, (0, 1)), (None, 0, 0))
+    weights = {name: parameter.detach() for name, parameter in parameters.items()}
+    return {
+        "batches in turn": lambda: [run_small_pass() for _ in range(POOLED_BATCH_COUNT)],
+        "batches by vmap": partial(differentiate_each, weights, activations.detach(), labels),
+        "batches, one forward": run_shared_forward,
+    }
+
+
 def create_server_stages(row_count: int) -> dict[str, Callable[[], object]]:
     task = load_task()
     replica = Replica(task, REFERENCE_TASK_FILE.parent)
     rule = create_merge_rule(task, replica.layout)
     state = rule.create_state(replica.layout.flatten_state(build_tail().state_dict()))
     activations = torch.rand(row_count, *ACTIVATION_SHAPE)
-    body = encode_batch(activations, torch.randint(CLASS_COUNT, (row_count,)), "float32")
+    body = bytearray(encode_batch(activations, torch.randint(CLASS_COUNT, (row_count,)), "float32"))
     decode = partial(decode_batch, body, task.task, labeled=True)
     slot = np.empty(replica.layout.slot_size, np.float32)
     train = partial(replica.train, decode(), (), slot)
@@ -86,7 +114,7 @@ def main(row_count: int, round_count: int, with_compile: bool) -> None:
     }
     if with_compile:
         variants["torch.compile"] = create_pass(torch.compile(build_tail()), row_count)
-    variants |= create_server_stages(row_count)
+    variants |= create_pooled_passes(row_count) | create_server_stages(row_count)
     durations: dict[str, list[float]] = {name: [] for name in variants}
     for _, (name, function) in itertools.product(range(round_count), variants.items()):
         function()
