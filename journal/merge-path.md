@@ -151,6 +151,24 @@ Not built. It would divide the merge's 210 ms and the 68 MB that the coordinator
 round cannot be shorter than 0.51 s under the default bound on disk writes (32 MiB/s, 2.9 TB a day),
 and it is now about 0.6 s. Every round would also need all shard owners, instead of a majority.
 
+## Hub against relay on separate servers
+
+9 servers of 8 cores and 400 clients, on VMs about 20% slower than those of the first attempt.
+
+| Reference tail, replay on, alternated | Unpaced samples/s | p99 ms at 32,000 |
+|---|---|---|
+| Hub | 36,012; 36,916; 36,278 | 531; 472; 425 |
+| Relay | 38,038; 34,571; 30,851 | 445; 472; 546 |
+
+The relay gains nothing for a delta of 509 kB, and varies more. It would save about 9 ms of sending,
+and adds a one-way trip of about 10. Deltas below 2 MiB therefore stay with the hub; the crossover
+itself was not measured.
+
+| ResNet-18, replay off, two intervals of one run | Unpaced samples/s | p99 s |
+|---|---|---|
+| Hub, at `5eb7dee`, before the wait for contributions | 4,165; 3,954 | 5.0; 5.5 |
+| Relay, the same commit | 4,102; 4,076 | 5.6; 5.3 |
+
 ## A merge thread that hangs
 
 Heartbeats come from the event loop, so a coordinator whose merge thread hung was never replaced. A
