@@ -49,7 +49,8 @@ to the old one.
 
 ## The head
 
-The head and its optimizer are saved every 2 seconds and on any exit that Python sees. The updates lost
+The head and its optimizer are saved every 2 seconds, but at most 1 MiB a second on average, and on any
+exit that Python sees, SIGTERM included. The updates lost
 in a kill could be recovered by resending their steps as duplicates. That was not built: the recomputed
 gradients differ, so the last step's payload would conflict, and 2 seconds of updates are not worth a
 second path. `train` warns when the checkpoint is behind the ledger.
