@@ -3,16 +3,17 @@
 from dataclasses import dataclass, field
 
 from cutlayer.commit.actions import WriteDelta
-from cutlayer.commit.version import Version
+from cutlayer.commit.version import Tip, Version
 
 
 @dataclass
 class Files:
     snapshot: Version | None = None
     deltas: dict = field(default_factory=dict)
+    tip: Tip | None = None
 
     def copy(self):
-        return Files(self.snapshot, dict(self.deltas))
+        return Files(self.snapshot, dict(self.deltas), self.tip)
 
     def holds(self, version):
         """Return whether these files alone are enough to rebuild `version`."""
@@ -25,7 +26,7 @@ class Files:
 
 class Disk:
     def __init__(self):
-        self.replace_files(Files())
+        self.replace_files(Files(tip=Tip(0, b"first")))
 
     def replace_files(self, files):
         self.visible, self.durable = files.copy(), files.copy()
@@ -33,8 +34,10 @@ class Disk:
     def lose_power(self):
         self.visible = self.durable.copy()
 
-    def write(self, write, *, is_synced=True):
-        """With `is_synced` false, the process dies between the rename and the directory sync."""
+    def write(self, write, *, is_synced=True, has_tip=True):
+        """With `is_synced` false, the process dies between a rename and the directory sync."""
+        if has_tip:
+            self.visible.tip = write.tip
         if isinstance(write, WriteDelta):
             self.visible.deltas[write.candidate.digest] = write.candidate
         else:

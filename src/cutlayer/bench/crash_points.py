@@ -25,11 +25,10 @@ COORDINATOR_POINTS = (
     "after-RunMerge",
     "before-Proposal",
     "on-Synced",
-    "before-Swap",
-    "after-Swap",
-    "before-Committed",
+    "before-Synced",
+    "before-Publish",
 )
-FOLLOWER_POINTS = ("before-Contribution", "on-Proposal", "before-Synced", "on-Committed")
+FOLLOWER_POINTS = ("before-Contribution", "on-Proposal", "before-Synced", "on-Synced")
 NODE_POINTS = (
     "before-WriteDelta",
     "before-rename",
