@@ -19,25 +19,23 @@ def create_candidates(count):
 
 
 def test_a_long_run_of_stored_deltas_is_loaded_up_to_the_last_proven_one():
-    chain = Chain(Context(0, 3, None, None, 1e9), FIRST, create_candidates(500), None)
+    chain = Chain(Context(0, 3, None, None, 1e9), FIRST, create_candidates(500))
     assert chain.version.number == 499
 
 
 def test_a_proposal_is_acknowledged_only_after_both_its_fsync_and_its_verification():
     context = Context(1, 3, None, None, 1e9)
-    chain = Chain(context, FIRST, [], None)
-    record = CommitRecord(1, 0, FIRST.digest, 0, open_epoch=1)
-    chain.learn_record(record)
-    chain.allow_writes()
+    chain = Chain(context, FIRST, [])
+    chain.learn_record(CommitRecord(1, 0, FIRST.digest, 0))
     snapshot = context.actions.pop()
     assert isinstance(snapshot, WriteSnapshot)
     chain.finish_write(snapshot)
     (candidate,) = create_candidates(1)
-    chain.accept_proposal(record, candidate)
+    chain.accept_proposal(0, candidate)
     write, apply = context.actions
     assert (type(write), type(apply)) == (WriteDelta, ApplyDelta)
     context.actions.clear()
     chain.finish_write(write)
     assert context.actions == []
     chain.finish_apply(apply.compute())
-    assert context.actions == [Send((0, 2), Synced(record, 1, candidate.digest))]
+    assert context.actions == [Send((0,), Synced(candidate.digest))]

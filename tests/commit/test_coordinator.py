@@ -11,8 +11,8 @@ from cutlayer.commit.version import create_first_version
 def commit_first_round(merge_seconds):
     """Return the coordinator and its context, once nodes 1 and 2 have each had a merge."""
     context = Context(0, 5, None, None, float("inf"))
-    chain = Chain(context, create_first_version("cluster", {}, ()), [], None)
-    chain.record = CommitRecord(1, 0, chain.version.digest, 0, open_epoch=1)
+    chain = Chain(context, create_first_version("cluster", {}, ()), [])
+    chain.record = CommitRecord(1, 0, chain.version.digest, 0)
     coordinator = Coordinator(context, chain, 1)
     for node in (1, 2):
         coordinator.accept_contribution(node, Contribution(1, 1, (), (), b"", 0))
@@ -20,7 +20,7 @@ def commit_first_round(merge_seconds):
     merge = context.actions.pop()
     context.now += merge_seconds
     merge.on_result(result := merge.compute())
-    chain.learn_version(1, result[0].digest)
+    chain.learn_record(CommitRecord(1, 1, result[0].digest, 0))
     coordinator.advance()
     return coordinator, context
 

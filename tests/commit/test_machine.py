@@ -9,7 +9,7 @@ from cutlayer.commit.version import create_first_version
 def start_single_node():
     version = create_first_version("cluster", {}, ())
     context = Context(0, 1, None, None, 1e9)
-    machine = CommitMachine(context, CommitRecord(0, 0, version.digest, -1), version, [], None, 0)
+    machine = CommitMachine(context, CommitRecord(0, 0, version.digest, -1), version, [], 0)
     for _ in range(10):
         machine.tick()
         for action in machine.take_actions():

@@ -1,6 +1,3 @@
-import shutil
-import time
-
 import pytest
 
 from cutlayer.commit import store
@@ -8,12 +5,10 @@ from cutlayer.commit.actions import WriteDelta, WriteSnapshot
 from cutlayer.commit.messages import Contribution
 from cutlayer.commit.registry import RevokeInvitations
 from cutlayer.commit.round import merge_round
-from cutlayer.commit.version import Tip, create_first_version
+from cutlayer.commit.version import create_first_version
 from cutlayer.protocol.errors import FormatVersionError
-from cutlayer.server.disk_identity import get_file_identity
 
 FIRST = create_first_version("cluster", {"weights": b"\1" * 64}, ())
-FIRST_TIP = Tip(0, FIRST.digest)
 
 
 def create_candidate(epoch):
@@ -26,7 +21,7 @@ def test_a_snapshot_deletes_only_the_deltas_that_are_not_kept(tmp_path):
     versions = store.VersionStore(tmp_path)
     versions.write(WriteDelta(kept))
     versions.write(WriteDelta(ruled_out))
-    versions.write(WriteSnapshot(FIRST, frozenset([kept.digest]), FIRST_TIP))
+    versions.write(WriteSnapshot(FIRST, frozenset([kept.digest])))
     assert store.VersionStore(tmp_path).load() == (FIRST, [kept])
 
 
@@ -37,34 +32,16 @@ def test_a_snapshot_deletes_only_the_deltas_that_are_not_kept(tmp_path):
 )
 def test_damaged_files_are_skipped(tmp_path, damage):
     versions = store.VersionStore(tmp_path)
-    versions.write(WriteSnapshot(FIRST, frozenset(), FIRST_TIP))
+    versions.write(WriteSnapshot(FIRST, frozenset()))
     versions.write(WriteDelta(create_candidate(1)))
     for path in tmp_path.iterdir():
         path.write_bytes(damage(path.read_bytes()))
     assert versions.load() == (None, [])
 
 
-def test_the_tip_names_the_last_write_unless_it_is_a_copy(tmp_path):
-    write = WriteDelta(create_candidate(1))
-    versions = store.VersionStore(tmp_path / "original", get_file_identity)
-    assert versions.load_tip() is None
-    versions.write(WriteSnapshot(FIRST, frozenset(), FIRST_TIP))
-    versions.write(write)
-    assert versions.load_tip() == write.tip
-
-    time.sleep(0.02)  # Creation times have the resolution of a kernel tick.
-    shutil.copytree(tmp_path / "original", tmp_path / "copy")
-    copy = store.VersionStore(tmp_path / "copy", get_file_identity)
-    assert copy.load_tip() is None
-    copy.write_tip(copy.load_tip(is_copy_trusted=True))
-    assert copy.load_tip() == write.tip
-    copy.remove_tip()
-    assert copy.load_tip(is_copy_trusted=True) is None
-
-
 def test_another_format_version_is_refused(tmp_path, monkeypatch):
     with monkeypatch.context() as patch:
         patch.setattr(store, "FORMAT_VERSION", 2)
-        store.VersionStore(tmp_path).write(WriteSnapshot(FIRST, frozenset(), FIRST_TIP))
+        store.VersionStore(tmp_path).write(WriteSnapshot(FIRST, frozenset()))
     with pytest.raises(FormatVersionError, match="format version 2"):
         store.VersionStore(tmp_path).load()

@@ -12,7 +12,7 @@ from cutlayer.bench.counting.tail import COUNTING_TASK_FILE
 from cutlayer.bench.monitor import export_counts
 from cutlayer.bench.ports import reserve_port_block
 from cutlayer.client.state import StateDirectory
-from cutlayer.commit.messages import Fetch
+from cutlayer.commit.messages import Synced
 from cutlayer.protocol.deployment import AdminDirectory, ServerDirectory
 from cutlayer.protocol.records import ServerAddress
 from cutlayer.server.initialize import create_cluster_directory
@@ -104,12 +104,12 @@ async def test_peers_ignore_a_replaced_machine(tmp_path):
             for index, servers in ((0, new_servers), (1, old_servers), (1, new_servers))
         ]
         received = []
-        receiver.on_message = lambda sender, message: received.append(message.target)
+        receiver.on_message = lambda sender, message: received.append(message.digest)
         async with asyncio.timeout(60), asyncio.TaskGroup() as tasks:
             running = [tasks.create_task(network.run("127.0.0.1")) for network in networks]
             while len(received) < 50:
-                old_machine.send([0], Fetch(0, b"old"))
-                new_machine.send([0], Fetch(0, b"new"))
+                old_machine.send([0], Synced(b"old"))
+                new_machine.send([0], Synced(b"new"))
                 await asyncio.sleep(0.01)
             for task in running:
                 task.cancel()

@@ -8,7 +8,7 @@ import pytest
 from cutlayer import Client
 from cutlayer.bench.cluster import LocalCluster, wait_until
 from cutlayer.commit.actions import Send
-from cutlayer.commit.messages import Fetch
+from cutlayer.commit.messages import Synced
 from cutlayer.server import commit_driver
 from cutlayer.server.commit_driver import CommitDriver
 
@@ -45,7 +45,7 @@ async def test_a_failed_action_ends_the_driver_though_its_caller_goes_on():
     await asyncio.sleep(0)
 
     peers.send.side_effect = OverflowError
-    machine.take_actions.return_value = [Send((1,), Fetch(0, b""))]
+    machine.take_actions.return_value = [Send((1,), Synced(b""))]
     with pytest.raises(OverflowError), driver.update():
         pass
     machine.take_actions.return_value = []

@@ -1,7 +1,5 @@
 """The safety checks. They see the register, every disk and every answer."""
 
-from collections import defaultdict
-
 from cutlayer.commit.actions import AllowRead, Publish
 from cutlayer.commit.ledger import EMPTY_ENTRY
 from cutlayer.commit.registry import Invite
@@ -23,16 +21,10 @@ def require(condition, check, detail):
 
 
 class Checker:
-    """A version is committed as soon as a majority has sent acknowledgements in its epoch, even
-    if no node ever receives them, or as soon as the register names it.
-    """
-
     def __init__(self, world):
         self.history = [world.first_version]
         self._world = world
         self._candidates = {}
-        self._acknowledgements = defaultdict(set)
-        self._last_acknowledged = {}
         self._merged_at = {}
         self._payloads = {}
         self._refused_ids = set()
@@ -40,35 +32,15 @@ class Checker:
     def add_candidate(self, candidate, version):
         self._candidates[candidate.digest] = (candidate, version)
 
-    def add_acknowledgement(self, node, synced):
-        self._last_acknowledged[node] = synced
-        if synced.record.epoch == self._candidates[synced.digest][0].delta.epoch:
-            nodes = self._acknowledgements[synced.digest]
-            nodes.add(node)
-            if len(nodes) > len(self._world.servers) // 2:
-                self._check_commit(synced.number, synced.digest)
-
     def check_swap(self, previous, record):
-        detail = f"{record} follows {previous}"
-        require(record.epoch >= previous.epoch, "monotonic", detail)
-        if record.open_epoch != previous.open_epoch:
-            is_complete = record.number >= self.history[-1].number
-            require(is_complete, "a new epoch includes every commit", detail)
-        self._check_commit(record.number, record.digest)
-
-    def _check_commit(self, number, digest):
         """P1, P2 and P9 at the instant of a commit."""
-        detail = f"version {number} is committed as {digest.hex()}"
-        if number < len(self.history):
-            require(self.history[number].digest == digest, "one digest per number", detail)
+        require(record.epoch >= previous.epoch, "monotonic", f"{record} follows {previous}")
+        if record.digest == previous.digest:
             return
         parent = self.history[-1]
-        candidate, version = self._candidates[digest]
-        is_child = candidate.delta.parent == parent.digest and number == len(self.history)
-        require(is_child, "one digest per number", detail)
-        record = self._world.log.record
-        is_in_time = candidate.delta.epoch == record.open_epoch or digest == record.digest
-        require(is_in_time, "a new epoch includes every commit", f"{detail} after {record}")
+        candidate, version = self._candidates[record.digest]
+        is_child = candidate.delta.parent == parent.digest and record.number == len(self.history)
+        require(is_child, "one digest per number", f"{record} follows {previous}")
         self.history.append(version)
         for client in CLIENT_NAMES:
             entry = version.ledger.get(client, EMPTY_ENTRY)
@@ -103,22 +75,6 @@ class Checker:
         if server.has_lost_disk and machine.election.is_voting:
             server.has_lost_disk = False
             self.check_durability()
-            self._check_last_acknowledgement(server)
-
-    def _check_last_acknowledgement(self, server):
-        """A node votes again only with what it acknowledged, unless that can no longer commit."""
-        synced = self._last_acknowledged.get(server.index)
-        if synced is None:
-            return
-        candidate, version = self._candidates[synced.digest]
-        files = server.disk.durable
-        is_held = (
-            files.holds(version) or (files.snapshot or self.history[0]).number >= synced.number
-        )
-        is_void = version not in self.history and (
-            candidate.delta.epoch < self._world.log.record.open_epoch
-        )
-        require(is_held or is_void, "a voter holds what it acknowledged", synced)
 
     def check_publication(self, process, version):
         """P4 and P9: a node shows committed versions only, whole and in order."""

@@ -3,17 +3,16 @@
 from dataclasses import dataclass, field
 
 from cutlayer.commit.actions import WriteDelta
-from cutlayer.commit.version import Tip, Version
+from cutlayer.commit.version import Version
 
 
 @dataclass
 class Files:
     snapshot: Version | None = None
     deltas: dict = field(default_factory=dict)
-    tip: Tip | None = None
 
     def copy(self):
-        return Files(self.snapshot, dict(self.deltas), self.tip)
+        return Files(self.snapshot, dict(self.deltas))
 
     def holds(self, version):
         """Return whether these files alone are enough to rebuild `version`."""
@@ -26,7 +25,7 @@ class Files:
 
 class Disk:
     def __init__(self):
-        self.replace_files(Files(tip=Tip(0, b"first")))
+        self.replace_files(Files())
 
     def replace_files(self, files):
         self.visible, self.durable = files.copy(), files.copy()
@@ -34,10 +33,8 @@ class Disk:
     def lose_power(self):
         self.visible = self.durable.copy()
 
-    def write(self, write, *, is_synced=True, has_tip=True):
-        """With `is_synced` false, the process dies between a rename and the directory sync."""
-        if has_tip:
-            self.visible.tip = write.tip
+    def write(self, write, *, is_synced=True):
+        """With `is_synced` false, the process dies between the rename and the directory sync."""
         if isinstance(write, WriteDelta):
             self.visible.deltas[write.candidate.digest] = write.candidate
         else:

@@ -1,7 +1,5 @@
 """Draws faults at random times, and directly after chosen actions of the state machines."""
 
-from dataclasses import replace
-
 from cutlayer.commit import actions, messages
 from tests.simulation.clients import send_admin_command
 from tests.simulation.disk import Files
@@ -33,15 +31,11 @@ class FaultInjector:
             self.retire,
             self.pause,
             self.lose_disk,
-            self.distrust_disk,
             self.isolate,
             self.cut_links,
             self.isolate_from_log,
             self.slow_down_disk,
             self.race_commit_with_disk_loss,
-            self.race_proposal_with_recovery,
-            self.depose_unnoticed,
-            self.lose_deltas_after_snapshot,
         ]
         self._faults = self._random.sample(faults, self._random.randint(1, len(faults)))
         self._mean_gap = self._random.choice((0.15, 0.4, 1.0))
@@ -54,8 +48,7 @@ class FaultInjector:
         world.schedule(self._random.expovariate(1 / self._mean_gap), self._inject)
         server = self._random.choice(world.servers)
         if self._random.random() < 0.3:
-            # The store rejects a copied tip, because that file has another creation time.
-            self._backups[server.index] = replace(server.disk.visible.copy(), tip=None)
+            self._backups[server.index] = server.disk.visible.copy()
             send_admin_command(world)
         fault = self._random.choice(self._faults)
         if self._random.random() < 0.5:
@@ -76,9 +69,8 @@ class FaultInjector:
 
         self._world.trigger = trigger
 
-    def _undo_later(self, callback, *arguments, seconds=None):
-        seconds = seconds or self._random.choice((0.05, 0.5, 1.0, 2.5))
-        duration = seconds * self._random.uniform(0.5, 1.5)
+    def _undo_later(self, callback, *arguments):
+        duration = self._random.choice((0.05, 0.5, 1.0, 2.5)) * self._random.uniform(0.5, 1.5)
         self._world.schedule(duration, self._call_during_faults, callback, arguments)
 
     def _call_during_faults(self, callback, arguments):
@@ -130,7 +122,9 @@ class FaultInjector:
 
     def lose_disk(self, server):
         """Wipe, restore or damage a disk, while only a minority has not recovered from that."""
-        if not self._may_lose_disk(server):
+        servers = self._world.servers
+        lost_count = sum(other.has_lost_disk or other is server for other in servers)
+        if lost_count > (len(servers) - 1) // 2:
             return
         self.crash(server)
         files = server.disk.visible
@@ -140,33 +134,9 @@ class FaultInjector:
             if self._random.random() < 0.7
         }
         damaged_files = Files(self._random.choice((None, files.snapshot)), intact_deltas)
-        damaged_files.tip = self._random.choice((None, files.tip, files.tip))
         replacements = (Files(), self._backups[server.index], damaged_files)
         server.disk.replace_files(self._random.choice(replacements))
         server.has_lost_disk = True
-
-    def lose_deltas_after_snapshot(self, _server):
-        """Delete the candidates that a snapshot has just kept, and nothing else."""
-
-        def lose_deltas(server, action):
-            if getattr(action, "kept_digests", None) and self._may_lose_disk(server):
-                self._world.trigger = None
-                self.crash(server)
-                server.disk.replace_files(replace(server.disk.visible, deltas={}))
-                server.has_lost_disk = True
-
-        self._world.trigger = lose_deltas
-
-    def distrust_disk(self, server):
-        """Tell a running node that its disk has a fault, as its etcd member may."""
-        if (process := server.process) and not process.is_paused and self._may_lose_disk(server):
-            process.machine.election.distrust_disk()
-            server.has_lost_disk = True
-
-    def _may_lose_disk(self, server):
-        servers = self._world.servers
-        lost_count = sum(other.has_lost_disk or other is server for other in servers)
-        return lost_count <= (len(servers) - 1) // 2
 
     def isolate(self, server):
         others = [other.index for other in self._world.servers if other is not server]
@@ -184,9 +154,9 @@ class FaultInjector:
         indexes = range(len(self._world.servers))
         self._cut({(a, b) for a in indexes for b in indexes if self._random.random() < 0.3})
 
-    def _cut(self, links, seconds=None):
+    def _cut(self, links):
         self._world.network.cut_links |= links
-        self._undo_later(self._world.network.cut_links.difference_update, links, seconds=seconds)
+        self._undo_later(self._world.network.cut_links.difference_update, links)
 
     def isolate_from_log(self, server):
         self._world.log.isolated_nodes.add(server.index)
@@ -210,33 +180,3 @@ class FaultInjector:
             self.lose_disk(server)
 
         self._set_trigger(messages.Synced, hold_swap_and_lose_disk)
-
-    def race_proposal_with_recovery(self, _server):
-        """Hold a proposal back until the next epoch opens. The promising nodes may restart."""
-        world = self._world
-        deposed = world.servers[world.log.record.coordinator]
-
-        def release_proposal(server, action):
-            is_swap = isinstance(action, actions.Swap)
-            if not (is_swap and action.new.open_epoch > action.expected.open_epoch):
-                return
-            world.trigger = None
-            self._cut(self._list_links(server))
-            for other in world.servers:
-                if other not in (server, deposed) and self._random.random() < 0.5:
-                    world.kill_server(other)
-                    world.start_server(other)
-            world.network.deliver_lost_proposals()
-
-        self._cut(self._list_links(deposed), 1.2)
-        world.trigger = release_proposal
-
-    def depose_unnoticed(self, _server):
-        """Pause the coordinator, and let it resume without hearing of its successor."""
-        coordinator = self._world.servers[self._world.log.record.coordinator]
-        self.pause(coordinator)
-        self._cut(self._list_links(coordinator), 3.0)
-
-    def _list_links(self, server):
-        links = {(server.index, other.index) for other in self._world.servers}
-        return links | {link[::-1] for link in links}

@@ -6,7 +6,6 @@ from cutlayer.commit import actions
 from cutlayer.commit.admission import Request
 from cutlayer.commit.ledger import Step
 from cutlayer.commit.machine import CommitMachine
-from cutlayer.commit.messages import Synced
 from cutlayer.protocol.records import Identity
 from tests.simulation.disk import Disk
 from tests.simulation.model import create_slot
@@ -55,17 +54,8 @@ class Process:
             world.initial_record,
             files.snapshot or world.first_version,
             sorted(files.deltas.values(), key=lambda candidate: candidate.delta.number),
-            files.tip,
             world.random.getrandbits(64),
         )
-        send = context.send
-
-        def observe_and_send(message, *recipients):
-            if isinstance(message, Synced):
-                world.checker.add_acknowledgement(self.index, message)
-            send(message, *recipients)
-
-        context.send = observe_and_send
         self._call_later(0, self._tick)
 
     def handle(self, callback, *arguments):
@@ -106,14 +96,14 @@ class Process:
     def kill(self):
         """A write in progress is lost, complete, or visible but not yet durable."""
         self.is_alive = False
-        if self._writes and (stage := self._world.random.randrange(4)):
-            self._server.disk.write(self._writes[0], is_synced=stage == 3, has_tip=stage > 1)
+        if self._writes and (stage := self._world.random.randrange(3)):
+            self._server.disk.write(self._writes[0], is_synced=stage == 2)
         for attempt in self.attempts.values():
             self._world.schedule(0.01, attempt.on_answer, attempt, None)
 
     def accept_attempt(self, attempt):
         self.attempts[attempt.request_id] = attempt
-        attempt.arrival_number = self._world.checker.history[-1].number
+        attempt.arrival_number = self._world.log.record.number
         if attempt.command:
             self.machine.add_command(attempt.request_id, attempt.command)
             return

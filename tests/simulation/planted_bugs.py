@@ -11,8 +11,6 @@ from cutlayer.commit.chain import Chain
 from cutlayer.commit.contributor import Contributor
 from cutlayer.commit.coordinator import Coordinator
 from cutlayer.commit.election import Election
-from cutlayer.commit.epoch_recovery import EpochRecovery
-from cutlayer.commit.read_barrier import ReadBarrier
 
 
 @dataclass(frozen=True)
@@ -43,11 +41,11 @@ PLANTED_BUGS = {
         "majority holds each version",
     ),
     "commit-with-a-minority": PlantedBug(
-        Chain,
-        "accept_synced",
+        Coordinator,
+        "advance",
         ">= self._context.majority",
         ">= self._context.majority - 1",
-        "acknowledged is committed",
+        "majority holds each version",
     ),
     "skip-the-ledger-check": PlantedBug(
         Coordinator,
@@ -62,114 +60,16 @@ PLANTED_BUGS = {
     "no-epoch-raise-after-disk-loss": PlantedBug(
         Election,
         "_start_voting",
-        "record.open_epoch > start.epoch",
-        "True",
+        "record.epoch > self._start_epoch",
+        "record.epoch >= max(1, self._start_epoch)",
         "majority holds each version",
-    ),
-    "vote-before-the-raised-epoch-opens": PlantedBug(
-        Election,
-        "_start_voting",
-        "record.open_epoch > start.epoch",
-        "record.epoch > start.epoch",
-        "a voter holds what it acknowledged",
     ),
     "vote-with-an-empty-disk": PlantedBug(
         Election,
         "_start_voting",
-        "self.is_voting = chain.is_durable",
-        "self.is_voting = True",
-        "a voter holds what it acknowledged",
-    ),
-    "trust-a-copied-disk": PlantedBug(
-        Chain,
-        "__init__",
-        "tip is not None and (",
-        "tip is None or (",
+        ">= self._start_number",
+        ">= -1",
         "majority holds each version",
-    ),
-    "trust-a-damaged-disk": PlantedBug(
-        Chain,
-        "__init__",
-        "tip.number <= self.version.number",
-        "True",
-        "a voter holds what it acknowledged",
-    ),
-    "snapshot-lowers-the-tip": PlantedBug(
-        Chain,
-        "_write_snapshot_if_due",
-        "not self.find_child(self._tip.digest)",
-        "True",
-        "a voter holds what it acknowledged",
-    ),
-    "acknowledge-after-a-promise": PlantedBug(
-        Chain,
-        "_acknowledge_proposal",
-        "proposal.record != self.record",
-        "False",
-        "a new epoch includes every commit",
-    ),
-    "forget-promises-at-a-restart": PlantedBug(
-        Election,
-        "_start_voting",
-        "self._swap(record)",
-        "self._start_record = record if chain.is_intact else self._swap(record)",
-        "a new epoch includes every commit",
-    ),
-    "count-a-promise-of-another-epoch": PlantedBug(
-        EpochRecovery,
-        "advance",
-        "heartbeat.record == chain.record",
-        "True",
-        "a new epoch includes every commit",
-    ),
-    "count-the-promise-of-a-lost-disk": PlantedBug(
-        EpochRecovery,
-        "advance",
-        "heartbeat.voting and ",
-        "",
-        "a new epoch includes every commit",
-    ),
-    "recover-from-a-minority": PlantedBug(
-        EpochRecovery,
-        "advance",
-        "len(promises) < context.majority",
-        "len(promises) < context.majority - 1",
-        "a new epoch includes every commit",
-    ),
-    "recover-without-the-accepted-candidate": PlantedBug(
-        EpochRecovery,
-        "advance",
-        "if not holders",
-        "if True",
-        "a new epoch includes every commit",
-    ),
-    "recover-without-copying-the-candidate": PlantedBug(
-        EpochRecovery,
-        "advance",
-        ") >= context.majority",
-        ") >= 0",
-        "majority holds each version",
-    ),
-    "drop-candidates-when-an-epoch-is-granted": PlantedBug(
-        Chain,
-        "_is_ruled_out",
-        "self.record.open_epoch",
-        "self.record.epoch",
-        "a new epoch includes every commit",
-    ),
-    "read-from-a-deposed-coordinator": PlantedBug(
-        ReadBarrier,
-        "advance",
-        "self._chain.swap(record, finish)",
-        "finish(record)",
-        "linearizable read",
-    ),
-    "read-without-the-latest-proposal": PlantedBug(
-        Coordinator,
-        "answer_read",
-        "if candidate else",
-        "if False else",
-        "linearizable read",
     ),
     "snapshot-deletes-candidates": PlantedBug(
         Chain,
@@ -181,7 +81,7 @@ PLANTED_BUGS = {
     "read-without-a-barrier": PlantedBug(
         Admission,
         "_decide",
-        "not self._barrier.has_passed(request.read)",
+        "request.read_number is None or version.number < request.read_number",
         "version.number < request.min_version",
         "linearizable read",
     ),

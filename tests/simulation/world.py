@@ -61,7 +61,7 @@ class World:
                 self._check_refusal()
             else:
                 self._check_liveness(healthy_processes)
-        self.statistics["commits"] = self.checker.history[-1].number
+        self.statistics["commits"] = self.log.record.number
         self.statistics["epochs"] = self.log.record.epoch
         self.statistics["steps"] = self.checker.history[-1].batch_count
         self.statistics["events"] = next(self._event_ids)
@@ -129,7 +129,7 @@ class World:
             link = (process.index, self.log.record.coordinator)
             machine = process.machine
             return bool({link, link[::-1]} & self.network.cut_links) or (
-                not machine.problem and machine.chain.version == self.checker.history[-1]
+                not machine.problem and machine.chain.version.digest == self.log.record.digest
             )
 
         has_recovered = self._run_until(has_trained, RECOVERY_TIMEOUT_SECONDS)
@@ -153,14 +153,15 @@ class World:
                 server.process.pause()
             else:
                 self.kill_server(server)
-        last_number = self.checker.history[-1].number + 1  # One version may be in flight.
+        last_number = self.log.record.number + 1  # One version may be in flight.
         self._run_until(lambda: False, 1.0)
         self.is_draining = True
         self._check_answers(
             ANSWER_TIMEOUT_SECONDS if are_disks_stuck else REFUSAL_TIMEOUT_SECONDS - 1
         )
-        number = self.checker.history[-1].number
-        require(number <= last_number, "no commit without a majority", f"version {number}")
+        require(
+            self.log.record.number <= last_number, "no commit without a majority", self.log.record
+        )
 
     def _check_answers(self, timeout):
         processes = [server.process for server in self.servers if server.process]

@@ -25,10 +25,11 @@ COORDINATOR_POINTS = (
     "after-RunMerge",
     "before-Proposal",
     "on-Synced",
-    "before-Synced",
-    "before-Publish",
+    "before-Swap",
+    "after-Swap",
+    "before-Committed",
 )
-FOLLOWER_POINTS = ("before-Contribution", "on-Proposal", "before-Synced", "on-Synced")
+FOLLOWER_POINTS = ("before-Contribution", "on-Proposal", "before-Synced", "on-Committed")
 NODE_POINTS = (
     "before-WriteDelta",
     "before-rename",

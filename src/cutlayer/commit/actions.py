@@ -5,7 +5,7 @@ from dataclasses import dataclass, field
 
 from cutlayer.commit.log import CommitRecord
 from cutlayer.commit.messages import Message
-from cutlayer.commit.version import Candidate, MergeRule, Tip, Version
+from cutlayer.commit.version import Candidate, MergeRule, Version
 from cutlayer.protocol.cache_records import CacheCommand, CacheEntry
 from cutlayer.protocol.errors import CutlayerError
 from cutlayer.protocol.records import ClientRecord
@@ -29,10 +29,6 @@ class WriteDelta:
 
     candidate: Candidate
 
-    @property
-    def tip(self) -> Tip:
-        return Tip(self.candidate.delta.number, self.candidate.digest)
-
 
 @dataclass(frozen=True)
 class WriteSnapshot:
@@ -40,7 +36,6 @@ class WriteSnapshot:
 
     version: Version
     kept_digests: frozenset[bytes]
-    tip: Tip
 
 
 @dataclass(frozen=True)

@@ -5,13 +5,14 @@ from dataclasses import dataclass
 from cutlayer.commit.actions import AllowRead, AllowTraining, Context, Refuse
 from cutlayer.commit.chain import Chain
 from cutlayer.commit.ledger import EMPTY_ENTRY, is_new_step, require_active_client
+from cutlayer.commit.log import CommitRecord
 from cutlayer.commit.messages import ClaimGrant, ClaimRecall, ClaimRelease, ClaimRequest
-from cutlayer.commit.read_barrier import Read, ReadBarrier
 from cutlayer.protocol.errors import CutlayerError, UnavailableError
 from cutlayer.protocol.records import Identity
 
 MAX_WAIT_SECONDS = 10.0
 CLAIM_RETRY_SECONDS = 0.25
+READ_RETRY_SECONDS = 0.02
 
 
 @dataclass
@@ -19,6 +20,7 @@ class Request:
     """A step, a prediction (`step_id` 0), or a bare read (`identity` None).
 
     `min_version` comes from a verified receipt, so that version is certainly committed.
+    `read_number` is the committed version at some instant after the request arrived.
     """
 
     request_id: int
@@ -27,7 +29,8 @@ class Request:
     digest: bytes = b""
     min_version: int = 0
     deadline: float = 0.0
-    read: Read | None = None
+    needs_read: bool = False
+    read_number: int | None = None
     claim_requested_at: float = -CLAIM_RETRY_SECONDS
 
 
@@ -37,8 +40,7 @@ class Admission:
     Every other answer, an error too, needs a linearizable read first: this node may be behind.
     """
 
-    def __init__(self, context: Context, chain: Chain, barrier: ReadBarrier) -> None:
-        self._barrier = barrier
+    def __init__(self, context: Context, chain: Chain) -> None:
         self._context = context
         self._chain = chain
         self._waiting: list[Request] = []
@@ -48,6 +50,7 @@ class Admission:
         self._claims: dict[str, int] = {}
         self._recalled: set[str] = set()
         self._session: tuple[int, int, int] | None = None
+        self._next_read_at: float | None = 0.0
 
     @property
     def has_work(self) -> bool:
@@ -138,8 +141,8 @@ class Admission:
                 return self._admit_step(request, client)
         except CutlayerError as error:
             answer = Refuse(request.request_id, error)
-        request.read = request.read or Read()
-        if not self._barrier.has_passed(request.read):
+        request.needs_read = True
+        if request.read_number is None or version.number < request.read_number:
             return False
         if version.number < request.min_version:
             self._chain.alarm = (
@@ -177,4 +180,20 @@ class Admission:
         return True
 
     def _start_read(self) -> None:
-        self._barrier.advance([request.read for request in self._waiting if request.read])
+        """One swap of the record for itself serves every request that is waiting for a read."""
+        if self._next_read_at is None or self._context.now < self._next_read_at:
+            return
+        readers = [
+            request
+            for request in self._waiting
+            if request.needs_read and request.read_number is None
+        ]
+
+        def finish(result: CommitRecord | None) -> None:
+            self._next_read_at = self._context.now + READ_RETRY_SECONDS * (result is None)
+            for request in readers:
+                request.read_number = None if result is None else result.number
+
+        if readers:
+            self._next_read_at = None
+            self._chain.swap(self._chain.record, finish)

@@ -1,13 +1,13 @@
 """A node's copy of the versions: it fsyncs candidates, applies commits and catches up."""
 
-from collections import defaultdict, deque
+from collections import deque
 from collections.abc import Callable, Iterable, Mapping
 from functools import partial
 
 from cutlayer.commit.actions import ApplyDelta, Context, Swap, Write, WriteDelta, WriteSnapshot
 from cutlayer.commit.log import CommitRecord
 from cutlayer.commit.messages import Fetch, Synced, Transfer
-from cutlayer.commit.version import Candidate, Delta, Tip, Version, apply_delta
+from cutlayer.commit.version import Candidate, Delta, Version, apply_delta
 
 MAX_PENDING_WRITES = 8
 MAX_CANDIDATES = 32
@@ -23,27 +23,16 @@ class Chain:
     """The latest committed version that this node has, and the candidates that may follow it.
 
     Invariants:
-    - A version is committed by a majority's acknowledgements in its open epoch, or by the swap
-      that opens an epoch at it. A delta that names a version as its parent proves it committed.
-    - A candidate is acknowledged only after it and all its ancestors are fsynced, and only in
-      the latest epoch that this node knows of.
-    - A written candidate is deleted only after a commit or an open epoch has ruled it out.
-
-    `is_intact` says that the files found at start-up hold all that this node ever acknowledged.
-    Nothing is written before `allow_writes`. The first snapshot after that sets `is_durable`.
+    - Only a commit record, or a delta that names it as its parent, proves a version committed.
+    - A candidate is acknowledged only after it and all its ancestors are fsynced.
+    - A written candidate is deleted only after a commit record has ruled it out.
     """
 
-    def __init__(
-        self, context: Context, version: Version, stored: Iterable[Candidate], tip: Tip | None
-    ) -> None:
+    def __init__(self, context: Context, version: Version, stored: Iterable[Candidate]) -> None:
         self.version = version
         self.record = CommitRecord(0, 0, b"", -1)
         self.alarm = ""
-        self.is_writable = False
-        self.is_durable = False
-        self._tip = tip
-        self._snapshot_write: WriteSnapshot | None = None
-        self._acknowledgements: dict[Synced, set[int]] = defaultdict(set)
+        self.synced_number = -1
         self._context = context
         self._candidates: dict[bytes, Candidate] = {}
         self._results: dict[bytes, Version] = {}
@@ -52,7 +41,7 @@ class Chain:
         self._history: deque[Candidate] = deque(maxlen=MAX_HISTORY_LENGTH)
         self._written: set[bytes] = set()
         self._synced: set[bytes] = set()
-        self._proposal: Synced | None = None
+        self._proposal: tuple[int, bytes] | None = None
         self._pending_write_count = 0
         # Files found at start-up may never have been fsynced, so they prove nothing.
         self._has_gap_on_disk = True
@@ -63,26 +52,10 @@ class Chain:
         for candidate in stored:
             self._add_candidate(candidate)
             self._advance()
-        self.is_intact = tip is not None and (
-            tip.number <= self.version.number or self.find_child(tip.digest) is not None
-        )
-
-    @property
-    def committed_number(self) -> int:
-        """The latest version that this node knows to be committed. It may lack that version."""
-        return max(self._committed_digests, default=self.version.number)
 
     @property
     def is_current(self) -> bool:
-        return not self._committed_digests
-
-    @property
-    def accepted_digest(self) -> bytes:
-        """The candidate that the last open epoch may have committed after `version`, or empty."""
-        for digest, candidate in self._candidates.items():
-            if candidate.delta.epoch == self.record.open_epoch and self.find_child(digest):
-                return digest
-        return b""
+        return self.version.digest == self.record.digest
 
     @property
     def lag_seconds(self) -> float:
@@ -94,62 +67,34 @@ class Chain:
         """Replace the known record with `new`. Passing the known record reads the register."""
         self._context.actions.append(Swap(self.record, new, self.version.number, on_result))
 
-    def find_child(self, digest: bytes) -> Candidate | None:
-        """Return the candidate with `digest` if its parent is `version`."""
-        candidate = self._candidates.get(digest)
-        return candidate if candidate and candidate.delta.parent == self.version.digest else None
-
-    def get_synced_nodes(self, candidate: Candidate) -> set[int]:
-        """Return the nodes that have acknowledged `candidate` under the current record."""
-        return self._acknowledgements[Synced(self.record, candidate.delta.number, candidate.digest)]
-
-    def allow_writes(self) -> None:
-        self.is_writable = True
+    def learn_record(self, record: CommitRecord) -> None:
+        if (record.epoch, record.number) <= (self.record.epoch, self.record.number):
+            return
+        self.record = record
+        self._learn_commit(record.number, record.digest)
         self._advance()
 
-    def distrust_disk(self) -> None:
-        self.is_intact = self.is_writable = self.is_durable = False
-        self._has_gap_on_disk = True
-        self._snapshot_write = None
-
-    def learn_record(self, record: CommitRecord) -> None:
-        if (record.epoch, record.open_epoch) > (self.record.epoch, self.record.open_epoch):
-            self.record = record
-            self._learn_commit(record.number, record.digest)
-            self._advance()
-
-    def learn_version(self, number: int, digest: bytes) -> None:
-        self._learn_commit(number, digest)
-        if number > self.version.number:
-            self._advance()
-
     def accept_proposal(
-        self, record: CommitRecord, candidate: Candidate, result: Version | None = None
+        self, sender: int, candidate: Candidate, result: Version | None = None
     ) -> None:
         """Fsync and acknowledge `candidate`. The coordinator passes the `result` that it has."""
-        self.learn_record(record)
         if self._is_ruled_out(candidate):
             return
         self._add_candidate(candidate)
         if result is not None:
             self._results[candidate.digest] = result
-        if self._proposal is None or record.epoch >= self._proposal.record.epoch:
-            self._proposal = Synced(record, candidate.delta.number, candidate.digest)
+        self._proposal = (sender, candidate.digest)
         self._advance()
-
-    def accept_synced(self, sender: int, synced: Synced) -> None:
-        if synced.number > self.version.number:
-            nodes = self._acknowledgements[synced]
-            nodes.add(sender)
-            if synced.record.is_open and len(nodes) >= self._context.majority:
-                self.learn_version(synced.number, synced.digest)
 
     def finish_write(self, write: Write) -> None:
         self._pending_write_count -= 1
         if isinstance(write, WriteDelta) and write.candidate.digest in self._candidates:
             self._synced.add(write.candidate.digest)
-        if write is self._snapshot_write:
-            self.is_durable, self._snapshot_write = True, None
+        if isinstance(write, WriteSnapshot):
+            number = write.version.number
+        else:
+            number = write.candidate.delta.number - (write.candidate.digest != self.version.digest)
+        self.synced_number = max(self.synced_number, number)
         self._advance()
 
     def finish_apply(self, result: Version) -> None:
@@ -199,7 +144,9 @@ class Chain:
             sources = sorted(
                 ahead or peer_numbers, key=lambda peer: peer == self.record.coordinator
             )
-            fetch = Fetch(self.version.number, self._committed_digests[self.committed_number])
+            fetch = Fetch(
+                self.version.number, self._committed_digests[max(self._committed_digests)]
+            )
             self._context.send(fetch, sources[self._fetch_count % len(sources)])
             self._fetch_count += 1
             self._fetch_at = now + FETCH_RETRY_SECONDS
@@ -222,7 +169,7 @@ class Chain:
             return True
         if number in self._committed_digests:
             return self._committed_digests[number] != candidate.digest
-        return candidate.delta.epoch < self.record.open_epoch and number > self.record.number
+        return candidate.delta.epoch < self.record.epoch and number > self.record.number
 
     def _advance(self) -> None:
         while candidate := self._candidates.get(
@@ -236,12 +183,14 @@ class Chain:
                 self._results.get(candidate.digest)
                 or apply_delta(self.version, candidate, self._context.merge_rule)
             )
+            if candidate.digest in self._synced:
+                self.synced_number = self.version.number
             self._history.append(candidate)
         while sum(len(candidate.encoded) for candidate in self._history) > MAX_HISTORY_BYTES:
             self._history.popleft()
         self._discard_candidates()
         if self.version.number >= self._lag_target[0]:
-            self._lag_target = (self.committed_number, self._context.now)
+            self._lag_target = (self.record.number, self._context.now)
         self._write_snapshot_if_due()
         self._acknowledge_proposal()
 
@@ -252,8 +201,6 @@ class Chain:
             for number, digest in self._committed_digests.items()
             if number > version.number
         }
-        for synced in [key for key in self._acknowledgements if key.number <= version.number]:
-            del self._acknowledgements[synced]
         self._fetch_at = None
         self._fetch_count = 0
 
@@ -262,7 +209,7 @@ class Chain:
             is_surplus = (
                 len(self._candidates) > MAX_CANDIDATES
                 and candidate.delta.number > self.version.number + 1
-                and candidate.delta.number < self.committed_number
+                and candidate.delta.number < self.record.number
             )
             if is_surplus or self._is_ruled_out(candidate):
                 del self._candidates[digest]
@@ -280,29 +227,23 @@ class Chain:
             self._written.add(candidate.digest)
             self._pending_write_count += 1
             self._deltas_until_snapshot -= 1
-            write = WriteDelta(candidate)
-            self._tip = write.tip
-            self._context.actions.append(write)
+            self._context.actions.append(WriteDelta(candidate))
 
     def _write_snapshot_if_due(self) -> None:
         is_due = self._has_gap_on_disk or self._deltas_until_snapshot <= 0
-        if is_due and not self._pending_write_count and self.is_writable and self.is_current:
-            if self._tip is None or not self.find_child(self._tip.digest):
-                self._tip = Tip(self.version.number, self.version.digest)
-            write = WriteSnapshot(self.version, frozenset(self._candidates), self._tip)
-            self._snapshot_write = write
-            self._context.actions.append(write)
+        if is_due and not self._pending_write_count and self.record.epoch and self.is_current:
+            self._context.actions.append(WriteSnapshot(self.version, frozenset(self._candidates)))
             self._pending_write_count += 1
             self._has_gap_on_disk = False
             # Nodes use different periods, so that a majority rarely writes snapshots at once.
             self._deltas_until_snapshot = DELTAS_PER_SNAPSHOT + self._context.index
 
     def _acknowledge_proposal(self) -> None:
-        proposal = self._proposal
-        if proposal is None or proposal.record != self.record:
+        if self._proposal is None:
             return
-        digest = proposal.digest
-        if (candidate := self.find_child(digest)) is None:
+        sender, digest = self._proposal
+        candidate = self._candidates.get(digest)
+        if candidate is None or candidate.delta.parent != self.version.digest:
             return
         self._write(candidate)
         if digest not in self._results:
@@ -311,6 +252,6 @@ class Chain:
                 self._applying.add(digest)
                 compute = partial(apply_delta, self.version, candidate, self._context.merge_rule)
                 self._context.actions.append(ApplyDelta(compute))
-        elif digest in self._synced and self.is_durable:
+        elif digest in self._synced:
             self._proposal = None
-            self._context.send(proposal, *range(self._context.server_count))
+            self._context.send(Synced(digest), sender)

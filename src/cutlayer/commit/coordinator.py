@@ -2,29 +2,32 @@
 
 from collections import defaultdict
 from collections.abc import Container
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from functools import partial
+
+from msgspec.structs import replace
 
 from cutlayer.commit.actions import Context, MergeResult, RunMerge
 from cutlayer.commit.chain import Chain
 from cutlayer.commit.claims import ClaimTable, Holder
 from cutlayer.commit.ledger import EMPTY_ENTRY
+from cutlayer.commit.log import CommitRecord
 from cutlayer.commit.messages import (
     ClaimRelease,
     ClaimRequest,
+    Committed,
     Contribution,
     Proposal,
-    ReadReply,
-    ReadRequest,
     Rejection,
 )
 from cutlayer.commit.round import merge_round
 from cutlayer.commit.version import Candidate, Cursor
 
 PROPOSAL_RETRY_SECONDS = 1.0
+SWAP_RETRY_SECONDS = 0.02
+MAX_SWAP_SECONDS = 1.5
 WRITE_BURST_SECONDS = 1.0
 GATHER_TO_MERGE_RATIO = 2.0
-GATHER_TO_COMMIT_RATIO = 0.25
 MAX_GATHER_SECONDS = 0.2
 
 
@@ -35,10 +38,13 @@ class _Round:
     started_at: float
     candidate: Candidate | None = None
     proposed_at: float = 0.0
+    synced_nodes: set[int] = field(default_factory=set)
+    first_swap_at: float | None = None
+    next_swap_at: float | None = 0.0
 
 
 class Coordinator:
-    """Lives as long as this node leads `epoch`, from the moment that the epoch is open."""
+    """Lives as long as this node leads `epoch`."""
 
     def __init__(self, context: Context, chain: Chain, epoch: int) -> None:
         self.epoch = epoch
@@ -50,8 +56,13 @@ class Coordinator:
         self._round: _Round | None = None
         self._next_merge_at = 0.0
         self._expected_nodes: set[int] = set()
-        self._previous_nodes: set[int] = set()
         self._gather_until = 0.0
+
+    @property
+    def is_stalled(self) -> bool:
+        """Whether the commit log has not answered for so long that another node should try."""
+        started_at = self._round.first_swap_at if self._round else None
+        return started_at is not None and self._context.now - started_at > MAX_SWAP_SECONDS
 
     @property
     def is_idle(self) -> bool:
@@ -83,11 +94,9 @@ class Coordinator:
         elif self._observe_incarnation(node, message.incarnation):
             self._claims.request(message.client, holder, live_nodes)
 
-    def answer_read(self, node: int, request: ReadRequest) -> None:
-        """A proposal counts, because the other nodes may see its majority before this one does."""
-        candidate = self._round.candidate if self._round else None
-        number = candidate.delta.number if candidate else self._chain.committed_number
-        self._context.send(ReadReply(request, self.epoch, number), node)
+    def accept_synced(self, node: int, digest: bytes) -> None:
+        if self._round and self._round.candidate and self._round.candidate.digest == digest:
+            self._round.synced_nodes.add(node)
 
     def start_round(self) -> None:
         """Merge the contributions that have arrived, if any. The coordinator must be idle."""
@@ -113,21 +122,16 @@ class Coordinator:
         if current is None or current.candidate is None:
             return
         if self._chain.version.digest == current.candidate.digest:
-            self._finish_round(current)
+            self._context.send(Committed(self._chain.record), *self._context.peers)
+            self._round = None
+        elif len(current.synced_nodes) >= self._context.majority:
+            if current.next_swap_at is not None and now >= current.next_swap_at:
+                self._commit(current, current.candidate)
         elif now - current.proposed_at > PROPOSAL_RETRY_SECONDS:
             self._propose(current, current.candidate)
 
-    def _finish_round(self, current: _Round) -> None:
-        """Expect the nodes of the last two rounds, which includes those that just missed one."""
-        now, nodes = self._context.now, {node for node, _ in current.contributions}
-        self._expected_nodes = (nodes | self._previous_nodes) - {self._context.index}
-        self._previous_nodes = nodes
-        gather_seconds = GATHER_TO_COMMIT_RATIO * (now - current.proposed_at)
-        self._gather_until = max(self._gather_until, now + min(gather_seconds, MAX_GATHER_SECONDS))
-        self._round = None
-
     def _get_claim_number(self, client: str) -> int:
-        return self._chain.committed_number + bool(self._round and client in self._round.clients)
+        return self._chain.record.number + bool(self._round and client in self._round.clients)
 
     def _observe_incarnation(self, node: int, incarnation: int) -> bool:
         """Void the node's older incarnations. Return False if `incarnation` is one of them."""
@@ -190,6 +194,7 @@ class Coordinator:
             return
         candidate, version = result
         current.candidate = candidate
+        self._expected_nodes = set(candidate.delta.cursors) - {self._context.index}
         gather_seconds = GATHER_TO_MERGE_RATIO * (self._context.now - current.started_at)
         self._gather_until = self._context.now + min(gather_seconds, MAX_GATHER_SECONDS)
         # A token bucket bounds the bytes written to each disk, whatever the tail's size.
@@ -198,11 +203,24 @@ class Coordinator:
             + len(candidate.encoded) / self._context.max_write_bytes_per_second
         )
         self._propose(current, candidate)
-        self._chain.accept_proposal(self._chain.record, candidate, version)
+        self._chain.accept_proposal(self._context.index, candidate, version)
 
     def _propose(self, current: _Round, candidate: Candidate) -> None:
         current.proposed_at = self._context.now
         cut_delay = max(0.0, self._next_merge_at - self._context.now) / 2
-        synced_nodes = self._chain.get_synced_nodes(candidate)
-        recipients = [peer for peer in self._context.peers if peer not in synced_nodes]
-        self._context.send(Proposal(self._chain.record, candidate.encoded, cut_delay), *recipients)
+        recipients = [peer for peer in self._context.peers if peer not in current.synced_nodes]
+        self._context.send(Proposal(candidate.encoded, cut_delay), *recipients)
+
+    def _commit(self, current: _Round, candidate: Candidate) -> None:
+        def finish(result: CommitRecord | None) -> None:
+            # The chain has learned any result. An unknown outcome is resolved by swapping again.
+            current.next_swap_at = self._context.now + SWAP_RETRY_SECONDS
+
+        if current.first_swap_at is None:
+            current.first_swap_at = self._context.now
+        current.next_swap_at = None
+        record = self._chain.record
+        assert record.epoch == self.epoch and record.digest == candidate.delta.parent
+        self._chain.swap(
+            replace(record, number=candidate.delta.number, digest=candidate.digest), finish
+        )

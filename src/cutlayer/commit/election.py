@@ -16,13 +16,12 @@ SWAP_RETRY_SECONDS = 0.02
 class Election:
     """Tracks the peers, and raises the epoch at start-up and when no coordinator is alive.
 
-    Promises are not on the disk, so a starting node reads the register before it votes. A node
-    whose disk is not intact may have lost candidates that it acknowledged. It votes only after a
-    later epoch has opened without it, and after it has fsynced that epoch's first version.
+    A starting node may have lost its disk, and with it candidates that it acknowledged. It votes
+    only after the epoch has risen, which voids those acknowledgements, and after it has fsynced the
+    version that the record then names.
     """
 
-    def __init__(self, context: Context, chain: Chain, nonce: int) -> None:
-        self._nonce = nonce
+    def __init__(self, context: Context, chain: Chain) -> None:
         self.heartbeats: dict[int, Heartbeat] = {}
         self.leading_epoch: int | None = None
         self.is_voting = False
@@ -31,8 +30,8 @@ class Election:
         self._context = context
         self._chain = chain
         self._heard_at: dict[int, float] = {}
-        self._start_record: CommitRecord | None = None
-        self._start_count = 0
+        self._start_epoch: int | None = None
+        self._start_number: int | None = None
         self._next_swap_at: float | None = 0.0
         self._vacancy: tuple[int, float] | None = None
         self._connected: dict[int, Heartbeat] = {}
@@ -64,20 +63,12 @@ class Election:
         self.heartbeats[sender] = heartbeat
         self._heard_at[sender] = self._context.now
         self._chain.learn_record(heartbeat.record)
-        self._chain.learn_version(heartbeat.number, heartbeat.digest)
         self._update_connected()
 
     def discount_stall(self, seconds: float) -> None:
         """Do not hold against the peers a time in which this process did not run."""
         for peer in self._heard_at:
             self._heard_at[peer] += seconds
-
-    def distrust_disk(self) -> None:
-        """Start again as a node that has lost its disk."""
-        self._chain.distrust_disk()
-        self.is_voting = False
-        self.leading_epoch = self._start_record = None
-        self._start_count += 1
 
     def retire(self) -> None:
         """Stop leading and voting for good, so that the peers need not wait for a timeout."""
@@ -97,10 +88,7 @@ class Election:
         if not self.is_voting:
             self._start_voting(may_swap and is_log_ready)
         elif self._should_campaign() and self.may_lead and may_swap:
-            index = self._context.index
-            self._swap(
-                replace(record, epoch=record.epoch + 1, coordinator=index, nonce=self._nonce)
-            )
+            self._swap(replace(record, epoch=record.epoch + 1, coordinator=self._context.index))
 
     def _update_connected(self) -> None:
         self._connected = {
@@ -110,15 +98,14 @@ class Election:
         }
 
     def _start_voting(self, may_swap: bool) -> None:
-        chain, record, start = self._chain, self._chain.record, self._start_record
-        if start is None:
-            if may_swap:
-                self._swap(record)
-        elif chain.is_intact or start.open_epoch < 0 or record.open_epoch > start.epoch:
-            chain.allow_writes()
-            self.is_voting = chain.is_durable
-        elif may_swap and record.epoch == start.epoch:
-            self._swap(replace(record, epoch=record.epoch + 1, nonce=0))
+        record = self._chain.record
+        if self._start_epoch is not None and record.epoch > self._start_epoch:
+            if self._start_number is None:
+                self._start_number = record.number
+            self.is_voting = self._chain.synced_number >= self._start_number
+        elif may_swap:
+            is_read = self._start_epoch is None
+            self._swap(record if is_read else replace(record, epoch=record.epoch + 1))
 
     def _should_campaign(self) -> bool:
         """Campaign only when a majority lacks a coordinator, so one bad link deposes nobody."""
@@ -139,12 +126,12 @@ class Election:
         return context.now >= self._vacancy[1] + rank * CAMPAIGN_STAGGER_SECONDS
 
     def _swap(self, new: CommitRecord) -> None:
-        is_campaign, start_count = self.is_voting, self._start_count
+        is_campaign = self.is_voting
 
         def finish(result: CommitRecord | None) -> None:
             self._next_swap_at = self._context.now + SWAP_RETRY_SECONDS * (result is None)
-            if self._start_record is None and start_count == self._start_count:
-                self._start_record = result
+            if result is not None and self._start_epoch is None:
+                self._start_epoch = result.epoch
             if is_campaign and self.is_voting and result == new == self._chain.record:
                 self.leading_epoch = new.epoch
 

@@ -5,24 +5,13 @@ from typing import Protocol
 import msgspec
 
 
-class CommitRecord(msgspec.Struct, frozen=True, omit_defaults=True):
-    """The latest epoch, and the process (`coordinator`, `nonce`) that it was granted to.
-
-    `open_epoch` is the latest epoch whose recovery finished, or -1. It began at version `number`
-    and `digest`, which includes all that earlier epochs committed. Later versions are not recorded.
-    """
+class CommitRecord(msgspec.Struct, frozen=True):
+    """The latest committed version, and the node that may commit the next one."""
 
     epoch: int
     number: int
     digest: bytes
     coordinator: int
-    open_epoch: int = -1
-    nonce: int = 0
-
-    @property
-    def is_open(self) -> bool:
-        """Whether a majority's fsync commits a candidate of `epoch`."""
-        return self.open_epoch == self.epoch
 
 
 class CommitLog(Protocol):

@@ -26,11 +26,9 @@ from cutlayer.commit.chain import Chain
 from cutlayer.commit.contributor import Contributor
 from cutlayer.commit.coordinator import Coordinator
 from cutlayer.commit.election import HEARTBEAT_SECONDS, Election
-from cutlayer.commit.epoch_recovery import EpochRecovery
 from cutlayer.commit.ledger import Step
 from cutlayer.commit.log import CommitRecord
-from cutlayer.commit.read_barrier import ReadBarrier
-from cutlayer.commit.version import Candidate, Tip, Version
+from cutlayer.commit.version import Candidate, Version
 from cutlayer.protocol.errors import UnavailableError
 
 FAILOVER_GRACE_SECONDS = 1.5
@@ -40,7 +38,7 @@ MAX_TICK_GAP_SECONDS = 0.2
 
 
 class CommitMachine:
-    """`version`, `stored` and `tip` come from the disk. `initial` is the log's first record.
+    """`version` and `stored` come from the disk. `initial` is the commit log's first record.
 
     `problem` is empty while the node takes requests, and otherwise says why it refuses them.
     """
@@ -51,19 +49,16 @@ class CommitMachine:
         initial: CommitRecord,
         version: Version,
         stored: Iterable[Candidate],
-        tip: Tip | None,
         nonce: int,
     ) -> None:
         self.context = context
-        self.chain = Chain(context, version, stored, tip)
+        self.chain = Chain(context, version, stored)
         self.chain.record = initial
-        self.election = Election(context, self.chain, nonce)
+        self.election = Election(context, self.chain)
         self.gauges: dict[str, float] = {}
         self.problem = "this server is starting"
         self._contributor = Contributor(context, nonce)
-        self._barrier = ReadBarrier(context, self.chain, nonce)
-        self._admission = Admission(context, self.chain, self._barrier)
-        self._recovery: EpochRecovery | None = None
+        self._admission = Admission(context, self.chain)
         self._coordinator: Coordinator | None = None
         self._published: Version | None = None
         self._coordinator_seen_at: float | None = None
@@ -78,7 +73,7 @@ class CommitMachine:
         gap, self._ticked_at = self.context.now - self._ticked_at, self.context.now
         if gap > MAX_TICK_GAP_SECONDS:
             self.election.discount_stall(gap - MAX_TICK_GAP_SECONDS)
-        if self._recovery and self._recovery.is_stalled:
+        if self._coordinator and self._coordinator.is_stalled:
             self.election.leading_epoch = None
         if self._contributor.is_overdue(self.chain.version):
             self._reset("the servers commit nothing; check their disks and etcd")
@@ -95,12 +90,9 @@ class CommitMachine:
             case messages.Proposal():
                 candidate = Candidate.decode(message.encoded_delta)
                 self._contributor.observe_proposal(candidate.delta, message.cut_delay)
-                self.chain.accept_proposal(message.record, candidate)
-            case messages.Synced():
-                self.chain.accept_synced(sender, message)
-            case messages.ReadReply():
-                self._barrier.accept_reply(message)
-                self._is_admission_stale = True
+                self.chain.accept_proposal(sender, candidate)
+            case messages.Committed():
+                self.chain.learn_record(message.record)
             case messages.Fetch():
                 self.chain.answer_fetch(sender, message)
             case messages.Transfer():
@@ -113,8 +105,8 @@ class CommitMachine:
                 self._is_admission_stale = True
             case messages.Contribution() if self._coordinator:
                 self._coordinator.accept_contribution(sender, message)
-            case messages.ReadRequest() if self._coordinator:
-                self._coordinator.answer_read(sender, message)
+            case messages.Synced() if self._coordinator:
+                self._coordinator.accept_synced(sender, message.digest)
             case messages.ClaimRequest() | messages.ClaimRelease() if self._coordinator:
                 live_nodes = {self.context.index, *self.election.connected}
                 self._coordinator.accept_claim_message(sender, message, live_nodes)
@@ -124,12 +116,10 @@ class CommitMachine:
 
     def finish_swap(self, swap: Swap, result: CommitRecord | None) -> None:
         if result is not None:
-            if result.epoch < swap.expected.epoch or (
-                result.open_epoch < 0 and result.number < swap.known_number
-            ):
+            if result.number < swap.known_number:
                 self.chain.alarm = (
-                    f"the commit log is in epoch {result.epoch}, but this server has seen "
-                    f"epoch {swap.expected.epoch} and version {swap.known_number}"
+                    f"the commit log names version {result.number}, "
+                    f"but version {swap.known_number} was committed"
                 )
             self.chain.learn_record(result)
         swap.on_result(result)
@@ -177,7 +167,6 @@ class CommitMachine:
             record=self.chain.record,
             number=self.chain.version.number,
             digest=self.chain.version.digest,
-            accepted=self.chain.accepted_digest,
             heard=self.election.list_heard(),
             voting=self.election.is_voting and not self.chain.alarm,
             leading_epoch=self.election.leading_epoch,
@@ -194,7 +183,12 @@ class CommitMachine:
 
     def _advance(self) -> None:
         epoch, coordinator = self.chain.record.epoch, self.election.coordinator
-        self._lead(coordinator == self.context.index)
+        if coordinator != self.context.index:
+            self._coordinator = None
+        elif self._coordinator is None or self._coordinator.epoch != epoch:
+            self._coordinator = Coordinator(self.context, self.chain, epoch)
+        if self._coordinator:
+            self._coordinator.advance()
         if self._published is not self.chain.version:
             self._publish()
         self.problem = self._find_problem(coordinator)
@@ -203,7 +197,7 @@ class CommitMachine:
             if self._contributor.has_work or self._admission.has_work:
                 self._reset(self.problem)
         self._send_heartbeat_if_due(coordinator)
-        if coordinator is not None and not self.problem and self.chain.record.is_open:
+        if coordinator is not None and not self.problem:
             self._admission.set_session(coordinator, epoch, self._contributor.incarnation)
             self._contributor.resend_if_due(coordinator, epoch)
             # The coordinator's own contribution does not travel, so it is cut last.
@@ -214,20 +208,6 @@ class CommitMachine:
         if self._is_admission_stale:
             self._is_admission_stale = False
             self._admission.advance()
-
-    def _lead(self, is_leading: bool) -> None:
-        context, chain, epoch = self.context, self.chain, self.chain.record.epoch
-        if not is_leading:
-            self._recovery = self._coordinator = None
-        elif chain.record.is_open:
-            if self._coordinator is None or self._coordinator.epoch != epoch:
-                self._recovery, self._coordinator = None, Coordinator(context, chain, epoch)
-            self._coordinator.advance()
-        else:
-            if self._recovery is None or self._recovery.epoch != epoch:
-                self._recovery, self._coordinator = EpochRecovery(context, chain, epoch), None
-            own_heartbeat = {context.index: self.create_heartbeat()}
-            self._recovery.advance(own_heartbeat | self.election.connected)
 
     def _publish(self) -> None:
         version = self._published = self.chain.version
@@ -273,7 +253,7 @@ class CommitMachine:
         return ""
 
     def _send_heartbeat_if_due(self, coordinator: int | None) -> None:
-        state = (coordinator, self.election.is_voting, self.problem, self.chain.record)
+        state = (coordinator, self.election.is_voting, self.problem)
         if self.context.now >= self._heartbeat_at or state != self._announced:
             self._announced = state
             self._heartbeat_at = self.context.now + HEARTBEAT_SECONDS

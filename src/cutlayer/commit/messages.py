@@ -16,16 +16,11 @@ class _Message(msgspec.Struct, frozen=True, tag=True):
 
 
 class Heartbeat(_Message, frozen=True):
-    """Sent by every node to every other. `heard` lists the nodes whose heartbeats arrive.
-
-    A voting node's heartbeat is its promise to acknowledge nothing in an epoch before `record`'s.
-    `accepted` is the digest of the candidate that follows version `number` there, or empty.
-    """
+    """Sent by every node to every other. `heard` lists the nodes whose heartbeats arrive."""
 
     record: CommitRecord
     number: int
     digest: bytes
-    accepted: bytes
     heard: tuple[int, ...]
     voting: bool
     leading_epoch: int | None
@@ -55,32 +50,18 @@ class Rejection(_Message, frozen=True):
 class Proposal(_Message, frozen=True):
     """A candidate to fsync. The next contribution is due in `cut_delay` seconds."""
 
-    record: CommitRecord
     encoded_delta: bytes
     cut_delay: float
 
 
 class Synced(_Message, frozen=True):
-    """To all nodes: the sender fsynced a candidate and its ancestors while `record` was current."""
+    """The sender has fsynced a candidate and its ancestors. The digest covers the epoch."""
 
-    record: CommitRecord
-    number: int
     digest: bytes
 
 
-class ReadRequest(_Message, frozen=True):
-    """Asks the coordinator for its latest proposal. `nonce` identifies the asking process."""
-
-    nonce: int
-    sequence: int
-
-
-class ReadReply(_Message, frozen=True):
-    """When `request` arrived, no version after `number` was proposed in `epoch`."""
-
-    request: ReadRequest
-    epoch: int
-    number: int
+class Committed(_Message, frozen=True):
+    record: CommitRecord
 
 
 class Fetch(_Message, frozen=True):
@@ -127,8 +108,7 @@ Message = (
     | Heartbeat
     | Rejection
     | Synced
-    | ReadRequest
-    | ReadReply
+    | Committed
     | Fetch
     | ClaimRequest
     | ClaimGrant

@@ -46,13 +46,6 @@ class Cursor(msgspec.Struct, frozen=True):
     sequence: int = 0
 
 
-class Tip(msgspec.Struct, frozen=True):
-    """The last version or candidate that a disk's files must rebuild, if none was lost."""
-
-    number: int
-    digest: bytes
-
-
 class Version(msgspec.Struct, frozen=True):
     """The whole replicated state. Its mappings are never modified."""
 
@@ -100,7 +93,7 @@ class Delta(msgspec.Struct, frozen=True):
 
 @dataclass(frozen=True)
 class Candidate:
-    """A delta with its encoding and digest. A majority's fsync in its epoch commits it."""
+    """A delta with its encoding and digest. It is committed once a commit record names it."""
 
     digest: bytes
     encoded: bytes

@@ -18,12 +18,6 @@ def sync_directory(directory: Path) -> None:
 
 def write_atomically(path: Path, content: bytes) -> None:
     """Replace `path` durably with a file of mode 0600. A crash leaves the old or the new one."""
-    replace_file(path, content)
-    sync_directory(path.parent)
-
-
-def replace_file(path: Path, content: bytes) -> None:
-    """Like `write_atomically`, but durable only after the caller has synced the directory."""
     descriptor, temporary_name = tempfile.mkstemp(dir=path.parent, prefix=".", suffix=".tmp")
     try:
         with os.fdopen(descriptor, "wb") as file:
@@ -34,3 +28,4 @@ def replace_file(path: Path, content: bytes) -> None:
     except BaseException:
         Path(temporary_name).unlink(missing_ok=True)
         raise
+    sync_directory(path.parent)

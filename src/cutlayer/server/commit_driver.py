@@ -141,12 +141,6 @@ class CommitDriver:
             error,
         )
 
-    async def distrust_disk(self) -> None:
-        """Stop voting until the versions are recovered, even if this process restarts."""
-        with self.update() as machine:
-            machine.election.distrust_disk()
-        await asyncio.wrap_future(self._disk_thread.submit(self._store.remove_tip))
-
     async def _wait_for_answer(
         self,
         request_id: int,
@@ -196,9 +190,6 @@ class CommitDriver:
 
     def _publish(self, publish: actions.Publish) -> None:
         previous, self.version = self.version, publish.version
-        if self._proposed_at:
-            self.stage_times.seconds["replicate"].append(time.monotonic() - self._proposed_at)
-            self._proposed_at = 0.0
         self.on_answer(publish)
         for listener in self.version_listeners:
             listener(previous, publish.version)
@@ -221,6 +212,8 @@ class CommitDriver:
             machine.finish_write(write)
 
     async def _swap(self, swap: actions.Swap) -> None:
+        if swap.new.number > swap.expected.number:
+            self.stage_times.seconds["replicate"].append(time.monotonic() - self._proposed_at)
         try:
             with self.stage_times.measure("swap"):
                 result = await self._log.compare_and_swap(swap.expected, swap.new)

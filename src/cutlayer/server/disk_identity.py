@@ -18,7 +18,6 @@ import filelock
 import msgspec
 
 from cutlayer.commit.checked_format import decode_checked, encode_checked
-from cutlayer.commit.store import VersionStore
 from cutlayer.protocol.errors import ConfigurationError
 from cutlayer.protocol.files import sync_directory
 from cutlayer.server.etcd_wal import WalWatermark, find_last_segment, verify_watermark
@@ -77,10 +76,6 @@ def get_etcd_directory(data_directory: Path) -> Path:
     return data_directory / "etcd"
 
 
-def get_versions_directory(data_directory: Path) -> Path:
-    return data_directory / "versions"
-
-
 def get_wal_directory(data_directory: Path) -> Path:
     return get_etcd_directory(data_directory) / "member" / "wal"
 
@@ -91,7 +86,7 @@ def inspect_disk(data_directory: Path, server_name: str) -> DiskMarker:
     marker = _read_marker(path)
     if marker is None or marker.state == "empty":
         # A copy of an empty disk may predate votes, so it cannot keep its disk ID.
-        if marker is None or marker.file_identity != get_file_identity(path):
+        if marker is None or marker.file_identity != _get_file_identity(path):
             marker = DiskMarker(server_name, generate_disk_id())
         if not find_last_segment(get_wal_directory(data_directory)):
             return marker
@@ -103,7 +98,7 @@ def inspect_disk(data_directory: Path, server_name: str) -> DiskMarker:
             f"the data directory {data_directory} belongs to {marker.server_name}, not to "
             f"{server_name}; pass this server's own --data-dir, or an empty one"
         )
-    if marker.file_identity != get_file_identity(path):
+    if marker.file_identity != _get_file_identity(path):
         return msgspec.structs.replace(marker, fault=marker.fault or "it is a copy")
     return marker
 
@@ -123,7 +118,7 @@ def write_marker(data_directory: Path, marker: DiskMarker) -> None:
     temporary_path = data_directory / f".{MARKER_NAME}.tmp"
     temporary_path.unlink(missing_ok=True)
     with temporary_path.open("xb") as file:
-        marker = msgspec.structs.replace(marker, file_identity=get_file_identity(temporary_path))
+        marker = msgspec.structs.replace(marker, file_identity=_get_file_identity(temporary_path))
         file.write(encode_checked(msgspec.json.encode(marker), FORMAT_VERSION))
         file.flush()
         os.fsync(file.fileno())
@@ -141,9 +136,6 @@ def trust_disk(data_directory: Path) -> None:
         )
     if fault := find_wal_fault(data_directory, marker):
         raise ConfigurationError(f"{data_directory} cannot be trusted: {fault}")
-    store = VersionStore(get_versions_directory(data_directory), get_file_identity)
-    if tip := store.load_tip(is_copy_trusted=True):
-        store.write_tip(tip)
     write_marker(data_directory, msgspec.structs.replace(marker, fault=""))
 
 
@@ -153,7 +145,7 @@ def _read_marker(path: Path) -> DiskMarker | None:
     return None if content is None else msgspec.json.decode(content, type=DiskMarker)
 
 
-def get_file_identity(path: Path) -> str:
+def _get_file_identity(path: Path) -> str:
     """Return the creation time, or the inode number on a file system that records none."""
     buffer = ctypes.create_string_buffer(_STATX.size)
     with path.open("rb") as file:

@@ -68,7 +68,6 @@ class EtcdMember:
     ) -> None:
         self.is_ready = False
         self.problem = "starting"
-        self.on_discard: Callable[[], Awaitable[None]] = lambda: asyncio.sleep(0)
         self._command = find_etcd_command()
         self._server_directory = server_directory
         self._data_directory = data_directory
@@ -87,11 +86,6 @@ class EtcdMember:
         self._marker = disk_identity.inspect_disk(data_directory, server_name)
         self._peer_stamps = dict(self._marker.peer_stamps)
         disk_identity.write_marker(data_directory, self._marker)
-
-    @property
-    def is_empty(self) -> bool:
-        """Whether the disk has yet to found a cluster, or to be discarded and join one."""
-        return self._marker.state == "empty"
 
     @property
     def has_slow_disk(self) -> bool:
@@ -168,7 +162,6 @@ class EtcdMember:
     async def _discard_member(self) -> None:
         """Remove this server's member and its data, if the others can commit without it."""
         await self._cluster.remove_own_members(await self._find_quorum_peer())
-        await self.on_discard()
         if self._etcd_directory.exists():
             await asyncio.to_thread(shutil.rmtree, self._etcd_directory)
         logger.warning("rejoining etcd as a learner: %s", self._marker.fault or "the disk is empty")

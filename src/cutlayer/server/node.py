@@ -19,14 +19,13 @@ from cutlayer.commit.etcd_log import EtcdLog
 from cutlayer.commit.log import CommitLog, CommitRecord
 from cutlayer.commit.machine import CommitMachine
 from cutlayer.commit.store import VersionStore
-from cutlayer.commit.version import Tip, Version, create_first_version
+from cutlayer.commit.version import Version, create_first_version
 from cutlayer.protocol.deployment import ServerDirectory
 from cutlayer.protocol.errors import ConfigurationError, CutlayerError
 from cutlayer.replay.quota import QuotaPolicy
 from cutlayer.server.backup import read_recovered_version
 from cutlayer.server.commit_driver import CommitDriver
 from cutlayer.server.control_api import ControlApi
-from cutlayer.server.disk_identity import get_file_identity, get_versions_directory
 from cutlayer.server.etcd_member import DiskReport, EtcdMember
 from cutlayer.server.peers import PeerNetwork
 from cutlayer.server.receipts import read_receipt
@@ -71,9 +70,7 @@ class Node:
         first = read_recovered_version(directory, first.tensors) or first
         # The epoch of a recovered cluster, like its number, is above any of the lost one.
         initial = CommitRecord(first.number, first.number, first.digest, coordinator=-1)
-        # A single server has no peer to recover from, so a copy of its disk is accepted.
-        get_identity = get_file_identity if len(config.servers) > 1 else lambda path: ""
-        store = VersionStore(get_versions_directory(data_directory), get_identity)
+        store = VersionStore(data_directory / "versions")
         snapshot, candidates = store.load()
         if snapshot and snapshot.number < first.number:
             raise ConfigurationError(f"{data_directory} is from before the recovery; delete it")
@@ -85,7 +82,7 @@ class Node:
             max_write_bytes_per_second=task.merge.max_write_mib_per_second * 2**20,
         )
         machine = CommitMachine(
-            context, initial, snapshot or first, candidates, store.load_tip(), secrets.randbits(63)
+            context, initial, snapshot or first, candidates, secrets.randbits(32)
         )
         self.gauges = machine.gauges
 
@@ -108,12 +105,6 @@ class Node:
             self.peers.register("disk_report", functools.partial(_answer_disk_report, member))
 
         self.driver = CommitDriver(machine, store, self._log, self.peers)
-        if self._etcd:
-            self._etcd[0].on_discard = self.driver.distrust_disk
-            if self._etcd[0].is_empty:
-                # A founder has acknowledged nothing. Any other empty disk is discarded first.
-                store.write_tip(Tip(first.number, first.digest))
-                machine.chain.is_intact = True
         self.driver.version_listeners.append(self._update_servers)
         self.pool = WorkerPool(directory.path, data_directory, device, self.layout)
         self.step_statistics = StepStatistics(task.merge, self.merge_rule, self.layout)

@@ -23,7 +23,7 @@ from cutlayer.protocol.records import ServerAddress
 from cutlayer.server.channel import STREAM_BUFFER_BYTES, Channel, encode_frame, set_stall_timeout
 from cutlayer.server.relay import MAX_PIECE_COUNT, Piece, PieceRequest, Relay, RelayMessage
 
-PEER_PROTOCOL_VERSION = 3
+PEER_PROTOCOL_VERSION = 2
 # Smaller deltas go directly to each peer, which saves a one-way trip (journal/merge-path.md).
 MIN_RELAYED_BYTES = 2 << 20
 CONNECT_TIMEOUT_SECONDS = 1.0
