@@ -14,6 +14,7 @@ clocks, so `tests/simulation/` runs that same code on a simulated clock, as a fu
 - Swaps are lost, applied without an answer, applied seconds after their timeout, or applied twice.
 - Processes are killed, paused or retired, one or all. A write in progress is lost, complete, or visible
   until the next power loss. Disks are slow, wiped, restored or partly damaged.
+- A proposal is held back until the next epoch begins. A coordinator is deposed without hearing of it.
 - Half of the faults fire directly after a chosen kind of write, swap, merge or message.
 - Clients resend to several servers, change a step's payload, and resend old steps.
 - Each schedule enables a random subset of the faults, and may shrink the snapshot period and the queues.
@@ -52,21 +53,22 @@ to report it. Counts are schedules in 1,000 (`python -m tests.simulation --plant
 
 | Bug | Check | Caught in |
 |---|---|---|
-| `acknowledge-before-fsync` | majority holds each version | 994 |
-| `commit-with-a-minority` | majority holds each version | 946 |
-| `skip-the-ledger-check` | at most once | 7 |
-| `skip-the-tombstone-check` | tombstone | 54 |
-| `no-epoch-raise-after-disk-loss` | majority holds each version | 17 |
-| `vote-with-an-empty-disk` | majority holds each version | 74 |
-| `snapshot-deletes-candidates` | majority holds each version | 509 |
-| `read-without-a-barrier` | linearizable read | 151 |
-| `report-an-unknown-outcome-as-not-applied` | refused is not applied | 192 |
-| `acknowledge-another-incarnation` | acknowledged is committed | 276 |
-| `no-deadline-for-a-contribution` | every request is answered | 14 |
-| `never-resend-a-proposal` | training resumes | 72 |
+| `acknowledge-before-fsync` | majority holds each version | 926 |
+| `commit-with-a-minority` | majority holds each version | 913 |
+| `skip-the-ledger-check` | at most once | 18 |
+| `skip-the-tombstone-check` | tombstone | 35 |
+| `no-epoch-raise-after-disk-loss` | majority holds each version | 9 |
+| `vote-with-an-empty-disk` | majority holds each version | 61 |
+| `snapshot-deletes-candidates` | majority holds each version | 505 |
+| `read-without-a-barrier` | linearizable read | 170 |
+| `read-from-the-known-record` | linearizable read | 89 |
+| `report-an-unknown-outcome-as-not-applied` | refused is not applied | 178 |
+| `acknowledge-another-incarnation` | acknowledged is committed | 204 |
+| `no-deadline-for-a-contribution` | every request is answered | 13 |
+| `never-resend-a-proposal` | training resumes | 84 |
 
 The missing epoch raise was caught in only 2 of 1,000 at first. It needs a version on a bare majority, a held
-swap and a lost copy at once, and a fault that arranges those three raised it to over 10. Skipping the ledger check is
+swap and a lost copy at once, and a fault that arranges those three raised it to about 10. Skipping the ledger check is
 rare because claims stop most duplicates earlier.
 
 ## The long run
@@ -88,3 +90,6 @@ thread is slow while its heartbeats continue.
 
 The change to the model (bd5adbe) was reviewed by a model that had not written it: a delayed swap
 still applies late, and now reports an unknown outcome at the real log's timeout. No limit changed.
+
+The held proposal and the deposed coordinator come from the [fenced commit](commit-point.md). With them,
+30,000 schedules of the swap passed, with a slowest recovery of 3.35 s.

@@ -36,6 +36,8 @@ class FaultInjector:
             self.isolate_from_log,
             self.slow_down_disk,
             self.race_commit_with_disk_loss,
+            self.race_proposal_with_election,
+            self.depose_unnoticed,
         ]
         self._faults = self._random.sample(faults, self._random.randint(1, len(faults)))
         self._mean_gap = self._random.choice((0.15, 0.4, 1.0))
@@ -69,8 +71,9 @@ class FaultInjector:
 
         self._world.trigger = trigger
 
-    def _undo_later(self, callback, *arguments):
-        duration = self._random.choice((0.05, 0.5, 1.0, 2.5)) * self._random.uniform(0.5, 1.5)
+    def _undo_later(self, callback, *arguments, seconds=None):
+        seconds = seconds or self._random.choice((0.05, 0.5, 1.0, 2.5))
+        duration = seconds * self._random.uniform(0.5, 1.5)
         self._world.schedule(duration, self._call_during_faults, callback, arguments)
 
     def _call_during_faults(self, callback, arguments):
@@ -154,9 +157,9 @@ class FaultInjector:
         indexes = range(len(self._world.servers))
         self._cut({(a, b) for a in indexes for b in indexes if self._random.random() < 0.3})
 
-    def _cut(self, links):
+    def _cut(self, links, seconds=None):
         self._world.network.cut_links |= links
-        self._undo_later(self._world.network.cut_links.difference_update, links)
+        self._undo_later(self._world.network.cut_links.difference_update, links, seconds=seconds)
 
     def isolate_from_log(self, server):
         self._world.log.isolated_nodes.add(server.index)
@@ -180,3 +183,33 @@ class FaultInjector:
             self.lose_disk(server)
 
         self._set_trigger(messages.Synced, hold_swap_and_lose_disk)
+
+    def race_proposal_with_election(self, _server):
+        """Hold a proposal back until the next epoch begins. Its recipients may restart."""
+        world = self._world
+        deposed = world.servers[world.log.record.coordinator]
+
+        def release_proposal(server, action):
+            is_swap = isinstance(action, actions.Swap)
+            if not (is_swap and action.new.epoch > action.expected.epoch):
+                return
+            world.trigger = None
+            self._cut(self._list_links(server))
+            for other in world.servers:
+                if other not in (server, deposed) and self._random.random() < 0.5:
+                    world.kill_server(other)
+                    world.start_server(other)
+            world.network.deliver_lost_proposals()
+
+        self._cut(self._list_links(deposed), 1.2)
+        world.trigger = release_proposal
+
+    def depose_unnoticed(self, _server):
+        """Pause the coordinator, and let it resume without hearing of its successor."""
+        coordinator = self._world.servers[self._world.log.record.coordinator]
+        self.pause(coordinator)
+        self._cut(self._list_links(coordinator), 3.0)
+
+    def _list_links(self, server):
+        links = {(server.index, other.index) for other in self._world.servers}
+        return links | {link[::-1] for link in links}

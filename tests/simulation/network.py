@@ -1,13 +1,20 @@
 """The simulated network between nodes, and the simulated commit log."""
 
+from collections import deque
+
 from cutlayer.commit.etcd_log import SWAP_TIMEOUT_SECONDS
+from cutlayer.commit.messages import Proposal
 
 
 class Network:
-    """Loses, delays, duplicates and reorders messages. `cut_links` holds (sender, recipient)."""
+    """Loses, delays, duplicates and reorders messages. `cut_links` holds (sender, recipient).
+
+    `lost_proposals` keeps what cut links dropped, so that a fault can deliver it much later.
+    """
 
     def __init__(self, world):
         self.cut_links = set()
+        self.lost_proposals = deque(maxlen=len(world.servers))
         self.loss_rate = world.random.choice((0, 0, 0.02, 0.15))
         self._duplicate_rate = world.random.choice((0, 0.05))
         self._world = world
@@ -15,10 +22,16 @@ class Network:
     def send(self, sender, recipient, message):
         world = self._world
         if (sender, recipient) in self.cut_links or world.is_unlucky(self.loss_rate):
+            if isinstance(message, Proposal):
+                self.lost_proposals.append((sender, recipient, message))
             return
         world.schedule(world.draw_delay(0.002), self._deliver, sender, recipient, message)
         if world.is_unlucky(self._duplicate_rate):
             world.schedule(world.random.uniform(0, 2), self._deliver, sender, recipient, message)
+
+    def deliver_lost_proposals(self):
+        while self.lost_proposals:
+            self._world.schedule(0, self._deliver, *self.lost_proposals.popleft())
 
     def _deliver(self, sender, recipient, message):
         if process := self._world.servers[recipient].process:

@@ -85,6 +85,13 @@ PLANTED_BUGS = {
         "version.number < request.min_version",
         "linearizable read",
     ),
+    "read-from-the-known-record": PlantedBug(
+        Admission,
+        "_start_read",
+        "self._chain.swap(self._chain.record, finish)",
+        "finish(self._chain.record)",
+        "linearizable read",
+    ),
     "report-an-unknown-outcome-as-not-applied": PlantedBug(
         Contributor, "reset", "OutcomeUnknownError(", "UnavailableError(", "refused is not applied"
     ),
