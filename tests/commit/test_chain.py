@@ -23,13 +23,31 @@ def test_a_long_run_of_stored_deltas_is_loaded_up_to_the_last_proven_one():
     assert chain.version.number == 499
 
 
-def test_a_proposal_is_acknowledged_only_after_both_its_fsync_and_its_verification():
+def start_follower():
     context = Context(1, 3, None, None, 1e9)
     chain = Chain(context, FIRST, [])
     chain.learn_record(CommitRecord(1, 0, FIRST.digest, 0))
     snapshot = context.actions.pop()
     assert isinstance(snapshot, WriteSnapshot)
     chain.finish_write(snapshot)
+    return chain, context
+
+
+def test_a_proposal_that_overtakes_its_parent_is_acknowledged():
+    chain, context = start_follower()
+    parent, child = create_candidates(2)
+    chain.accept_proposal(0, child)
+    chain.accept_proposal(0, parent)
+    *writes, apply = context.actions
+    assert writes == [WriteDelta(parent), WriteDelta(child)]
+    for write in writes:
+        chain.finish_write(write)
+    chain.finish_apply(apply.compute())
+    assert context.actions[-1] == Send((0,), Synced(child.digest))
+
+
+def test_a_proposal_is_acknowledged_only_after_both_its_fsync_and_its_verification():
+    chain, context = start_follower()
     (candidate,) = create_candidates(1)
     chain.accept_proposal(0, candidate)
     write, apply = context.actions

@@ -83,7 +83,9 @@ class Chain:
         self._add_candidate(candidate)
         if result is not None:
             self._results[candidate.digest] = result
-        self._proposal = (sender, candidate.digest)
+        # A relayed proposal can arrive after its successor, which is the one that needs an answer.
+        if candidate.delta.number not in self._committed_digests:
+            self._proposal = (sender, candidate.digest)
         self._advance()
 
     def finish_write(self, write: Write) -> None:
