@@ -61,9 +61,10 @@ def measure_seconds(function, *arguments):
     return time.monotonic() - started_at
 
 
-def measure_step_ms(client):
-    durations = [measure_seconds(client.train_step, *create_batch()) for _ in range(100)]
-    return round(1000 * statistics.median(durations), 1)
+def measure_step_ms(*clients):
+    """Return each client's median. They take turns step by step, so other load affects all."""
+    rows = [[measure_seconds(c.train_step, *create_batch()) for c in clients] for _ in range(200)]
+    return [round(1000 * statistics.median(column), 1) for column in zip(*rows, strict=True)]
 
 
 @click.command(help=__doc__)
@@ -89,12 +90,12 @@ def main(server_count, client_counts):
             enrollment_seconds = time.monotonic() - started_at
             enrolled_count = client_count
             run_in_processes(executor, train_client, clients)
-            backlog_step_ms = measure_step_ms(probe)
+            backlog_step_ms = measure_step_ms(probe)[0]
             while (
                 sum(c.cached_samples > 0 for c in cluster.admin.get_status().clients) < client_count
             ):
                 time.sleep(2)
-            pairs = [(measure_step_ms(probe), measure_step_ms(control_probe)) for _ in range(3)]
+            pairs = [measure_step_ms(probe, control_probe) for _ in range(3)]
             report = {
                 "clients": client_count,
                 "new_clients": len(names),
