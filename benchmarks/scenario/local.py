@@ -5,7 +5,7 @@ import random
 import tempfile
 import time
 from collections.abc import Iterable, Sequence
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import Executor
 from pathlib import Path
 
 import click
@@ -28,7 +28,8 @@ _MAX_CUT_OFFSET = 500_000
 def run_locally(timeline: Timeline, server_count: int, output_directory: Path) -> None:
     """Start `timeline` as soon as the cluster and the process pool are ready."""
     with (
-        ThreadPoolExecutor(3 * server_count) as samplers,
+        # In threads, the samplers would keep the GIL from the links.
+        create_process_pool(3 * server_count) as samplers,
         tempfile.TemporaryDirectory() as directory,
         LocalCluster(Path(directory), server_count) as cluster,
     ):
@@ -36,9 +37,7 @@ def run_locally(timeline: Timeline, server_count: int, output_directory: Path) -
 
 
 class _LocalRun:
-    def __init__(
-        self, cluster: LocalCluster, samplers: ThreadPoolExecutor, output_directory: Path
-    ) -> None:
+    def __init__(self, cluster: LocalCluster, samplers: Executor, output_directory: Path) -> None:
         self._cluster = cluster
         self._samplers = samplers
         self._output_directory = output_directory
