@@ -219,8 +219,22 @@ async def test_blocks_beyond_the_queues_memory_wait_on_the_disk(create_cluster, 
     assert local.queue.byte_count == local.queue.memory_byte_count == 0
 
 
+async def test_spilled_block_whose_file_is_lost_is_never_listed(create_cluster, monkeypatch):
+    monkeypatch.setattr(block_queue, "CONGESTION_BYTE_COUNT", 0)
+    cluster = await create_cluster()
+    node, *others = cluster.nodes
+    queue = node.cache._local.queue
+    for other in others:
+        other.answers_peers = False
+    node.add_block("a")
+    await wait_until(lambda: queue.memory_byte_count == 0)
+    node.list_files("blocks")[0].unlink()
+    await wait_until(lambda: queue.byte_count == 0)
+    assert cluster.get_blocks("a") == ()
+
+
 async def test_queue_keeps_its_memory_limit_while_the_disk_is_behind(create_cluster, monkeypatch):
-    monkeypatch.setattr(block_queue, "MAX_MEMORY_BYTE_COUNT", 20 * ROW_SIZE)
+    monkeypatch.setattr(cache_replication, "MAX_MEMORY_BYTE_COUNT", 20 * ROW_SIZE)
     cluster = await create_cluster()
     node = cluster.nodes[0]
     for step_id in range(1, 30):

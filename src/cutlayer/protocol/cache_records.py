@@ -29,7 +29,7 @@ class Erasure(msgspec.Struct, frozen=True):
     erased_at: float
 
 
-class CacheEntry(msgspec.Struct, frozen=True, omit_defaults=True):
+class CacheEntry(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     """One client's listed blocks, oldest first, with their totals.
 
     No block up to `evicted_step_id` is listed again. After a leave only `erasures` remains.

@@ -1,4 +1,7 @@
-"""The records that a version holds about clients and servers. Times are Unix seconds."""
+"""The records that a version holds about clients and servers. Times are Unix seconds.
+
+With `gc=False` entries, the garbage collector skips the tables that every version copies.
+"""
 
 from typing import Annotated, Literal
 
@@ -17,7 +20,7 @@ class Identity(msgspec.Struct, frozen=True):
     key_fingerprint: str = ""
 
 
-class ClientRecord(msgspec.Struct, frozen=True):
+class ClientRecord(msgspec.Struct, frozen=True, gc=False):
     """A registry entry. The state "left" is the tombstone, and is final."""
 
     state: ClientState
@@ -28,7 +31,7 @@ class ClientRecord(msgspec.Struct, frozen=True):
     changed_version: int = 0
 
 
-class InvitationRecord(msgspec.Struct, frozen=True):
+class InvitationRecord(msgspec.Struct, frozen=True, gc=False):
     """An unredeemed invitation, stored under the digest of its secret."""
 
     name: str
@@ -36,7 +39,7 @@ class InvitationRecord(msgspec.Struct, frozen=True):
     replaces_key: bool = False
 
 
-class LedgerEntry(msgspec.Struct, frozen=True):
+class LedgerEntry(msgspec.Struct, frozen=True, gc=False):
     """A client's last merged step, and totals over all its steps.
 
     `batch_index` is the number of batches of all clients merged up to that step.

@@ -37,8 +37,8 @@ class QuotaPolicy:
 
     def __init__(self, settings: ReplaySettings) -> None:
         self._settings = settings
-        self._enforced_clients: Mapping[str, ClientRecord] | None = None
-        self._quota = Quota(0, 0)
+        # One value, since a deposed round's merge can overlap the next in another thread.
+        self._enforced: tuple[Mapping[str, ClientRecord] | None, Quota] = (None, Quota(0, 0))
 
     def update_cache(
         self,
@@ -52,8 +52,9 @@ class QuotaPolicy:
         twice changes nothing.
         """
         entries = {}
-        if clients is not self._enforced_clients:
-            self._quota = quota = get_quota(self._settings, clients)
+        enforced_clients, quota = self._enforced
+        if clients is not enforced_clients:
+            quota = get_quota(self._settings, clients)
             entries = {
                 name: entry
                 for name, entry in cache.items()
@@ -62,7 +63,7 @@ class QuotaPolicy:
                 or (entry.blocks and clients[name].state == "left")
             }
             # This round may never commit, so only a scan that finds nothing is final.
-            self._enforced_clients = None if entries else clients
+            self._enforced = (None if entries else clients, quota)
         for command in commands:
             if record := clients.get(command.client):
                 entry = entries.get(command.client) or cache.get(command.client, EMPTY_CACHE_ENTRY)
@@ -70,10 +71,8 @@ class QuotaPolicy:
 
         changes: dict[str, CacheEntry | None] = {}
         for name, entry in entries.items():
-            if clients[name].state == "left":
-                entry = CacheEntry(erasures=entry.erasures)
-            else:
-                entry = _evict_rows(entry, self._quota)
+            has_left = clients[name].state == "left"
+            entry = CacheEntry(erasures=entry.erasures) if has_left else _evict_rows(entry, quota)
             if entry != cache.get(name, EMPTY_CACHE_ENTRY):
                 changes[name] = None if entry == EMPTY_CACHE_ENTRY else entry
         return changes

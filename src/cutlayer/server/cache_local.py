@@ -113,7 +113,9 @@ class LocalCache:
         clients, self.changed_clients = self.changed_clients, set()
         for client in clients:
             holding, blocks = self.holdings[client], self.get_blocks(client)
-            byte_count = sum(b.byte_count for b in blocks if b.block_id in holding.stored_ids)
+            byte_count = sum(
+                block.byte_count for block in blocks if block.block_id in holding.stored_ids
+            )
             previous_byte_count, previous_key_count = self._counts.get(client, (0, 0))
             self._counts[client] = (byte_count, len(holding.keys))
             self.byte_count += byte_count - previous_byte_count

@@ -7,9 +7,8 @@ import time
 
 from cutlayer.protocol.cache_records import CacheCommand
 from cutlayer.protocol.errors import CutlayerError
-from cutlayer.replay import block_queue
 from cutlayer.replay.admission import NewBlock
-from cutlayer.replay.block_queue import QueuedBlock
+from cutlayer.replay.block_queue import MAX_MEMORY_BYTE_COUNT, QueuedBlock
 from cutlayer.replay.block_store import encrypt_block, is_block_intact
 from cutlayer.replay.key_shares import SharedKey, create_key, get_threshold
 from cutlayer.replay.quota import EMPTY_CACHE_ENTRY
@@ -40,7 +39,7 @@ class Replicator:
         local.changed_clients.add(client)
         if local.has_left(client):
             return
-        if self._queue.memory_byte_count > block_queue.MAX_MEMORY_BYTE_COUNT:
+        if self._queue.memory_byte_count > MAX_MEMORY_BYTE_COUNT:
             logger.warning("dropped a cache block of %r: the disk is behind the queue", client)
             return
         key = self._select_key(client)
@@ -100,10 +99,9 @@ class Replicator:
         """List the block, or else leave it in the queue for another attempt."""
         client, block = queued.client, queued.block
         with contextlib.suppress(CutlayerError):
+            is_spilled = not queued.content
             content = queued.content or await self._local.read_block(client, block)
-            if content is not queued.content and not is_block_intact(
-                queued.key.secret, block, content
-            ):
+            if is_spilled and not is_block_intact(queued.key.secret, block, content):
                 self._remove_block(queued)
             elif await self._store_on_majority(queued, content, tasks):
                 await self._peers.submit(CacheCommand(client, block))
