@@ -7,7 +7,6 @@ import torch
 
 _M_TRIM_THRESHOLD = -1
 _M_MMAP_THRESHOLD = -3
-_M_ARENA_MAX = -8
 
 
 def tune_process() -> None:
@@ -22,4 +21,3 @@ def tune_process() -> None:
         libc.mallopt(_M_MMAP_THRESHOLD, 1 << 25)  # glibc before 2.35 refuses the next call.
         libc.mallopt(_M_MMAP_THRESHOLD, 1 << 30)
         libc.mallopt(_M_TRIM_THRESHOLD, 1 << 28)
-        libc.mallopt(_M_ARENA_MAX, 1)  # server/memory_erasure.py reaches only the main arena.

@@ -26,7 +26,6 @@ from cutlayer.server.cache_messages import (
 from cutlayer.server.cache_peers import CachePeers
 from cutlayer.server.cache_repair import Repairer
 from cutlayer.server.cache_replication import Replicator
-from cutlayer.server.memory_erasure import MemoryEraser
 from cutlayer.server.node import Node
 from cutlayer.server.worker_messages import CacheMessage
 from cutlayer.server.worker_pool import WorkerHandle
@@ -51,7 +50,6 @@ class NodeCache:
         self._replicator = Replicator(self._peers, self._local, bytes_per_second)
         self._repairer = Repairer(self._peers, self._local, bytes_per_second)
         self._eraser = Eraser(node.api, self._peers, self._local)
-        self._memory_eraser = MemoryEraser()
         self._quota = get_quota(self._settings, version.clients)
         self._recent_clients: set[str] = set()
         self._trained_clients = set(version.ledger)
@@ -74,7 +72,6 @@ class NodeCache:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._watch_majority())
             tasks.create_task(self._replicator.run())
-            tasks.create_task(self._memory_eraser.run())
             for run_pass, interval in passes_and_intervals:
                 tasks.create_task(_repeat_pass(run_pass, interval))
 
@@ -88,7 +85,6 @@ class NodeCache:
             except TimeoutError:
                 logger.warning("no majority for %d s; holding no cache key", KEY_RETENTION_SECONDS)
                 self._local.drop_keys()
-                self._memory_eraser.request_erasure()
                 self._send_instruction(DiscardRows(), self._node.pool.workers.values())
             else:
                 await asyncio.sleep(CONFIRMATION_INTERVAL_SECONDS)
@@ -121,7 +117,6 @@ class NodeCache:
                 self._local.holdings.pop(client, None)
                 self._local.queue.remove_client(client)
                 self._eraser.pending_clients.add(client)
-                self._memory_eraser.request_erasure()
 
     def _handle_worker_report(self, worker: WorkerHandle, payload: bytes) -> None:
         report = _REPORT_DECODER.decode(payload)

@@ -29,7 +29,6 @@ from cutlayer.server.cache_messages import (
     WorkerReport,
 )
 from cutlayer.server.compute_queue import ComputeQueue
-from cutlayer.server.memory_erasure import MemoryEraser
 from cutlayer.server.node_link import NodeLink
 from cutlayer.server.worker_messages import CacheMessage
 from cutlayer.tail.replay_loss import ReplayBatch
@@ -53,7 +52,6 @@ class WorkerCache:
     ) -> None:
         output_shape = _find_output_shape(task, replica) if task.replay.ratio else None
         self._ratio = 0.0 if output_shape is None else task.replay.ratio
-        self.memory_eraser = MemoryEraser()
         self._link = link
         self._queue = queue
         self._generator = np.random.default_rng()
@@ -114,11 +112,6 @@ class WorkerCache:
                 now=time.monotonic(),
             )
 
-    def end_request(self, client: str) -> None:
-        """Erase a batch that was still arriving, or was resent, after its client left."""
-        if self._clients.get(client, ClientCache()) is None:
-            self.memory_eraser.request_erasure()
-
     def _handle_instruction(self, payload: bytes) -> None:
         instruction = _INSTRUCTION_DECODER.decode(payload)
         if isinstance(instruction, CacheUpdate):
@@ -128,9 +121,7 @@ class WorkerCache:
                 self._sampler.set_blocks(client, cache.readable_blocks if cache else ())
                 if cache is None:
                     self._collector.discard_client(client)
-                    self.memory_eraser.request_erasure()
         else:
-            self.memory_eraser.request_erasure()
             for client in self._collector.list_clients():
                 self._collector.discard_client(client)
 

@@ -108,7 +108,6 @@ class HttpApi:
                 return await reply.fail(error)
             finally:
                 progress.cancel()
-                self._cache.end_request(identity.name)
 
     async def _answer_batch(
         self, pending: PendingRequest, client: str, step_id: int, batch: Batch, reply: PlainReply

@@ -4,12 +4,10 @@ import asyncio
 import socket
 import ssl
 from collections.abc import Awaitable, Callable
-from functools import partial
 
 from aiohttp import web
 
 from cutlayer.server.channel import set_stall_timeout
-from cutlayer.server.memory_erasure import overwrite_next_allocations
 
 FIRST_REQUEST_SECONDS = 30.0
 IDLE_SECONDS = 3600.0
@@ -46,7 +44,7 @@ class HttpServer:
         try:
             set_stall_timeout(connection, SEND_STALL_SECONDS)
             await loop.connect_accepted_socket(
-                partial(_prepare_buffers, handler),
+                lambda: handler,
                 connection,
                 ssl=self._ssl_context,
                 ssl_handshake_timeout=FIRST_REQUEST_SECONDS,
@@ -66,9 +64,3 @@ class HttpServer:
         if request.get_extra_info("peercert"):
             self._unauthenticated.discard(request.protocol)
         return await self._handle_request(request)
-
-
-def _prepare_buffers(handler: web.RequestHandler) -> web.RequestHandler:
-    """uvloop allocates a connection's read buffer right after it has called this."""
-    overwrite_next_allocations()
-    return handler

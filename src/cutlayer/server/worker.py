@@ -60,7 +60,6 @@ class Worker:
         async with self._tasks as tasks:
             tasks.create_task(self._report_alive())
             tasks.create_task(self._start_serving())
-            tasks.create_task(self._cache.memory_eraser.run())
             await self._link.run()
             # The node has gone, and a worker holds nothing durable.
             os._exit(0)
