@@ -1,7 +1,8 @@
 """Clusters shared by all tests of one pytest process.
 
 A test must leave a shared cluster running and healthy, and must not assume that it has no other
-clients. A test that injects faults or needs another task starts its own `LocalCluster`.
+clients. A test that injects faults, makes a client leave or needs another task starts its own
+`LocalCluster`.
 """
 
 import itertools

@@ -1,7 +1,9 @@
 """Real NodeCaches with real files, on fake nodes that commit instantly."""
 
 import asyncio
+import os
 from types import SimpleNamespace
+from unittest.mock import Mock
 
 import msgspec
 from msgspec.structs import replace
@@ -16,6 +18,7 @@ from cutlayer.replay.quota import EMPTY_CACHE_ENTRY, QuotaPolicy
 from cutlayer.server.cache_messages import CacheUpdate, NodeInstruction
 from cutlayer.server.cache_node import NodeCache
 from cutlayer.server.control_api import ControlApi
+from cutlayer.server.shared_memory import RowFile
 from cutlayer.server.worker_messages import ControlRequest, Failed
 
 ROW_SIZE = 100
@@ -37,7 +40,8 @@ class FakeNode:
         self.directory = SimpleNamespace(task=SimpleNamespace(replay=cluster.settings))
         self.driver = self.peers = self.channel = self
         self.machine = SimpleNamespace(election=SimpleNamespace(connected=range(9)), chain=self)
-        self.pool = SimpleNamespace(workers={0: self})
+        self.pool = SimpleNamespace(workers={0: self}, replace_workers=Mock())
+        self.rows = RowFile(os.memfd_create("rows"))
         self.version = cluster.version
         self.is_connected = self.answers_peers = True
         self.start()
@@ -90,7 +94,8 @@ class FakeNode:
             self.worker_view |= instruction.clients
 
     def add_block(self, client, step_id=1, row_count=4):
-        block = NewBlock(client, step_id, row_count, bytes(row_count * ROW_SIZE))
+        size = row_count * ROW_SIZE
+        block = NewBlock(client, step_id, row_count, self.rows.append(bytes(size)), size)
         self.on_cache_message(self, msgspec.msgpack.encode(block))
 
     def count_readable_blocks(self, client):

@@ -7,13 +7,20 @@ from click.testing import CliRunner
 
 from benchmarks import erasure
 from cutlayer import AuthenticationError, Client
-from cutlayer.bench.cluster import wait_until
+from cutlayer.bench.cluster import LocalCluster, wait_until
 from cutlayer.cli.main import main
 from cutlayer.protocol.tensors import encode_batch
 from cutlayer.replay.block_store import encrypt_block
 from cutlayer.replay.key_shares import create_key
 from cutlayer.replay.owned_files import get_owner_tag
 from tests.server.raw_http import open_connection, read_reply, send_request, start_upload
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    """Not the shared one, since a leave replaces the workers."""
+    with LocalCluster(tmp_path_factory.mktemp("erasure")) as own_cluster:
+        yield own_cluster
 
 
 def run(*arguments, exit_code=0):

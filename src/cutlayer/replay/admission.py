@@ -30,12 +30,13 @@ class Demand(NamedTuple):
 
 
 class NewBlock(msgspec.Struct, frozen=True, tag=True):
-    """A block's plaintext on its way from a worker to its node."""
+    """A block on its way from a worker to its node. Its plaintext is in the worker's row file."""
 
     client: str
     step_id: int
     row_count: int
-    plaintext: bytes
+    offset: int
+    byte_count: int
 
 
 @dataclass

@@ -9,6 +9,7 @@ import secrets
 from pathlib import Path
 
 from cryptography.exceptions import InvalidTag
+from cryptography.hazmat.primitives.ciphers import Cipher, algorithms, modes
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
 from cutlayer.protocol.cache_records import BlockRef
@@ -19,7 +20,7 @@ TAG_SIZE = 16
 
 
 def encrypt_block(
-    key: SharedKey, step_id: int, plaintext: bytes, row_count: int
+    key: SharedKey, step_id: int, plaintext: bytes | memoryview, row_count: int
 ) -> tuple[BlockRef, bytes]:
     """Encrypt `row_count` rows of equal size under a new block ID."""
     block_id = secrets.token_hex(12)
@@ -40,10 +41,21 @@ def decrypt_row(secret: bytes, block_id: str, index: int, row: bytes | memoryvie
 
 
 def is_block_intact(secret: bytes, block: BlockRef, content: bytes) -> bool:
-    return len(content) == block.byte_count and all(
-        decrypt_row(secret, block.block_id, index, row) is not None
-        for index, row in enumerate(_split_rows(content, block.row_count))
-    )
+    """Decrypts into one buffer and overwrites it, so that a node's heap keeps no plaintext."""
+    if len(content) != block.byte_count:
+        return False
+    plaintext = bytearray(block.row_size)
+    try:
+        for index, row in enumerate(_split_rows(content, block.row_count)):
+            mode = modes.GCM(_build_nonce(block.block_id, index), bytes(row[-TAG_SIZE:]))
+            decryptor = Cipher(algorithms.AES(secret), mode).decryptor()
+            decryptor.update_into(row[:-TAG_SIZE], plaintext)
+            decryptor.finalize()
+    except InvalidTag:
+        return False
+    finally:
+        plaintext[:] = bytes(len(plaintext))
+    return True
 
 
 class BlockStore(OwnedFiles):
@@ -71,6 +83,6 @@ def _build_nonce(block_id: str, index: int) -> bytes:
     return bytes.fromhex(block_id) + index.to_bytes(4)
 
 
-def _split_rows(content: bytes, row_count: int) -> list[memoryview]:
+def _split_rows(content: bytes | memoryview, row_count: int) -> list[memoryview]:
     size = len(content) // row_count
     return [memoryview(content)[index * size : (index + 1) * size] for index in range(row_count)]

@@ -77,6 +77,7 @@ class NodeCache:
 
     async def _watch_majority(self) -> None:
         """Drop the keys and plaintext when this server may be missing a tombstone."""
+        has_majority = True
         while True:
             try:
                 async with asyncio.timeout(KEY_RETENTION_SECONDS - CONFIRMATION_INTERVAL_SECONDS):
@@ -86,7 +87,11 @@ class NodeCache:
                 logger.warning("no majority for %d s; holding no cache key", KEY_RETENTION_SECONDS)
                 self._local.drop_keys()
                 self._send_instruction(DiscardRows(), self._node.pool.workers.values())
+                if has_majority:
+                    self._node.pool.replace_workers()
+                has_majority = False
             else:
+                has_majority = True
                 await asyncio.sleep(CONFIRMATION_INTERVAL_SECONDS)
 
     def _observe_version(self, previous: Version, version: Version) -> None:
@@ -109,6 +114,11 @@ class NodeCache:
             self._quota = get_quota(self._settings, version.clients)
             self._observe_registry(clients)
             self._send_changes()
+            if any(
+                local.has_left(client) and version.clients[client] != previous.clients.get(client)
+                for client in clients
+            ):
+                self._node.pool.replace_workers()
 
     def _observe_registry(self, clients: Iterable[str]) -> None:
         for client in clients:
@@ -121,7 +131,8 @@ class NodeCache:
     def _handle_worker_report(self, worker: WorkerHandle, payload: bytes) -> None:
         report = _REPORT_DECODER.decode(payload)
         if isinstance(report, NewBlock):
-            self._replicator.add_block(report)
+            with worker.rows.take(report.offset, report.byte_count) as plaintext:
+                self._replicator.add_block(report, plaintext)
         else:
             self._repairer.suspect_clients |= report.clients
 

@@ -34,7 +34,7 @@ class Replicator:
         self._has_work = asyncio.Event()
         self._sending_slots = asyncio.Semaphore(_MAX_SENDING_COUNT)
 
-    def add_block(self, new: NewBlock) -> None:
+    def add_block(self, new: NewBlock, plaintext: memoryview) -> None:
         client, local = new.client, self._local
         local.changed_clients.add(client)
         if local.has_left(client):
@@ -43,7 +43,7 @@ class Replicator:
             logger.warning("dropped a cache block of %r: the disk is behind the queue", client)
             return
         key = self._select_key(client)
-        block, content = encrypt_block(key, new.step_id, new.plaintext, new.row_count)
+        block, content = encrypt_block(key, new.step_id, plaintext, new.row_count)
         held_row_count = self._queue.count_rows(client)
         held_row_count += sum(listed.row_count for listed in local.get_blocks(client))
         self._queue.add_block(QueuedBlock(client, block, key, content, held_row_count))

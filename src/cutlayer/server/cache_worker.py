@@ -3,6 +3,7 @@
 import asyncio
 import logging
 import time
+from collections.abc import Callable
 from functools import partial
 from pathlib import Path
 
@@ -30,6 +31,7 @@ from cutlayer.server.cache_messages import (
 )
 from cutlayer.server.compute_queue import ComputeQueue
 from cutlayer.server.node_link import NodeLink
+from cutlayer.server.shared_memory import RowFile
 from cutlayer.server.worker_messages import CacheMessage
 from cutlayer.tail.replay_loss import ReplayBatch
 from cutlayer.tail.replica import Replica
@@ -49,11 +51,13 @@ class WorkerCache:
         link: NodeLink,
         queue: ComputeQueue,
         replica: Replica,
+        row_file: RowFile,
     ) -> None:
         output_shape = _find_output_shape(task, replica) if task.replay.ratio else None
         self._ratio = 0.0 if output_shape is None else task.replay.ratio
         self._link = link
         self._queue = queue
+        self._row_file = row_file
         self._generator = np.random.default_rng()
         self._codec = RowCodec(task.task, output_shape or ())
         self._collector = RowCollector(self._codec, task.task.loss == "multilabel", self._generator)
@@ -65,13 +69,18 @@ class WorkerCache:
         self._owed_row_count = 0.0
         link.on_cache_message = self._handle_instruction
 
-    async def run(self) -> None:
-        """Run until cancelled."""
+    async def run(self, is_drained: Callable[[], bool]) -> None:
+        """Run until the worker is drained, and the node has the rows that the quotas lack."""
         while True:
             await asyncio.sleep(_POLL_SECONDS)
             if clients := self._sampler.take_unreadable_clients():
                 self._send_report(UnreadableRows(clients))
-            for client in self._collector.list_pending_clients(time.monotonic()):
+            clients_with_rows = self._collector.list_pending_clients(time.monotonic())
+            if is_drained() and not any(
+                self._get_demand(client).missing_row_count for client in clients_with_rows
+            ):
+                return
+            for client in clients_with_rows:
                 while taken := self._collector.take_block(
                     client, self._get_demand(client), time.monotonic()
                 ):
@@ -147,7 +156,8 @@ class WorkerCache:
             queued_row_count = cache.queued_row_count + len(rows)
             self._clients[client] = replace(cache, queued_row_count=queued_row_count)
             self._queued_byte_count += rows.nbytes
-            self._send_report(NewBlock(client, step_id, len(rows), rows.tobytes()))
+            offset = self._row_file.append(rows.tobytes())
+            self._send_report(NewBlock(client, step_id, len(rows), offset, rows.nbytes))
 
     def _add_views(self, rows: Rows, replica: Replica) -> None:
         def predict(activations: Floats) -> Floats:

@@ -12,6 +12,8 @@ from cutlayer.server.channel import set_stall_timeout
 FIRST_REQUEST_SECONDS = 30.0
 IDLE_SECONDS = 3600.0
 SEND_STALL_SECONDS = 30.0
+CLOSE_TIMEOUT_SECONDS = 10.0
+CLOSE_POLL_SECONDS = 0.1
 READ_BUFFER_BYTES = 1 << 20
 
 
@@ -54,6 +56,15 @@ class HttpServer:
             self._unauthenticated.discard(handler)
         else:
             loop.call_later(FIRST_REQUEST_SECONDS, self._close_if_unauthenticated, handler)
+
+    async def close_connections(self) -> None:
+        """Let each connection send what it has buffered. A dead peer never confirms the close."""
+        for _ in range(round(CLOSE_TIMEOUT_SECONDS / CLOSE_POLL_SECONDS)):
+            if not self._server.connections:
+                return
+            for handler in self._server.connections:
+                handler.force_close()
+            await asyncio.sleep(CLOSE_POLL_SECONDS)
 
     def _close_if_unauthenticated(self, handler: web.RequestHandler) -> None:
         if handler in self._unauthenticated:

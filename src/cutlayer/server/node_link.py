@@ -13,6 +13,7 @@ from cutlayer.server.worker_messages import (
     ControlReply,
     Failed,
     NewVersion,
+    Retire,
     ToNode,
     ToWorker,
 )
@@ -49,6 +50,7 @@ class NodeLink:
         self.version: NewVersion
         self.on_cache_message: Callable[[bytes], None] = lambda payload: None
         self.on_step_end: Callable[[int], None] = lambda request_id: None
+        self.is_retiring = asyncio.Event()
         self.stage_times = StageTimes()
         self._channel = channel
         self._request_ids = itertools.count(first_request_id)
@@ -76,6 +78,8 @@ class NodeLink:
         while message := await self._channel.receive():
             if isinstance(message, CacheMessage):
                 self.on_cache_message(message.payload)
+            elif isinstance(message, Retire):
+                self.is_retiring.set()
             elif isinstance(message, NewVersion):
                 self.version = message
                 self._version_changed.set()

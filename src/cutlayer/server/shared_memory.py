@@ -1,8 +1,9 @@
 """Arrays that a node shares with its workers. They vanish with the last process that maps them."""
 
+import contextlib
 import mmap
 import os
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 
 import numpy as np
 import xxhash
@@ -29,6 +30,35 @@ def map_arrays(descriptor: int, size: int) -> FlatArray:
 def get_slot_count(slot_size: int) -> int:
     """Return how many unmerged steps a worker may have."""
     return min(128, max(4, SLOT_BYTES_PER_WORKER // (4 * slot_size)))
+
+
+class RowFile:
+    """Carries cache rows from a worker to its node, whose heap thus holds no plaintext (P7).
+
+    It is a sparse file in memory: the worker appends, and the node discards what it has read.
+    """
+
+    def __init__(self, descriptor: int) -> None:
+        self._descriptor = descriptor
+        self._end = 0
+
+    def append(self, content: bytes) -> int:
+        """Return the offset of `content`."""
+        offset = self._end
+        self._end += len(content) + -len(content) % mmap.PAGESIZE
+        os.pwrite(self._descriptor, content, offset)
+        return offset
+
+    @contextlib.contextmanager
+    def take(self, offset: int, byte_count: int) -> Iterator[memoryview]:
+        pages = mmap.mmap(self._descriptor, byte_count, offset=offset)
+        try:
+            yield memoryview(pages)
+        finally:
+            pages.madvise(mmap.MADV_REMOVE)
+
+    def close(self) -> None:
+        os.close(self._descriptor)
 
 
 class WeightsRing:

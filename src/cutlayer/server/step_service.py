@@ -132,6 +132,8 @@ class StepService:
         move_to = self.router.choose_move(
             time.monotonic(), client, worker.index, self._pool.responsive, self.list_serving_peers()
         )
+        if worker.is_retiring:
+            move_to = self._driver.machine.context.index
         entry = answer.version.ledger.get(client, EMPTY_ENTRY)
         worker.channel.send(Admitted(request.request_id, is_new, entry, move_to))
 

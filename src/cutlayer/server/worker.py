@@ -25,11 +25,12 @@ from cutlayer.server.http_api import HttpApi
 from cutlayer.server.http_server import HttpServer
 from cutlayer.server.logs import configure_logging
 from cutlayer.server.node_link import NodeLink
-from cutlayer.server.shared_memory import WeightsRing, map_arrays
+from cutlayer.server.shared_memory import RowFile, WeightsRing, map_arrays
 from cutlayer.server.worker_messages import Alive, ToWorker, WorkerOptions
 from cutlayer.tail.replica import Replica
 
 ALIVE_SECONDS = 0.2
+MIN_DRAIN_SECONDS = 2.0
 MAX_COMPUTE_SECONDS = 300.0
 WARM_UP_ROW_COUNT = 32
 
@@ -49,7 +50,12 @@ class Worker:
             map_arrays(options.slots_descriptor, replica.layout.slot_size),
         )
         self._cache = WorkerCache(
-            directory.task, Path(options.data_directory), self._link, self._queue, replica
+            directory.task,
+            Path(options.data_directory),
+            self._link,
+            self._queue,
+            replica,
+            RowFile(options.rows_descriptor),
         )
         self._api = HttpApi(directory, self._link, self._queue, self._cache)
         self._http_server = HttpServer(directory.create_client_port_context(), self._api.handle)
@@ -67,7 +73,16 @@ class Worker:
     async def _start_serving(self) -> None:
         await self._link.wait_for_version_after(None)
         asyncio.get_running_loop().add_reader(self._connections, self._take_connection)
-        await self._cache.run()
+        await self._cache.run(self._tasks.create_task(self._drain()).done)
+        os._exit(0)
+
+    async def _drain(self) -> None:
+        """Wait for the node's Retire. From then on its replies send each client elsewhere."""
+        await self._link.is_retiring.wait()
+        await asyncio.sleep(MIN_DRAIN_SECONDS)
+        while self._api.request_count:
+            await asyncio.sleep(ALIVE_SECONDS)
+        await self._http_server.close_connections()
 
     async def _report_alive(self) -> None:
         while True:

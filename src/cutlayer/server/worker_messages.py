@@ -22,6 +22,7 @@ class WorkerOptions(msgspec.Struct, frozen=True):
     connections_descriptor: int
     weights_descriptor: int
     slots_descriptor: int
+    rows_descriptor: int
 
 
 class Alive(_Message, frozen=True):
@@ -101,6 +102,10 @@ class NewVersion(_Message, frozen=True):
     request_ids: tuple[int, ...] = ()
 
 
+class Retire(_Message, frozen=True):
+    """A successor takes the new connections. Finish the requests in progress, and exit."""
+
+
 class ControlReply(_Message, frozen=True):
     request_id: int
     content_type: str
@@ -108,4 +113,4 @@ class ControlReply(_Message, frozen=True):
 
 
 ToNode = Alive | AdmissionRequest | Computed | Abandoned | ControlRequest | CacheMessage
-ToWorker = Admitted | Failed | NewVersion | ControlReply | CacheMessage
+ToWorker = Admitted | Failed | NewVersion | ControlReply | CacheMessage | Retire

@@ -14,7 +14,7 @@ from cutlayer.protocol.errors import ConfigurationError
 from cutlayer.server import shared_memory
 from cutlayer.server.channel import Channel
 from cutlayer.server.processes import stop_child
-from cutlayer.server.worker_messages import ToNode
+from cutlayer.server.worker_messages import Retire, ToNode
 from cutlayer.server.worker_process import WorkerProcess, spawn_worker
 from cutlayer.tail.model import FlatArray, Layout
 
@@ -22,6 +22,10 @@ STALL_SECONDS = 1.0
 KILL_SECONDS = 20.0
 START_TIMEOUT_SECONDS = 60.0
 RESTART_SECONDS = 0.2
+REPLACEMENT_INTERVAL_SECONDS = 3.0
+MAX_REPLACEMENT_PASS_SECONDS = 30.0
+REPLACEMENT_PAUSE_SECONDS = 90.0
+RETIREMENT_TIMEOUT_SECONDS = 90.0
 REQUEST_ID_BITS = 40
 
 logger = logging.getLogger(__name__)
@@ -29,13 +33,21 @@ logger = logging.getLogger(__name__)
 
 @dataclass
 class WorkerHandle:
-    """`serial` is new for each process, and is the high bits of its request IDs."""
+    """`serial` is new for each process, and is the high bits of its request IDs.
+
+    A worker that is being replaced shares its `index` with its successor. It `is_obsolete` from the
+    request, `has_successor` once that is spawned, and `is_retiring` once that is ready.
+    """
 
     index: int
     serial: int
     process: WorkerProcess
     channel: Channel[ToNode]
     slots: FlatArray
+    rows: shared_memory.RowFile
+    is_obsolete: bool = False
+    has_successor: bool = False
+    is_retiring: bool = False
     heard_at: float | None = None
     request_count: int = 0
     uncomputed_request_ids: set[int] = field(default_factory=set)
@@ -61,6 +73,7 @@ class WorkerPool:
         self._slot_size = layout.slot_size
         self._serials = itertools.count(1)
         self._has_started = False
+        self._has_obsolete_workers = asyncio.Event()
         self._weights_descriptor = shared_memory.create_arrays(
             shared_memory.RING_LENGTH, layout.size
         )
@@ -74,10 +87,38 @@ class WorkerPool:
             for index in range(worker_count):
                 tasks.create_task(self._supervise(index))
             tasks.create_task(self._detect_stalls())
+            tasks.create_task(self._spawn_successors(tasks))
             await self._accept_connections(listener, choose_worker)
 
     def find_worker(self, request_id: int) -> WorkerHandle | None:
         return self.workers.get(request_id >> REQUEST_ID_BITS)
+
+    def replace_workers(self) -> None:
+        """Have every present worker give way to a new process, without an interruption.
+
+        Only its exit erases all that a process has seen of a client (journal/erasure.md).
+        """
+        for worker in self.workers.values():
+            worker.is_obsolete = True
+        self._has_obsolete_workers.set()
+
+    async def _spawn_successors(self, tasks: asyncio.TaskGroup) -> None:
+        """One at a time, so that their imports take little from the training."""
+        while await self._has_obsolete_workers.wait():
+            self._has_obsolete_workers.clear()
+            serials = [serial for serial, worker in self.workers.items() if worker.is_obsolete]
+            for serial in serials:
+                self._spawn_successor(serial, tasks)
+                interval = MAX_REPLACEMENT_PASS_SECONDS / len(serials)
+                await asyncio.sleep(min(REPLACEMENT_INTERVAL_SECONDS, interval))
+            await asyncio.sleep(REPLACEMENT_PAUSE_SECONDS if serials else 0)
+
+    def _spawn_successor(self, serial: int, tasks: asyncio.TaskGroup) -> None:
+        worker = self.workers.get(serial)
+        if worker and not worker.has_successor:
+            worker.has_successor = True
+            tasks.create_task(self._supervise(worker.index))
+            asyncio.get_running_loop().call_later(RETIREMENT_TIMEOUT_SECONDS, worker.channel.close)
 
     async def _accept_connections(
         self, listener: socket.socket, choose_worker: Callable[[], int]
@@ -96,6 +137,7 @@ class WorkerPool:
                 await asyncio.sleep(0.01)
 
     async def _supervise(self, index: int) -> None:
+        """Run until the worker has ended and has a successor, which has its own supervisor."""
         start_timeout = START_TIMEOUT_SECONDS
         while True:
             worker = await self._start_worker(index)
@@ -114,14 +156,19 @@ class WorkerPool:
                     message = await worker.channel.receive()
             finally:
                 self.workers.pop(worker.serial, None)
-                self.responsive.pop(index, None)
+                if self.responsive.get(index) is worker:
+                    del self.responsive[index]
                 worker.channel.close()
+                worker.rows.close()
                 worker.process.connections.close()
                 await stop_child(worker.process.child)
             if not self._has_started:
                 raise ConfigurationError(f"worker {index} failed to start; its error is above")
-            logger.error("worker %d ended with code %s", index, worker.process.child.returncode)
             self.on_stall(worker)
+            if worker.has_successor:
+                logger.info("worker %d was replaced, which erased its memory", index)
+                return
+            logger.error("worker %d ended with code %s", index, worker.process.child.returncode)
             await asyncio.sleep(RESTART_SECONDS)
 
     async def _start_worker(self, index: int) -> WorkerHandle:
@@ -130,20 +177,34 @@ class WorkerPool:
         channel, worker_channel = socket.socketpair()
         slot_count = shared_memory.get_slot_count(self._slot_size)
         slots_descriptor = shared_memory.create_arrays(slot_count, self._slot_size)
+        rows_descriptor = os.memfd_create("cutlayer")
         with worker_channel:
             process.send_options(
                 (*self._paths, self._device, serial << REQUEST_ID_BITS),
-                (worker_channel.fileno(), self._weights_descriptor, slots_descriptor),
+                (
+                    worker_channel.fileno(),
+                    self._weights_descriptor,
+                    slots_descriptor,
+                    rows_descriptor,
+                ),
             )
         slots = shared_memory.map_arrays(slots_descriptor, self._slot_size)
         os.close(slots_descriptor)
-        return WorkerHandle(index, serial, process, await Channel.open(channel, ToNode), slots)
+        rows = shared_memory.RowFile(rows_descriptor)
+        return WorkerHandle(
+            index, serial, process, await Channel.open(channel, ToNode), slots, rows
+        )
 
     def _handle_message(self, worker: WorkerHandle, message: ToNode) -> None:
         is_first = worker.heard_at is None
         worker.heard_at = time.monotonic()
-        self.responsive[worker.index] = worker
+        if not worker.is_retiring:
+            self.responsive[worker.index] = worker
         if is_first:
+            for predecessor in self.workers.values():
+                if predecessor.index == worker.index:
+                    predecessor.is_retiring = True
+                    predecessor.channel.send(Retire())
             self._has_started = True
             self.workers[worker.serial] = worker
             self.on_start(worker)
@@ -159,9 +220,9 @@ class WorkerPool:
                 # Time in which this process did not run is not held against the worker.
                 worker.heard_at = min(now, (worker.heard_at or now) + now - checked_at - interval)
                 silence = now - worker.heard_at
-                if silence > STALL_SECONDS and worker.index in self.responsive:
+                if silence > STALL_SECONDS and self.responsive.get(worker.index) is worker:
                     del self.responsive[worker.index]
                     logger.warning("worker %d has stalled", worker.index)
                     self.on_stall(worker)
-                if silence > KILL_SECONDS:
+                if silence > (STALL_SECONDS if worker.is_retiring else KILL_SECONDS):
                     worker.channel.close()

@@ -31,8 +31,8 @@ class WorkerProcess:
     child: asyncio.subprocess.Process | ForkedChild
     connections: socket.socket
 
-    def send_options(self, settings: _Settings, descriptors: tuple[int, int, int]) -> None:
-        """`settings` starts WorkerOptions; `descriptors` are the channel, weights and slots."""
+    def send_options(self, settings: _Settings, descriptors: tuple[int, int, int, int]) -> None:
+        """`settings` starts WorkerOptions; `descriptors` are the channel, weights, slots, rows."""
         self.connections.setblocking(False)
         # The pool learns of a dead worker from its closed channel.
         with contextlib.suppress(ConnectionError):
@@ -71,11 +71,11 @@ def _receive_options_and_run(connections: socket.socket) -> None:
     # Ctrl-C reaches the whole process group. The node drains first, and then ends its workers.
     signal.signal(signal.SIGINT, signal.SIG_IGN)
     signal.signal(signal.SIGTERM, signal.SIG_IGN)
-    message, descriptors, _, _ = socket.recv_fds(connections, _MAX_MESSAGE_SIZE, 3)
+    message, descriptors, _, _ = socket.recv_fds(connections, _MAX_MESSAGE_SIZE, 4)
     if message:
         settings = msgspec.json.decode(message, type=_Settings)
-        channel, weights, slots = descriptors
-        run_worker(WorkerOptions(*settings, channel, connections.detach(), weights, slots))
+        channel, weights, slots, rows = descriptors
+        run_worker(WorkerOptions(*settings, channel, connections.detach(), weights, slots, rows))
 
 
 if __name__ == "__main__":
