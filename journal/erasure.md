@@ -61,11 +61,43 @@ returns. If one of those disks is lost before then, and the others restart or go
 majority, the key is gone. That takes more than a minority failing at once, and it is the same
 arithmetic that makes erasure work.
 
+## Plaintext in freed memory
+
+An independent check searched the servers' memory after a leave, and found the departed client's
+float32 uploads and int8 rows in the workers and the node. Dropping a reference only frees a buffer,
+and the raised trim threshold keeps freed buffers in the heap.
+
+| Option | Result |
+|---|---|
+| Overwrite all free memory after a leave: `malloc_trim`, then allocate and zero every free chunk | 2,600 matches stayed in the node and 102,000 in the worker |
+| And zero each new connection's buffer (commit `e3605bb`, reverted by the next) | 800-9,600 stayed in the worker, and up to 2,600 in the node |
+| `M_PERTURB` for good | Not tried. It would write every buffer of every step twice more. |
+| **Replace the workers, and keep plaintext out of the node's heap** | None stays |
+
+**Wrong guess: the plaintext is in free memory.** A walk of the heap found every remaining match in a
+chunk that was in use. Lasting buffers are allocated over freed plaintext and never fill up: judging by
+their sizes and headers, MKL's work buffers, a TLS buffer and the unused end of an encoded delta. No
+pass can know which bytes of those are unused, and a custom tail or a GPU's allocator would add more.
+A process's exit covers them all, and costs a step nothing.
+
+The successor starts first, so a server with one worker keeps serving. The old worker's replies ask
+its clients to reconnect, and it stays until the node has the rows that a quota still lacks. aiohttp's
+`pre_shutdown` was avoided, since it also marks connections that are in the middle of an upload.
+
+The node cannot be replaced as cheaply, so it no longer has plaintext in its heap. Rows come through
+a sparse file in memory, are encrypted from its mapping, and their pages are discarded. A block's
+integrity is checked by decrypting into one buffer, which is then overwritten. Sealing the rows with
+a one-time key instead would have passed the search, but left that key beside its ciphertext.
+
+A batch sent after the leave does not trigger another replacement, or a departed client could restart
+the workers at will.
+
 ## Checking the checks
 
 | Planted bug | Result |
 |---|---|
 | Shares unlinked without the overwrite | `benchmarks.erasure` recovers 32 of 32 rows through its hard links |
+| The node copies a block's rows to its heap, or leaves a checked row there | `test_no_activation_stays_in_memory_after_a_leave` fails for each |
 | A leave confirmed by 2 of 4 servers | `test_leave_on_four_servers_needs_three_erasures` fails |
 | A block listed after 2 of 5 fsyncs | `test_block_is_listed_only_after_a_majority_has_stored_it` fails |
 | A key declared lost before every server answered | `test_block_is_unlisted_only_when_every_server_lacks_it` fails |
