@@ -121,7 +121,7 @@ Action = (
 
 @dataclass
 class Context:
-    """A node's constants, its monotonic time in seconds, its load and its pending actions."""
+    """A node's constants, its monotonic time in seconds, and its pending actions."""
 
     index: int
     server_count: int
@@ -129,7 +129,6 @@ class Context:
     update_cache: CachePolicy
     max_write_bytes_per_second: float
     now: float = 0.0
-    has_backlog: bool = False
     actions: list[Action] = field(default_factory=list)
     own_messages: list[Message] = field(default_factory=list)
 

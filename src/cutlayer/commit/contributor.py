@@ -15,8 +15,6 @@ from cutlayer.protocol.errors import OutcomeUnknownError, UnavailableError
 RESEND_SECONDS = 1.0
 MAX_COMMIT_SECONDS = 15.0
 NONCE_BITS = 24
-BACKLOG_CUT_INTERVAL_SECONDS = 0.06
-"""While steps queue for CPU time, fewer rounds leave more of it (journal/step-cpu-time.md)."""
 
 
 @dataclass
@@ -42,7 +40,6 @@ class Contributor:
         self._sent_epoch = 0
         self._resend_at = 0.0
         self._cut_at = 0.0
-        self._backlog_cut_at = 0.0
         self._has_new_proposal = False
         self._progress_at = 0.0
 
@@ -124,9 +121,7 @@ class Contributor:
         """Submit one contribution a round, even if the previous one just missed its round."""
         now, unproposed_count = self._context.now, self._sequence - self._proposed_sequence
         is_due = unproposed_count == 0 or (unproposed_count == 1 and self._has_new_proposal)
-        cut_at = max(self._cut_at, self._backlog_cut_at if self._context.has_backlog else 0.0)
-        if is_due and now >= cut_at and self._open.request_ids:
-            self._backlog_cut_at = now + BACKLOG_CUT_INTERVAL_SECONDS
+        if is_due and now >= self._cut_at and self._open.request_ids:
             self._has_new_proposal = False
             self._context.send(self._cut(), coordinator)
             self._resend_at = now + RESEND_SECONDS

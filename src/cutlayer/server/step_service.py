@@ -25,8 +25,6 @@ from cutlayer.server.worker_messages import (
 from cutlayer.server.worker_pool import WorkerHandle, WorkerPool
 from cutlayer.tail.merge import MergeRule
 
-BACKLOG_STEPS_PER_WORKER = 3
-
 
 class StepService:
     def __init__(
@@ -66,7 +64,6 @@ class StepService:
         request_id = message.request_id
         worker.uncomputed_request_ids.discard(request_id)
         with self._driver.update() as machine:
-            machine.context.has_backlog = self._has_backlog()
             if isinstance(message, Computed):
                 slot = worker.slots[message.slot_index]
                 self._statistics.record_slot(request_id, worker.serial, slot)
@@ -95,10 +92,6 @@ class StepService:
             for request_id in request_ids:
                 self._abandon_step(request_id)
                 _fail(worker, request_id, UnavailableError("not applied: the worker stalled"))
-
-    def _has_backlog(self) -> bool:
-        counts = [len(worker.uncomputed_request_ids) for worker in self._pool.responsive.values()]
-        return sum(counts) > BACKLOG_STEPS_PER_WORKER * len(counts)
 
     def _abandon_step(self, request_id: int) -> None:
         self._statistics.forget_request(request_id)
