@@ -168,6 +168,19 @@ itself was not measured.
 |---|---|---|
 | Hub, at `5eb7dee`, before the wait for contributions | 4,165; 3,954 | 5.0; 5.5 |
 | Relay, the same commit | 4,102; 4,076 | 5.6; 5.3 |
+| Hub, with that wait | 3,452; 3,990 | 5.9; 5.5 |
+| Relay, with that wait | 3,982; 4,132 | 5.4; 4.8 |
+
+On these servers the relay gains far less than on the test bed, and the ranges nearly meet. They
+were short of CPU: a batch took 430 ms, so 4,132 samples/s kept 58 of the 72 cores in the tail's own
+pass. The coordinator sent 32-42 MB/s with the relay, and 143-155 with the hub.
+
+**A fault in the exclusion.** In a third interval, with one server slowed, both designs gave about
+3,400 samples/s, and the relay's coordinator sent 161 MB/s: it had fallen back to the hub. The likely
+cause is that a stall of the coordinator, or of the recipients, made every relay look late. Now a
+request that lacks most relays' pieces excludes none, exclusions end once they cover most peers, and a
+recipient ignores an interval in which its own event loop stalled. On the test bed, with one server
+at 12 MB/s, the others then requested pieces in 4 of 48 rounds, and their steps waited 1,451 ms.
 
 ## A merge thread that hangs
 

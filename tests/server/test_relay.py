@@ -1,9 +1,12 @@
 """The relayed broadcast, between nine nodes on a network in memory. Node 0 is the origin."""
 
 import asyncio
+import itertools
 import random
+import time
 from collections import Counter, defaultdict
 from functools import partial
+from unittest.mock import Mock
 
 import msgspec
 import pytest
@@ -68,7 +71,7 @@ async def test_excluded_relay_still_receives_and_is_used_again_later(monkeypatch
     network.is_lost = lambda sender, recipient: False
     await network.broadcast(RECIPIENTS)
     assert network.sent_bytes[3] == 0
-    later = relay.time.monotonic() + relay.EXCLUSION_SECONDS
+    later = time.monotonic() + relay.EXCLUSION_SECONDS
     monkeypatch.setattr(relay, "time", type("Clock", (), {"monotonic": lambda: later}))
     await network.broadcast(RECIPIENTS)
     assert network.sent_bytes[3] > 0
@@ -88,7 +91,7 @@ async def test_repeated_pieces_deliver_one_frame():
     assert await network.broadcast(RECIPIENTS) == 2
 
 
-async def test_too_few_relays_leave_the_frame_to_the_caller():
+async def test_too_few_recipients_leave_the_frame_to_the_caller():
     network = Network()
     assert not network.nodes[0].broadcast([1, 2], FRAME)
     assert not network.sent_bytes
@@ -100,3 +103,30 @@ async def test_relay_that_trickles_its_pieces_is_bypassed():
     send = network.nodes[3]._send
     network.nodes[3]._send = lambda *arguments: loop.call_later(next(delays), send, *arguments)
     assert await network.broadcast(RECIPIENTS, FRAME * 4) > 1
+
+
+async def test_stall_of_the_origin_excludes_no_relay():
+    network, sent_counts = Network(), itertools.count()
+    network.is_lost = lambda sender, recipient: sender == 0 and 3 <= next(sent_counts) < 16
+    assert await network.broadcast(RECIPIENTS) > 1
+    assert not network.nodes[0]._excluded_until
+
+
+async def test_exclusions_end_once_they_cover_most_relays():
+    network = Network()
+    for failed in ({1, 2, 3}, {4, 5}):
+        network.is_lost = lambda sender, recipient, failed=failed: recipient and sender in failed
+        await network.broadcast(RECIPIENTS)
+    network.is_lost = lambda sender, recipient: False
+    assert await network.broadcast(RECIPIENTS) == 1
+    assert all(network.sent_bytes[index] for index in RECIPIENTS)
+
+
+async def test_recipient_requests_nothing_after_its_own_stall():
+    send = Mock()
+    recipient = Relay(1, send, Mock())
+    recipient.receive(0, Piece(0, 7, 0, 2, memoryview(b"")))
+    time.sleep(2 * relay.MAX_INTERVAL_SECONDS)
+    for _ in range(3):
+        await asyncio.sleep(0)
+    send.assert_not_called()

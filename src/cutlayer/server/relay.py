@@ -18,11 +18,12 @@ from typing import TypeVar
 import msgspec
 from msgspec.structs import replace
 
-MIN_RELAY_COUNT = 3
+MIN_RECIPIENT_COUNT = 3
 MIN_PIECE_BYTES = 256 << 10
 MAX_PIECE_COUNT = 64
 RETAINED_BROADCAST_COUNT = 3
 PROGRESS_INTERVAL_SECONDS = 0.1
+MAX_INTERVAL_SECONDS = 0.14
 MIN_PROGRESS_RATIO = 0.25
 EXCLUSION_SECONDS = 10.0
 
@@ -79,11 +80,15 @@ class Relay:
         self._excluded_until: dict[int, float] = {}
 
     def broadcast(self, recipients: Collection[int], frame: bytes) -> bool:
-        """Return False, and send nothing, if too few of `recipients` can relay."""
+        """Return False, and send nothing, if there are too few `recipients` to gain."""
+        if len(recipients) < MIN_RECIPIENT_COUNT:
+            return False
         now = time.monotonic()
         relays = [peer for peer in recipients if self._excluded_until.get(peer, now) <= now]
-        if len(relays) < MIN_RELAY_COUNT:
-            return False
+        if 2 * len(relays) < len(recipients):
+            # Most cannot be slower than the rest, so the exclusions came from passing delays.
+            self._excluded_until.clear()
+            relays = list(recipients)
         pieces_per_relay = min(MAX_PIECE_COUNT, len(frame) // MIN_PIECE_BYTES) // len(relays)
         count, broadcast_id = len(relays) * max(1, pieces_per_relay), secrets.randbits(63)
         offsets = itertools.pairwise(len(frame) * index // count for index in range(count + 1))
@@ -125,13 +130,15 @@ class Relay:
 
         Comparing intervals detects a slow relay as well as a dead one, at any link speed.
         """
-        previous_count = len(assembly.contents)
+        previous_count, started_at = len(assembly.contents), time.monotonic()
 
         def check_progress() -> None:
             if not assembly.missing_indices:
                 return
             count = len(assembly.contents) - previous_count
-            if count > MIN_PROGRESS_RATIO * peak_count:
+            # After a stall of this event loop, the pieces may be waiting in its sockets.
+            has_stalled = time.monotonic() - started_at > MAX_INTERVAL_SECONDS
+            if has_stalled or count > MIN_PROGRESS_RATIO * peak_count:
                 self._watch_progress(origin, broadcast_id, assembly, max(count, peak_count))
             else:
                 self._send([origin], PieceRequest(broadcast_id, tuple(assembly.missing_indices)))
@@ -143,7 +150,8 @@ class Relay:
         for index in indices:
             self._send([sender], broadcast.pieces[index])
             late_relays.add(broadcast.relays[index % len(broadcast.relays)])
-        # A recipient with a slow link lacks every relay's pieces, so one request proves nothing.
+        if 2 * len(late_relays) > len(broadcast.relays):
+            return  # The delay is this node's, or the recipient's.
         broadcast.request_counts.update(late_relays)
         for relay in late_relays:
             if 2 * broadcast.request_counts[relay] >= broadcast.recipient_count:
