@@ -6,7 +6,7 @@ import socket
 import subprocess
 import sys
 
-from cutlayer.bench.cluster import wait_until
+from cutlayer.bench.cluster import LocalCluster, wait_until
 from cutlayer.bench.processes import has_exited, list_process_tree
 from cutlayer.protocol.deployment import ServerDirectory
 from cutlayer.server import worker_pool
@@ -76,11 +76,12 @@ def test_forked_workers_are_independent_and_die_with_their_parent():
     wait_until(lambda: all(map(has_exited, workers)), 10)
 
 
-def test_a_worker_shares_only_memory_with_its_node(replicated_cluster):
-    node, *children = replicated_cluster.list_processes(0)
-    (worker,) = (child for child in children if child.name() != "etcd")
-    assert worker.cmdline() == node.cmdline(), "the worker was not forked"
-    shared_files = list_open_files(worker) & list_open_files(node)
+def test_a_worker_shares_only_memory_with_its_node(tmp_path):
+    # A leave replaces the forked workers, so a shared cluster may have none.
+    with LocalCluster(tmp_path) as cluster:
+        node, worker = cluster.list_processes(0)
+        assert worker.cmdline() == node.cmdline(), "the worker was not forked"
+        shared_files = list_open_files(worker) & list_open_files(node)
     assert {name for name in shared_files if not name.startswith("anon_inode:")} <= {
         "/memfd:cutlayer (deleted)",
         "/dev/null",
