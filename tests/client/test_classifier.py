@@ -36,12 +36,20 @@ def test_learning_rate_decays_to_its_floor():
         ((5, 1, 0), {}, [0.75, 0.25, 0]),
         ((5, 1, 0), {"balance_labels": False}, [0.5, 0.5, 0]),
         ((0, 1, 9, 3, 1, 0), {"loss": "multilabel"}, [0.2, 0.5, 0.5]),
-        ((0, 1, 0, 3, 1, 0), {"loss": "multilabel"}, [0.2, 0.5, 0]),
     ],
 )
 def test_probabilities_undo_the_label_balancing(label_counts, changes, expected):
     probabilities = create_classifier(label_counts, **changes).predict(torch.zeros(40, 1))
     torch.testing.assert_close(probabilities, torch.tensor([expected] * 40))
+
+
+def test_finding_that_was_always_unknown_has_no_prediction(tmp_path):
+    classifier = create_classifier((0, 1, 0, 3, 1, 0), loss="multilabel")
+    probabilities = classifier.predict(torch.zeros(2, 1))
+    write_predictions(tmp_path / "out.csv", classifier.description, ["a", "b"], probabilities)
+    assert (tmp_path / "out.csv").read_text().splitlines()[1] == '"a","1",0.2,0.5,""'
+    labels = torch.tensor([[0.0] * 3, [1.0] * 3])
+    assert classifier.score(probabilities, labels).auroc == {"0": 0.5, "1": 0.5, "2": None}
 
 
 def test_accuracy():

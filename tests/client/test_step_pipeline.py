@@ -27,13 +27,13 @@ class EchoClient:
 
 
 @pytest.mark.parametrize(
-    ("overlaps_steps", "expected_events"),
+    ("overlap_steps", "expected_events"),
     [
         (False, "head, send 1, update 1, head, send 2, update 2, head, send 3, update 3"),
         (True, "head, send 1, head, send 2, update 1, head, send 3, update 2, update 3"),
     ],
 )
-def test_each_gradient_uses_the_weights_of_its_forward_pass(overlaps_steps, expected_events):
+def test_each_gradient_uses_the_weights_of_its_forward_pass(overlap_steps, expected_events):
     torch.manual_seed(0)
     head = nn.Sequential(nn.Linear(2, 3), nn.BatchNorm1d(3), nn.Tanh(), nn.Linear(3, 2))
     events, snapshots = [], []
@@ -44,7 +44,7 @@ def test_each_gradient_uses_the_weights_of_its_forward_pass(overlaps_steps, expe
             snapshots.append(copy.deepcopy(head))
             yield batch
 
-    pipeline = StepPipeline(EchoClient(events), head, overlaps_steps)
+    pipeline = StepPipeline(EchoClient(events), head, overlap_steps)
     for index, (activations, result) in enumerate(pipeline.run_steps(load_batches(), 1)):
         events.append(f"update {result.step_id}")
         activations.backward(result.gradient)

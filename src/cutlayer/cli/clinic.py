@@ -12,6 +12,7 @@ from torch import nn
 
 from cutlayer.cli import clinic_input
 from cutlayer.cli.clinic_input import EXISTING_FILE, DatasetSource
+from cutlayer.cli.options import json_option, proxy_option
 from cutlayer.client.checkpoint import CheckpointStore
 from cutlayer.client.models import build_head, build_tail, load_weights
 from cutlayer.client.offline_model import ModelHeader, OfflineModel, finetune_head
@@ -46,6 +47,7 @@ def _unwind_on_sigterm() -> Iterator[None]:
     except _TerminatedError:
         signal.signal(signal.SIGTERM, signal.SIG_DFL)
         signal.raise_signal(signal.SIGTERM)
+        raise SystemExit(128 + signal.SIGTERM) from None  # Process 1 ignores the signal.
     finally:
         signal.signal(signal.SIGTERM, previous_handler)
 
@@ -66,8 +68,8 @@ def _unwind_on_sigterm() -> Iterator[None]:
 @clinic_input.head_option
 @click.option("--head-weights", type=EXISTING_FILE, help="A new head's weights, as safetensors.")
 @click.option("--check", is_flag=True, help="Train nothing: count the samples, write a preview.")
-@clinic_input.json_option
-@clinic_input.proxy_option
+@json_option
+@proxy_option
 @clinic_input.show_log()
 @_unwind_on_sigterm()
 def train_command(
@@ -131,7 +133,7 @@ def train_command(
 @clinic_input.holdout_option
 @clinic_input.head_option
 @clinic_input.tail_option
-@clinic_input.proxy_option
+@proxy_option
 @clinic_input.show_log()
 def finetune_command(
     state: Path,

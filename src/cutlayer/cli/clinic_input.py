@@ -79,10 +79,6 @@ holdout_option = click.option(
     show_default=True,
     help="The fraction of the patients that is kept out of training, for `evaluate`.",
 )
-proxy_option = click.option(
-    "--proxy", metavar="URL", help="HTTP CONNECT proxy.  [default: HTTPS_PROXY]"
-)
-json_option = click.option("--json", "as_json", is_flag=True, help="Print the result as JSON.")
 
 _DATASET_OPTIONS = (
     images_option,

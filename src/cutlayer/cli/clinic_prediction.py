@@ -12,6 +12,7 @@ import torch
 
 from cutlayer.cli import clinic_input
 from cutlayer.cli.clinic_input import EXISTING_FILE, DatasetSource
+from cutlayer.cli.options import json_option, proxy_option
 from cutlayer.client.checkpoint import CheckpointStore
 from cutlayer.client.classifier import Classifier
 from cutlayer.client.models import build_head
@@ -37,8 +38,8 @@ model_option = click.option(
 @model_option
 @clinic_input.head_option
 @clinic_input.tail_option
-@clinic_input.json_option
-@clinic_input.proxy_option
+@json_option
+@proxy_option
 @clinic_input.show_log()
 def evaluate_command(
     state: Path,
@@ -84,8 +85,8 @@ def evaluate_command(
 @model_option
 @clinic_input.head_option
 @clinic_input.tail_option
-@clinic_input.json_option
-@clinic_input.proxy_option
+@json_option
+@proxy_option
 @clinic_input.show_log()
 def predict_command(
     state: Path | None,

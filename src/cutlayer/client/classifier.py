@@ -9,6 +9,7 @@ from typing import Any
 import msgspec
 import torch
 from torch import Tensor, nn
+from torch.func import functional_call
 from torch.utils.data import DataLoader, Dataset
 from tqdm import tqdm
 
@@ -21,7 +22,7 @@ from cutlayer.tail.losses import MultilabelLoss
 class Evaluation(msgspec.Struct, frozen=True, omit_defaults=True):
     """Accuracy for a single-label task, or AUROC for a multilabel one.
 
-    `auroc` is None for a finding that lacks a positive or a negative sample.
+    `auroc` is None for a finding that lacks a positive sample, a negative one or a prediction.
     """
 
     sample_count: int
@@ -41,7 +42,10 @@ class Classifier:
     label_counts: Sequence[int]
 
     def predict(self, images: Tensor) -> Tensor:
-        """Return each image's probability of each class or finding, as (N, class_count)."""
+        """Return each image's probability of each class or finding, as (N, class_count).
+
+        It is NaN for a finding that was unknown in every training sample of this clinic.
+        """
         self.head.eval()
         with torch.no_grad():
             batches = torch.split(images, self.description.default_batch_size)
@@ -54,7 +58,7 @@ class Classifier:
             logits -= MultilabelLoss(balance_labels).compute_positive_weights(counts).log()
             is_unlabeled = counts.view(2, -1).sum(dim=0) == 0
             if not is_unlabeled.all():
-                logits[:, is_unlabeled] = -math.inf  # The head has never been trained on them.
+                logits[:, is_unlabeled] = math.nan
         return logits.sigmoid()
 
     def predict_dataset(self, dataset: Dataset[Any]) -> tuple[Tensor, Tensor]:
@@ -82,9 +86,17 @@ class Classifier:
         return Evaluation(len(labels), auroc=auroc, mean_auroc=mean_auroc)
 
 
-def run_head(head: nn.Module, images: Tensor) -> Tensor:
-    """Run `head` on the device that holds it, and return the activations on the CPU."""
-    activations: Tensor = head(images.to(next(head.parameters()).device))
+def run_head(head: nn.Module, images: Tensor, *, copies_weights: bool = False) -> Tensor:
+    """Run `head` on the device that holds it, and return the activations on the CPU.
+
+    With `copies_weights`, the backward pass stays valid after an update of the head.
+    """
+    images = images.to(next(head.parameters()).device)
+    if copies_weights:
+        weights = {name: parameter.clone() for name, parameter in head.named_parameters()}
+        activations: Tensor = functional_call(head, weights, images)
+    else:
+        activations = head(images)
     return activations.cpu()
 
 
@@ -92,6 +104,6 @@ def _compute_auroc(probabilities: Tensor, labels: Tensor) -> float | None:
     from sklearn.metrics import roc_auc_score  # Importing scikit-learn takes a second.
 
     is_known = labels >= 0
-    if len(set(labels[is_known].tolist())) < 2:
+    if len(set(labels[is_known].tolist())) < 2 or probabilities.isnan().any():
         return None
     return float(roc_auc_score(labels[is_known], probabilities[is_known]))

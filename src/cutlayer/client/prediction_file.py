@@ -2,6 +2,7 @@
 
 import csv
 import io
+import math
 from collections.abc import Sequence
 from pathlib import Path
 
@@ -30,7 +31,8 @@ def write_predictions(
         else:
             prediction = class_names[row.index(max(row))]
         text_cells = map(_escape_formula, [image_name, prediction])
-        writer.writerow([*text_cells, *(round(value, 6) for value in row)])
+        numbers = ("" if math.isnan(value) else round(value, 6) for value in row)
+        writer.writerow([*text_cells, *numbers])
     text = output.getvalue()
     # Excel reads UTF-8 only after a byte-order mark, which some other readers trip over.
     encoding = "ascii" if text.isascii() else "utf-8-sig"

@@ -7,7 +7,6 @@ from collections.abc import Generator, Iterable
 from concurrent.futures import Future
 
 from torch import Tensor, nn
-from torch.func import functional_call
 
 from cutlayer.client.async_client import StepResult
 from cutlayer.client.blocking import wait_for_result
@@ -17,15 +16,15 @@ from cutlayer.protocol.errors import StepConflictError
 
 
 class StepPipeline:
-    """With `overlaps_steps`, step k is in flight during the caller's backward pass of batch k-1
+    """With `overlap_steps`, step k is in flight during the caller's backward pass of batch k-1
     and the forward pass of batch k+1. Each gradient then reaches the head one update late.
     """
 
-    def __init__(self, client: Client, head: nn.Module, overlaps_steps: bool) -> None:
+    def __init__(self, client: Client, head: nn.Module, overlap_steps: bool) -> None:
         self.wait_seconds = 0.0
         self._client = client
         self._head = head
-        self._overlaps_steps = overlaps_steps
+        self._overlap_steps = overlap_steps
 
     def run_steps(
         self, batches: Iterable[tuple[Tensor, Tensor]], first_step_id: int
@@ -34,7 +33,10 @@ class StepPipeline:
 
         Nothing is sent after a conflict or a duplicate, since the ledger may have moved.
         """
-        inputs = ((self._run_head(images), labels) for images, labels in batches)
+        inputs = (
+            (run_head(self._head, images, copies_weights=self._overlap_steps), labels)
+            for images, labels in batches
+        )
         step_ids = itertools.count(first_step_id)
 
         def start_step(batch: tuple[Tensor, Tensor]) -> Future[StepResult]:
@@ -44,7 +46,7 @@ class StepPipeline:
         try:
             while batch:
                 future = future or start_step(batch)
-                next_batch = next(inputs, None) if self._overlaps_steps else None
+                next_batch = next(inputs, None) if self._overlap_steps else None
                 started_at = time.monotonic()
                 try:
                     result = wait_for_result(future)
@@ -57,12 +59,3 @@ class StepPipeline:
         finally:
             if future:
                 future.cancel()
-
-    def _run_head(self, images: Tensor) -> Tensor:
-        if not self._overlaps_steps:
-            return run_head(self._head, images)
-        # The backward pass needs these weights after an update has overwritten the head's.
-        weights = {name: parameter.clone() for name, parameter in self._head.named_parameters()}
-        device = next(self._head.parameters()).device
-        activations: Tensor = functional_call(self._head, weights, images.to(device))
-        return activations.cpu()
