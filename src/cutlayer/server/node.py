@@ -204,7 +204,8 @@ class Node:
                 self.gauges.update(self.driver.stage_times.summarize())
             if iteration % 10 == 0 and self.pool.responsive:
                 is_coordinator = self.driver.machine.election.coordinator == self.index
-                router.adjust_capacity(self._steps.list_serving_peers().values(), is_coordinator)
+                peers = self._steps.list_serving_peers().values()
+                router.adjust_capacity(peers, len(self.pool.responsive), is_coordinator)
             worker_count = 0 if self._steps.is_draining else len(self.pool.responsive)
             self.gauges.update(router.get_gauges(worker_count), workers=worker_count)
             started_at, sent_bytes = time.monotonic(), self.peers.sent_bytes

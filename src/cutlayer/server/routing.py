@@ -18,7 +18,11 @@ MOVE_INTERVAL_SECONDS = 0.05
 MOVE_GAIN = 0.25
 LATENCY_TOLERANCE = 0.12
 MIN_LATENCY_SAMPLES = 10
-MIN_CAPACITY_FACTOR = 0.1
+MAX_SAMPLE_SECONDS = 5
+OUTLIER_RATIO = 0.5
+MIN_CAPACITY_FACTOR = 0.02
+RECOVERY_FACTOR = 0.5
+RECOVERY_GAIN = 0.5
 INTEGRAL_GAIN = 0.1
 PROPORTIONAL_GAIN = 0.5
 COORDINATOR_COST_PER_PEER = 0.12
@@ -35,40 +39,66 @@ class Router:
         self._damping = 1.0
         self._serving_seconds = 1
         self._latency = 0.0
+        self._ratio = 1.0
+        self._sample_seconds = 0
         self._client_loads: dict[str, float] = defaultdict(float)
         self._worker_loads: dict[int, float] = defaultdict(float)
         self._peer_load = 0.0
         self._client_load = 0.0
         self._next_move_at = 0.0
 
+    @property
+    def _load(self) -> float:
+        return self._client_load + self._peer_load
+
     def get_gauges(self, worker_count: int) -> Gauges:
         """Return what the peers' routers need to know of this server."""
         # A server that has just returned has cold workers and a cache to repair.
         start_factor = min(1.0, self._serving_seconds / SLOW_START_SECONDS)
         return {
-            "load": self._client_load + self._peer_load,
+            "load": self._load,
             "capacity": worker_count * self._capacity_factor * self._damping * start_factor,
             "median_step_seconds": self._latency,
         }
 
-    def adjust_capacity(self, peers: Collection[Gauges], is_coordinator: bool) -> None:
+    def adjust_capacity(
+        self, peers: Collection[Gauges], worker_count: int, is_coordinator: bool
+    ) -> None:
         """Compare the median of `step_seconds` with the peers'. Call it each second of service.
 
         The median ignores the few clients whose own links are slow. Every step waits for the
         coordinator, so it keeps its cores and its link partly free.
         """
         self._serving_seconds += 1
-        samples, self.step_seconds = self.step_seconds, []
-        self._latency = statistics.median(samples) if len(samples) >= MIN_LATENCY_SAMPLES else 0.0
+        if not self._update_latency():
+            return
         others = [peer["median_step_seconds"] for peer in peers if peer["median_step_seconds"]]
         ratio = 1 + LATENCY_TOLERANCE
         if self._latency and others:
             ratio *= statistics.median(others) / self._latency
         # A saturated server's load stays flat as clients leave: the integral alone oscillates.
         self._damping = min(1.3, max(0.5, ratio)) ** PROPORTIONAL_GAIN
-        factor = self._capacity_factor * min(1.2, max(0.6, ratio)) ** INTEGRAL_GAIN
+        gain = RECOVERY_GAIN if self._capacity_factor < RECOVERY_FACTOR else INTEGRAL_GAIN
+        factor = self._capacity_factor * min(1.2, max(0.6, ratio)) ** gain
+        # A pause of the whole cluster makes one measurement an outlier, as the peers' are older.
+        lasting_ratio, self._ratio = max(ratio, self._ratio), ratio
+        if lasting_ratio < OUTLIER_RATIO and (peer_load := sum(peer["load"] for peer in peers)):
+            # A saturated link carries few bytes, which would otherwise look like room for more.
+            capacity = self._load / peer_load * sum(peer["capacity"] for peer in peers)
+            factor = min(factor, capacity / worker_count)
+            self._damping *= (lasting_ratio / OUTLIER_RATIO) ** 2
         limit = 1 / (1 + is_coordinator * COORDINATOR_COST_PER_PEER * len(peers))
         self._capacity_factor = min(limit, max(MIN_CAPACITY_FACTOR, factor))
+
+    def _update_latency(self) -> bool:
+        """Return False while the samples are too few. If they stay so, the latency is unknown."""
+        self._sample_seconds += 1
+        has_enough = len(self.step_seconds) >= MIN_LATENCY_SAMPLES
+        if not has_enough and self._sample_seconds < MAX_SAMPLE_SECONDS:
+            return not self._latency
+        self._latency = statistics.median(self.step_seconds) if has_enough else 0.0
+        self.step_seconds, self._sample_seconds = [], 0
+        return True
 
     def decay(self, seconds: float, peer_bytes: int) -> None:
         factor = math.exp(-seconds / DECAY_SECONDS)
