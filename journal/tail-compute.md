@@ -71,9 +71,36 @@ None won on Zen 5 either (19.1-28.7 against 18.5). Also tried there:
 - **oneDNN for the large linear layer** halves that layer's 0.6 ms alone, with no gain in the pass.
 - **The weight gradient as a dilated convolution**: 4.7 ms against 2.9.
 - **Huge pages for the heap** (`glibc.malloc.hugetlb=1`): within the drift.
-- **Several small batches in one pass.** Four batches of 8 take 20.1 ms and one of 32 takes 13.4, so
-  there is something to gain. But each batch needs its own weight gradient for clipping, and its own
-  normalization statistics. `vmap` provides both and takes 21.6 ms.
+
+A second attempt on Zen 5 shuffled the variants' order 100 times or more and took the median ratio to
+PyTorch as it is, which resolves 1%. The last column restricts oneDNN to AVX2.
+
+| Variant | 8 rows | 32 rows | 64 rows | 32 rows, AVX2 |
+|---|---|---|---|---|
+| Input gradients channels-last, transposed by `channel_shuffle` | 1.10 | 1.00 | 0.98 | 1.02 |
+| The large linear layer in oneDNN | 1.05 | 1.01 | 0.99 | 1.01 |
+| Channels-last, with two fast transposes | 1.11 | 1.07 | 1.11 | 1.03 |
+| Channels-last on the wire and in the weights, so no transpose at all | | 1.03 | | 0.98 |
+
+Alone, a convolution with the batch as the innermost spatial axis was up to 4 times slower, and the
+input gradient as four sub-pixel convolutions no faster. `ATEN_CPU_CAPABILITY=avx512`, a larger malloc
+thread cache and flushing denormals each changed `Replica.train` by 2% at most.
+
+## Several small batches in one pass
+
+A pass has a fixed cost of about 2.4 ms, so there is something to gain. But each batch needs its own
+weight gradient for clipping, and its own normalization statistics, so that its gradient depends on
+no other batch. Four batches of 8 rows on Zen 5, from `benchmarks.tail_compute`:
+
+| | ms |
+|---|---|
+| In turn, as the server does | 19.2 (16.7-23.0) |
+| `vmap`, which keeps the batches apart | 18.3 (16.7-32.4); 21.6 against 20.1 in an earlier run |
+| One forward pass, and a backward pass for each batch | 36.4 (30.3-46.9) |
+| One plain pass: no clipping per batch, and wrong under BatchNorm | 12.0 (9.7-16.8) |
+
+No exact form is measurably faster. The plain pass would save 11% on two batches of 32 rows (20.1 ms
+against 22.7), and would also drop the local step between them.
 
 ## Fewer copies: kept, but not an established gain
 
@@ -82,8 +109,8 @@ not 1, and the activations are cloned only if the first layer might work in plac
 on Zen 3, alternately: `baseline` 15.39, 14.77, 14.56; `69ed8fb` 15.23, 14.79, 14.45. That is inside
 the old range. Everything around the pass now costs 0.7-1.1 ms, so little is left.
 
-Decoding a batch takes 0.35 ms and encoding its gradient 0.27 ms. A zero-copy parser of our own could
-save part of that, at most 2% of a step, and was not written.
+Decoding a batch took 0.35 ms and encoding its gradient 0.27 ms, so a zero-copy codec looked worth
+at most 2% of a step. That guess was wrong: see [step-cpu-time.md](step-cpu-time.md).
 
 ## bfloat16: a switch
 

@@ -71,5 +71,7 @@ py-spy on a saturated worker: the tail 50-55%, socket calls 14%, TLS 11%, copies
 aiohttp and framing 9%. Replies are now written in 256 KiB pieces, which removed one whole copy;
 that gain (about 1% in the profile) is below what a throughput run can resolve.
 
+[step-cpu-time.md](step-cpu-time.md) has a later and finer profile.
+
 Profiling with native stacks pauses the worker so often that its node calls it stalled and its
 clients reconnect: that first profile showed 19% in TLS handshakes and was discarded.

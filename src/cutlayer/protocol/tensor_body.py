@@ -1,7 +1,7 @@
 """The safetensors format, written and read without copying the tensors' data.
 
-The `safetensors` package copies a body twice to write it and once to read it, and a step does each
-twice (journal/transport.md). The tests check this module against that package.
+The `safetensors` package copies every body that it writes or reads, which costs 8% of a machine's
+throughput (journal/step-cpu-time.md). The tests compare this module with that package.
 """
 
 import math
