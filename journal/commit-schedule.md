@@ -4,7 +4,7 @@
 
 At 30,000 samples/s a step spent 155-180 of its 240 ms waiting for its commit. All figures here are
 from 9 servers of 8 vCPUs and 40 load machines, with 400 clients and replay on. These VMs drift: the
-same code had a p99 of 454 and 756 ms at the same rate, within two minutes.
+same code had a p99 of 698 and 454 ms at the same rate, within two minutes.
 
 Every node logged its events for a trace, at 25,600 samples/s:
 
