@@ -1,6 +1,6 @@
 """Overload the servers' links with unpaced clients, before and after a loss of the majority.
 
-    python -m benchmarks.overload [--servers 5] [--clients 550] [--mbit 200] [--queue-ms 100]
+    python -m benchmarks.overload [--servers 5] [--clients 550] [--mbit 120] [--queue-ms 200]
 
 It runs in private network namespaces, with a token bucket on each server's link. Batches, deltas
 and cache traffic are an eighth of the reference task's, so that a few cores make the step rate of
@@ -112,8 +112,8 @@ def run_phases(cluster: LocalCluster, load_prefix: list[str], client_count: int,
 @click.command(help=__doc__)
 @click.option("--servers", "server_count", default=5)
 @click.option("--clients", "client_count", default=550)
-@click.option("--mbit", default=200.0, help="Of each server's link, in each direction.")
-@click.option("--queue-ms", default=100.0)
+@click.option("--mbit", default=120.0, help="Of each server's link, in each direction.")
+@click.option("--queue-ms", default=200.0)
 @click.option("--duration", default=20.0, help="Seconds of each of the two phases.")
 def main(server_count, client_count, mbit, queue_ms, duration):
     restart_in_private_network()

@@ -40,3 +40,21 @@ The step did not gain measurably. In run 4, at a load average of 11 to 25, it to
 the control's 46-47 ms, and 137 ms while the first blocks replicated. So about 15% remains
 unexplained. Still linear in the client count are the copy of the ledger in each version and, in
 each round with a cache command, `update_cache` and the comparison of the two cache listings.
+
+## No scans in a commit
+
+The cache now takes the changed clients from the deltas, and applies the quota to all clients only
+when the registry changes (1.1-2.3 ms a merge before, 0.005 after). The benchmark now alternates the
+two clusters step by step, which removes most of the noise. One run each, in milliseconds:
+
+| Code | 10,000 clients | Control | While their first cache blocks replicate |
+|---|---|---|---|
+| Before | 43.6, 42.1, 44.8 | 39.1, 39.5, 41.9 | 179 |
+| Without the scans (`d86086b`) | 44.6, 41.2, 41.7 | 40.7, 38.3, 38.5 | 76 |
+| With `gc=False` on the tables' entries (`41dd812`) | 39.5, 40.6, 41.3 | 38.1, 39.2, 40.8 | 71 |
+
+Removing the scans hardly moved the median, since few steps meet one. Every step meets the ledger's
+copy. With cold caches, copying 10,000 entries took 0.2 ms, freeing the old table 0.2 ms, and each
+pass of the garbage collector over the new one 0.3 ms; a step pays that on the coordinator and again
+on a follower. A table of untracked entries is skipped by the collector. The remaining 1 ms would
+need a persistent map in place of a `dict`, which was not built.

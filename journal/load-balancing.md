@@ -39,6 +39,42 @@ was idle. A queue model with the real router, 9 servers of 3,000-5,000 samples/s
 The gains were chosen on the model alone. The final run on 9 servers and the 1,000-machine run used
 them; all earlier runs used 0.3, 0.
 
+## Too many moves
+
+In the 1,000-machine run the oscillation was still there: a server's connections swung between about
+70 and 250 with a period of 15 s. Each move costs a handshake, TCP's slow start and the recall of a
+claim. A second queue model (a throwaway script around the real router; 9 links shared by their
+uploads, with drifting speeds and one commit round for all; two seeds) showed the same at every load.
+
+| Rule | 400 clients at 85% load: p99, moves/s | 1,000 unpaced: p99, moves/s | 1,000 after 4 servers return: samples/s |
+|---|---|---|---|
+| Move at any excess, at most every 50 ms | 760 ms, 48 | 2,190 ms, 39 | 30,400 |
+| Load weighted by latency, so that it is not flat at saturation | 960, 58 | 2,215, 47 | 30,300 |
+| At most 4 moves per median step time | 600, 31 | 1,960, 13 | 23,800 |
+| Probability 0.25 x the relative excess | 445, 3 | 1,890, 5 | 29,700 |
+| **The same, with gains 0.1 and 0.5** | 416, 3 | 1,905, 2 | 30,100 |
+
+The first guess was the double integrator of capacity and moves, and the second row should have
+removed it; the weighted load lags as much as the plain one. The cause was the all-or-nothing rule
+on a noisy load. The price is a slower spread after a return at 20,000 samples/s: p99 was 535 ms
+against 520 with the chosen gains, and 605 with the old ones. On real links,
+[the overload benchmark](scale.md#overload) made 2 moves a second instead of 24.
+
+## One slow server
+
+On 9 servers at 28,000 samples/s, one link was cut to 400 Mbit/s. p99 rose from 420 ms to 4 s and
+stayed there, and that server's capacity only fell from 8 to 3.4. Its few steps a second counted as
+"no latency", which raised the capacity, and its few bytes looked like room for more clients.
+
+Samples are now kept until there are 10. After two measurements at over twice the peers' median, the
+capacity drops to what the server carries. Two are needed, because after a failover each server's
+new median meets its peers' older ones. In the model, p99 from 8 s after the cut fell from 2,845 to
+510 ms, and the other cases stayed within 5%, except 40 s after a 10 s cut: 540 against 480 ms, as
+the capacity is still recovering. Half the recovery gain made that 615.
+
+With 4 of 9 down and the rest at 93% of their links, halving the coordinator's discount gave a p99
+of 775 against 825 ms in the model, whose cost of a busy coordinator is a guess. It was not changed.
+
 ## Wrong guesses
 
 - Two of 20 load machines were slow, and set the p99 of their own 5% of the clients (753 ms against

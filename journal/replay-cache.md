@@ -98,6 +98,43 @@ A block is unlisted as lost only when every server has answered. Reading treats 
 and an I/O error as missing: the first version treated any `OSError` so, and a single server that
 ran out of descriptors would have unlisted rows that cannot be replaced.
 
+## The cache and the commit loop
+
+The guess was that the cache made up much of the coordinator's 85% of a core. A profile with 9 local
+servers and 400 clients gave its Python code 2.7%; the rest is rounds that run back to back. What did
+cost, and was removed in `d86086b`:
+
+| Cost | Change |
+|---|---|
+| Each block began with a read of the commit log: 19 swaps a second, about as many as the rounds. | The commit that listed the previous block is the proof, if it is under 2 s old. A read's result could be that old already. |
+| A block's 8 copies left at once, 4.4 MB ahead of the next delta. | They are spread over the block's pacing interval. |
+| Scans of all clients | See [enrollment.md](enrollment.md). |
+
+These were timed only together. With 3 servers and 400 clients at 1,750 samples/s, old and new at the
+same time on an overloaded machine, the new code committed 731, 582 and 675 rounds against 681, 533
+and 621, with the same CPU time in the nodes. The median step was 260, 423 and 279 ms against 276,
+443 and 316; p99 was better twice and worse once. What remains is the replication itself: 10 MiB and
+19 fsynced files a second on each server.
+
+## The queue's size
+
+A node queued one block for each client that it had served: 0.48 GB with 1,000 clients, mostly
+refresh blocks that waited minutes for their turn.
+
+| Option | Verdict |
+|---|---|
+| Drop the blocks of the clients with the most rows | Rejected on paper: in a burst of joins, a clinic that then goes absent loses rows for good. |
+| Let the workers hold the rows | Rejected on paper: the teacher outputs would be computed after the client has gone. |
+| **Refresh only into a short queue, and keep a long one on the disk** | Chosen. The node would have written each block there anyway. |
+
+1,000 new clients trained for 45 s on 3 servers, one run each. The queue reached 212 MB before and
+202 MB after, and the largest node grew by 302 and by 164 MB. Once it had drained, clients held 74.2
+and 74.1 rows of the 82.2 that their quotas allowed. That shortfall is the older rule of one block at
+a time; lifting it would fill the queue with a new head's first, least useful rows.
+
+A review found that a lost spill file was listed as an empty block: a missing file reads as the same
+empty `bytes` object as the released content, and the check compared identities.
+
 ## Absence in a small network
 
 The independent check trained a perceptron tail with two clients on disjoint classes: 200 steps of

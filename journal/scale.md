@@ -68,7 +68,46 @@ before the power loss and the run ended during the recovery from the lost majori
 - **Five calls on 2 Mbit/s links passed their 60 s timeout**, four of them across a power loss. All
   were resent, and none applied twice.
 
-## 10,000 enrolled clients
+## Overload
 
-`python -m benchmarks.enrollment` on a busy 32-vCPU machine: a one-row step took 56, 47 and 52 ms with
-10,000 enrolled, against 41, 42 and 41 with one. With 600 there was no difference (46-52 against 44-51).
+The run's records ruled out several explanations of the slow last minute:
+
+| Guess | Evidence against |
+|---|---|
+| Leaked uploads, or a storm of probes | A server held about 450 descriptors, before as after. |
+| Clients in lockstep after the outage | Steps per version had the same distribution: median 189 before, 175-183 after. |
+| Resent steps | 0.7% of the calls were duplicates. |
+
+So the same 1,000 clients went through the same cycle, and every network stage of it was slower.
+Three things in our code grow with the network's delay, and add to it:
+
+- **Moves.** Connections swung between 70 and 250 a server, also before the outage, and the fullest
+  server was the one with slow uploads. See [load-balancing.md](load-balancing.md#too-many-moves).
+- **Probes.** A connection that took over 0.3 s started handshakes with further servers.
+- **Swaps.** One that took over 0.1 s was resent to further etcd members. On the restarted servers a
+  swap took twice as long as before, which fits a remote member having become the preferred one.
+
+`python -m benchmarks.overload` has 550 unpaced clients on 5 rate-limited links with 200 ms queues.
+Versions ran at the same time on one busy machine; the ranges cover both phases of every run.
+
+| Code | Runs | New connections a second | Share of the links, before and after a lost majority |
+|---|---|---|---|
+| Before | 3 | 101-138 | 0.80-0.83, 0.78-0.84 |
+| Moves in proportion to the excess (`00fa1f3`) | 1 | 29-44 | 0.85, 0.79 |
+| And probe delays that stretch (`82f52ac`) | 3 | 7-31 | 0.83-0.84, 0.80-0.84 |
+
+The resend interval of swaps now stretches too (`ae044a0`); that was not timed. **The benchmark
+reproduced the waste but not the loss of throughput**: here a new connection costs a few packets. On
+the 1,000 machines it could also cost a new tunnel, since tunnels were opened on demand there and
+closed after 30 s of silence, and the outage made every clinic open one to every server. That fits
+the slow recovery, and is not proven.
+
+Limiting concurrent uploads was not built. A server cannot hold back a batch that fits in its socket
+buffer, so it would need a congestion controller on the acknowledgements. After the three changes, 9
+servers under 40 load machines took 38,600-39,500 samples/s from 1,000 unpaced clients, and
+36,000-36,900 from 400 (`30a5fea`).
+
+## On one machine
+
+With 300 clinics, those behind the TCP proxy took up to 61 s to enroll and 97 s for a step. The proxy
+shared its process, and so its GIL, with one usage sampler for each server. They are processes now.
