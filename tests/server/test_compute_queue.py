@@ -1,4 +1,3 @@
-import asyncio
 from functools import partial
 from pathlib import Path
 from unittest.mock import Mock
@@ -26,19 +25,3 @@ async def test_a_device_error_rejects_one_batch_and_no_other(make_batch, monkeyp
     with pytest.raises(UnavailableError):
         await queue.run_committed(4, predict)
     assert queue.device_error is error
-
-
-async def test_a_deferred_batch_lets_later_ones_pass_for_a_bounded_time():
-    queue = ComputeQueue(Mock(), Mock(stage_times=StageTimes()), Mock(), np.empty((1, 1)))
-    order = []
-
-    async def run_batch(name, deferral):
-        await queue.run_committed(1, lambda replica: order.append(name), deferral)
-
-    await asyncio.gather(
-        run_batch("idle", 60),
-        run_batch("deferred", 60),
-        run_batch("overdue", 1e-9),
-        run_batch("later", 0),
-    )
-    assert order == ["idle", "overdue", "later", "deferred"]

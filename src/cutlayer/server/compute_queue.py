@@ -32,8 +32,6 @@ ResultT = TypeVar("ResultT")
 class ComputeQueue:
     """Turns go by arrival time plus expected cost, so small batches pass large ones briefly.
 
-    A batch with a `deferral` queues as if it had arrived that many seconds later.
-
     Short computations run on the event loop, which is fastest. Long ones run in a thread, so
     that the worker keeps sending progress frames.
 
@@ -70,11 +68,10 @@ class ComputeQueue:
         batch: Batch,
         label_counts: LabelCounts,
         draw_replay_batch: Callable[[int], ReplayBatch | None],
-        deferral: float = 0.0,
     ) -> tuple[StepOutput, Step]:
         """Take the local step, and hand its gradient to the node."""
         row_count = len(batch.activations)
-        async with self._take_turn(row_count, deferral):
+        async with self._take_turn(row_count):
             while not self._free_slots:
                 self._slot_freed.clear()
                 await self._slot_freed.wait()
@@ -106,10 +103,10 @@ class ComputeQueue:
             return output, step
 
     async def run_committed(
-        self, row_count: int, compute: Callable[[Replica], ResultT], deferral: float = 0.0
+        self, row_count: int, compute: Callable[[Replica], ResultT]
     ) -> tuple[ResultT, NewVersion]:
         """Call `compute` with the latest committed weights loaded, and return their version."""
-        async with self._take_turn(row_count, deferral):
+        async with self._take_turn(row_count):
             while (version := self._link.version).weights != self._committed:
                 self._committed = None
                 if self._weights.read(version.weights, self._replica.load_committed):
@@ -161,11 +158,11 @@ class ComputeQueue:
         return result
 
     @contextlib.asynccontextmanager
-    async def _take_turn(self, row_count: int, deferral: float) -> AsyncIterator[None]:
+    async def _take_turn(self, row_count: int) -> AsyncIterator[None]:
         with self._link.stage_times.measure("queue"):
             if self._is_taken:
                 turn = asyncio.get_running_loop().create_future()
-                due_at = time.monotonic() + deferral + row_count * (self._seconds_per_row or 0.0)
+                due_at = time.monotonic() + row_count * (self._seconds_per_row or 0.0)
                 heapq.heappush(self._waiting, (due_at, next(self._arrivals), turn))
                 await turn
         self._is_taken = True

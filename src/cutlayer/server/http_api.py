@@ -4,7 +4,6 @@ import asyncio
 import contextlib
 import re
 import time
-import weakref
 from collections import Counter
 from collections.abc import Iterator
 from dataclasses import dataclass
@@ -31,8 +30,6 @@ MAX_BATCHES_PER_CLIENT = 8
 MAX_CONTROL_BODY_BYTES = 16 << 10
 MAX_ADMIN_BODY_BYTES = 4 << 30
 UPLOAD_STALL_SECONDS = 20.0
-ABSENCE_SECONDS = 3.0
-DEFERRAL_SECONDS = 3.0
 
 _STEP_PATH = re.compile(rf"{api.API_PREFIX}/steps/(.*)", re.DOTALL)
 _PREDICTION_PATH = f"{api.API_PREFIX}/predictions"
@@ -60,7 +57,6 @@ class HttpApi:
         self._max_buffered_bytes = max(MAX_BUFFERED_BYTES, 2 * self._max_body_size)
         self._buffered_bytes = 0
         self._batch_counts: Counter[str] = Counter()
-        self._used_connections: weakref.WeakSet[asyncio.Task[None]] = weakref.WeakSet()
 
     async def handle(self, request: web.BaseRequest) -> web.StreamResponse:
         identity = self._directory.identify(_get_certificate(request))
@@ -105,11 +101,7 @@ class HttpApi:
                         byte_count=upload.byte_count,
                     )
                 )
-                is_new_connection = request.task not in self._used_connections
-                self._used_connections.add(request.task)
-                result = await self._answer_batch(
-                    pending, identity.name, step_id, batch, reply, is_new_connection
-                )
+                result = await self._answer_batch(pending, identity.name, step_id, batch, reply)
                 self._link.stage_times.seconds["step"].append(time.monotonic() - started_at)
                 return await reply.finish(result)
             except errors.CutlayerError as error:
@@ -118,29 +110,18 @@ class HttpApi:
                 progress.cancel()
 
     async def _answer_batch(
-        self,
-        pending: PendingRequest,
-        client: str,
-        step_id: int,
-        batch: Batch,
-        reply: PlainReply,
-        is_new_connection: bool,
+        self, pending: PendingRequest, client: str, step_id: int, batch: Batch, reply: PlainReply
     ) -> api.BatchResult:
         measure = self._link.stage_times.measure
         with measure("admission"):
             admitted = await pending.receive(messages.Admitted)
         entry, row_count, loss = admitted.entry, len(batch.activations), 0.0
-        # Clients that return from an outage use spare capacity. One that fails over has not been
-        # absent for long, and keeps its turn (journal/reconnect-storm.md).
-        is_returning = is_new_connection and time.time() - entry.seen_at > ABSENCE_SECONDS
-        deferral = DEFERRAL_SECONDS if is_returning else 0.0
         if admitted.is_new:
             try:
                 output, step = await self._queue.train(
                     pending,
                     *(client, step_id, batch, entry.label_counts),
                     self._cache.draw_replay_batch,
-                    deferral,
                 )
             except BaseException:
                 self._link.send(messages.Abandoned(pending.request_id))
@@ -156,7 +137,7 @@ class HttpApi:
             self._cache.add_committed_step(client, batch, entry)
         elif step_id:
             recompute = partial(Replica.recompute, batch=batch, label_counts=entry.label_counts)
-            output, version = await self._queue.run_committed(row_count, recompute, deferral)
+            output, version = await self._queue.run_committed(row_count, recompute)
             loss = output.loss
             await reply.send_tensors(encode_tensor("gradient", output.gradient, batch.wire_format))
         else:
