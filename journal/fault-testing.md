@@ -110,6 +110,25 @@ the others on one load core each, the factor was 3.3 (2.4-6.1) without it and 6.
 That proves nothing: one core could not carry the other clients, whose quiet p99 was already over
 300 ms. The idea would also delay every step that fails over. It needs a larger load machine to judge.
 
+### At full size
+
+`cutlayer bench --reconnect-storm` spreads the storm over many machines. On nine servers of 8 vCPUs,
+with 400 others at 20,000 samples/s and 40 load machines, the unchanged server (30a5fea) met the
+target. So the cause on one machine was saturation, and not handshakes or session requests: 6,400
+samples are 2.2 s of its spare capacity, and about 0.4 s of that of nine servers.
+
+A second form of the deferral was built (662b6eb) and reverted (b41b727). A connection's first batch
+yielded for up to 3 s, but only if its client's last step was over 3 s old, which spares a failover.
+
+| Three storms each, on nine servers | Quiet p99, ms | During the storm |
+|---|---|---|
+| Order of arrival | 337 (337-338) | 126% (122-126) |
+| With the deferral | 327 (315-343) | 124% (111-127) |
+
+Whether it helps a cluster that the storm saturates is still unknown. Three comparisons on a shared
+32-core machine, one with a tail that sleeps instead of computing, were useless: the quiet p99 varied
+from 0.3 to 5 s with the other jobs' load.
+
 ## The load generator
 
 - Batches are windows into one random pool, so making one copies nothing. In a profile of a load
