@@ -149,3 +149,11 @@ for module in pkgutil.iter_modules(cutlayer.server.__path__, "cutlayer.server.")
 print(sorted({"PIL", "pydicom", "python_calamine", "sklearn"} & sys.modules.keys()))
 """
     assert subprocess.check_output([sys.executable, "-c", script], text=True).strip() == "[]"
+
+
+def test_openmp_threads_of_the_clinic_do_not_spin(monkeypatch):
+    monkeypatch.delenv("OMP_WAIT_POLICY", raising=False)
+    monkeypatch.setenv("OMP_DISPLAY_ENV", "VERBOSE")
+    command = [sys.executable, "-m", "cutlayer", "train", "--help"]
+    settings = subprocess.run(command, capture_output=True, text=True, check=True).stderr
+    assert "GOMP_SPINCOUNT = '0'" in settings

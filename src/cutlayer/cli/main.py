@@ -1,6 +1,7 @@
 """The `cutlayer` command. Each subcommand's module is imported only when it is used."""
 
 import importlib
+import os
 
 import click
 
@@ -34,6 +35,10 @@ class _LazyGroup(click.Group):
     def get_command(self, ctx: click.Context, cmd_name: str) -> click.Command | None:
         if cmd_name not in _MODULE_BY_COMMAND:
             return None
+        if _MODULE_BY_COMMAND[cmd_name].startswith("clinic"):
+            # Read when torch is imported. Threads that spin halve a head's speed on a machine
+            # that runs other programs too (journal/clinic-input.md).
+            os.environ.setdefault("OMP_WAIT_POLICY", "PASSIVE")
         module = importlib.import_module(f"cutlayer.cli.{_MODULE_BY_COMMAND[cmd_name]}")
         command: click.Command = getattr(module, f"{cmd_name.replace('-', '_')}_command")
         return command
