@@ -15,6 +15,7 @@ from cutlayer.reference.model import ACTIVATION_SHAPE
 
 _SAMPLE_BYTES = 4 * math.prod(ACTIVATION_SHAPE)
 _SETTLING_SECONDS = 10.0
+_IN_FLIGHT_SECONDS = 5.0
 # Each phase lasts from _SETTLING_SECONDS after its first event to its second.
 _PHASES = {
     "enrolled": ("enrollment", "absence"),
@@ -84,7 +85,10 @@ def _get_interval(run: Run, phase: str) -> tuple[float, float]:
 
 def _measure_phase(run: Run, unimpaired: Steps, phase: str) -> Figures:
     start, end = _get_interval(run, phase)
-    latencies = unimpaired.measure_interval(start, end)
+    # The steps in flight at the next event would add its outage to this phase's latencies.
+    latencies = unimpaired.measure_interval(
+        start, end - run.timeline.scale_seconds(_IN_FLIGHT_SECONDS)
+    )
     groups = run.group_steps.values()
     return {
         "samples_per_second": sum(
