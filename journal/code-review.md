@@ -48,7 +48,37 @@ peers, of the stop signals and several of the commands' options became one each.
 
 ## Left as it is
 
-- The default worker count follows the CPU affinity, not a container's CPU quota. Pass `--workers`.
-- A restarted worker that hangs before its first message, in the task's own import for example, is
-  never restarted again. A time limit would also have to fit the slowest tail's start.
 - Nothing limits the rate of anonymous handshakes and join attempts.
+
+## A second review
+
+Another model read the server, commit, cache, merge and client changes from 45be681 to 2081358, none
+of which it had written: the round's schedule, the relay, forked and replaced workers, tensor bodies
+without copies and the cache's queue. It did not review `bench/` or `benchmarks/`. It found no lost or
+doubly applied step.
+
+| Defect | Evidence | Fix |
+|---|---|---|
+| A queued block that had been moved to the disk was verified only if its content was not the queue's own `b""`. A missing file yields that same object, so an empty block would have been listed. | Reading, and the identity was checked. | A flag, taken before the read. |
+| Relayed proposals can overtake each other. The parent then replaced its successor as the one to acknowledge, until the resend after 1 s. | A test, which failed first. The simulation reorders messages, but passes with a delay of 1 s. | A proposal that is known to be committed replaces nothing. |
+| The quota policy kept its state in two fields, and a deposed round's merge can overlap the next in another thread. | Reading. | One value. |
+| As process 1 of a container, `train` exited with 0 after SIGTERM, because the kernel ignores the signal that it raises. | Reading. | It exits with 143. |
+| A finding that the clinic never labelled got the probability 0, which reads as a confident negative. | Reading. | The cell is empty. |
+| Two command-line options and the head's device handling were each written twice. | Reading. | One each. |
+
+Suspicions that were wrong:
+
+- `Tensor.aminmax` might skip a NaN in a vector's remainder. It reported NaN and both infinities at
+  every position of 1 to 69 values, aligned or not, and at sampled positions of longer vectors.
+- A reply that shares memory with its gradient might be overwritten by the next batch while it is
+  sent. Autograd allocates each gradient anew, and predictions are copied.
+- A forked worker might inherit a CUDA context or a key. The fork precedes both.
+
+Left as it is:
+
+- The timeout for a stalled merge doubles after each slow one and never falls. Lowering it after a
+  fast computation would let a follower's short applies undo what its merges need.
+- A node whose event loop is always over 40 ms late never requests missing pieces of a relayed
+  proposal. It waits for the coordinator's resend, or fetches the version.
+- A worker reads a batch before the node can refuse it. So a batch that a client sends after its leave
+  can stay in the free memory of a worker that was already replaced, until that worker ends.
