@@ -125,3 +125,15 @@ For five classes per client, the plan was to try tricks that align the heads. No
 Plain cross-entropy reproduces the paper's failure (58.5). The likely reason is that it rewards the
 tail for recognizing the head and excluding the classes which that client lacks. The offset explains
 those absences already, so nothing pushes the heads apart.
+
+## After the change of the round's schedule
+
+The coordinator's own steps now merge a round sooner (commit-schedule.md), which the lookahead does
+not know. Three Fashion-MNIST runs with seed 1 were repeated on `1aabbd0`, on a saturated machine, so
+their merges held about 140 batches instead of 75-90 at peak.
+
+| Run | Before | On `1aabbd0` |
+|---|---|---|
+| T8: accuracy, against 89.9 sequential | 89.5 | 89.5 |
+| Peak forgetting: mean at the end, worst at any time, joiners | -0.2, 1.8, 86.4 | -0.3, 1.7, 86.5 |
+| Quiet forgetting: the same | -0.7, 1.6, 85.9 | -0.5, 1.9, 85.3 |

@@ -47,6 +47,8 @@ ResultT = TypeVar("ResultT")
 class ClientOptions(TypedDict, total=False):
     """The keyword arguments of AsyncClient and Client. See docs/client.md."""
 
+    # "bfloat16" halves the bytes and "int8" quarters them, at no measurable cost in accuracy. They
+    # are off because they round the gradient; use them on a slow link (journal/wire-formats.md).
     wire_format: WireFormat
     addresses: Addresses | None
     proxy: str | None
