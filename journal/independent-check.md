@@ -1,116 +1,155 @@
 # Independent check of the promises
 
 The project's tests and its history checker share an author with the server, so they can share its
-mistakes. This check was made by a model that did not read the source, the tests, the benchmarks or
-the journal, and did not use `cutlayer bench`. It worked from the requirements, the public interface
-and `docs/`. Its harness is not in the repository.
+mistakes. This check was made by models that did not read the source, the tests or the benchmarks,
+and did not use `cutlayer bench`. They worked from the requirements, the public interface and
+`docs/`. The harness is not in the repository.
 
-No history violated P1 to P4, P8 or P9. One error message leaked a client's name, and a toy task
-forgot more than T9 allows.
+No history violated P1 to P4, P8 or P9, on one machine (`2081358`) or on seven (`6ceacac`). Runs found
+two bugs, both fixed: a departed client's activations stayed in memory, and an error named another
+client. Some timing targets were missed, and a toy task forgets more than T9 allows.
 
 ## Method
 
 The tail has one weight per (client, batch) and a loss that is linear in them. With `rule = "sum"`,
 a learning rate of 1 and no local steps, an export counts how often each batch was applied. Each
 gradient echoes random values from every row that was sent, and shows every client's count in the
-weights that computed it. The outputs are always 0, so replay adds no gradient and can stay on. It
-was on with 3 and 5 servers, and off with 1.
+weights that computed it. The outputs are always 0, so replay adds no gradient and stays on, except
+with one server.
 
-Sixteen client processes record every send and reply. Thirteen use the library: with and without
-`step_id`, with short timeouts, through a relay that drops connections, killed and restarted, on a
-restored state directory, suspended, leaving, absent, or joining during a fault. Three speak HTTP:
-one step to three servers at once, two payloads under one step ID, and an abandoned request with
-its resend. They also resend old steps. After a certain refusal, a library client moves to another
-batch, so a refused batch that was applied shows in the export.
+That *small* tail has deltas of 0.4 MB, which are never relayed. The *large* one has 3.2 MB: every
+batch also adds an integer pattern to 700,001 more weights. Each gradient reports how many of them
+disagree with the counts, so a misplaced piece of a delta would show in the next reply.
 
-| Servers affected | Faults |
-|---|---|
-| The largest minority, with the coordinator | Kill, pause, wipe, restore from a copy, overwrite in place, corrupt the version and cache files, corrupt every file |
-| A majority or all | Pause; kill and restart; kill again during recovery; stale servers and a wiped one while the other holders are paused |
-| One | SIGTERM; kill its workers and etcd |
-| Any | 35 s of overlapping pauses of servers and single processes, with occasional kills |
+Client processes record every send and reply. Most use the library: with and without `step_id`, with
+short timeouts, killed and restarted, leaving, absent, or joining during a fault. Others speak HTTP:
+one step to three servers at once, two payloads under one step ID, an abandoned request with its
+resend, and old steps. After a certain refusal a client moves to another batch, so a refused batch
+that was applied shows in the export. The tail is exported throughout.
 
-The tail is exported after each fault. To test the checker, each history is doctored in seven ways:
-a batch applied twice, a lost batch, a reply marked as a wrong gradient, a lower version, older
-weights, a refused batch applied, and one version with two sets of weights. It caught all seven in
-every history.
+| Setting | Clients | Faults |
+|---|---|---|
+| Loopback; 1, 3 and 5 servers | 16. One uses a proxy that drops connections, one is suspended, one restarts on an old state directory. | The largest minority, with the coordinator: kill, pause, wipe, restore from a copy, overwrite in place, corrupt files. A majority: pause, kill, kill during recovery, stale servers with a wiped one. One server: SIGTERM, kill its children, kill its node while the children are paused. 35 s of overlapping pauses and kills. |
+| 7 network namespaces; 5 servers | 28, one of them pinned to each server | Seven partitions, kills, a pause and a wipe |
+| 7 virtual machines; 5 servers | 29, likewise | [Below](#separate-machines) |
+
+To test the checker, each history is altered in eight ways: a batch applied twice, a lost batch, a
+refused batch applied, a lower version, older weights, one version with two sets of weights, and a
+reply marked as a wrong gradient or as mixed weights. Histories with partitions also get an
+acknowledgement from the minority. The checker reported every one in every history.
 
 ## Counts
 
-Two complete runs of four minutes, on a shared 32-core machine with a load average of 11 to 54.
+One machine is a shared one with 32 AMD EPYC cores, of which the check used 5, at a load average of
+15 to 41. A send without an outcome belongs to a client that was killed.
 
-| Commit | Servers | Sends | Acknowledged | Of those, duplicates | Refused | Unknown | Batches applied | Violations |
-|---|---|---|---|---|---|---|---|---|
-| bd52a73 | 1 | 3,818 | 2,618 | 561 | 1,005 | 185 | 2,222 | 0 |
-| bd52a73 | 3 | 8,311 | 6,833 | 1,032 | 1,100 | 357 | 6,129 | 2 of P5 |
-| bd52a73 | 5 | 9,765 | 8,046 | 1,103 | 1,287 | 412 | 7,307 | 1 of P5 |
-| 11b76fc | 1 | 3,413 | 2,221 | 474 | 1,027 | 158 | 1,888 | 0 |
-| 11b76fc | 3 | 9,157 | 7,502 | 1,077 | 1,234 | 399 | 6,758 | 0 |
-| 11b76fc | 5 | 9,915 | 8,179 | 1,130 | 1,302 | 418 | 7,417 | 0 |
+| Commit | Setting | Tail | Sends | Acknowledged | Of those, duplicates | Refused | Unknown | Batches applied | Violations |
+|---|---|---|---|---|---|---|---|---|---|
+| 2081358 | Loopback, 1 server | Small | 3,394 | 2,380 | 479 | 849 | 154 | 2,049 | 0 |
+| 2081358 | Loopback, 3 | Small | 7,076 | 5,677 | 895 | 997 | 379 | 5,087 | 0 |
+| 2081358 | Loopback, 5 | Small | 9,360 | 7,892 | 1,142 | 1,014 | 430 | 7,108 | 0 |
+| 2081358 | Loopback, 5 | Large | 6,717 | 5,473 | 875 | 843 | 370 | 4,917 | 0 |
+| 2081358 | Namespaces | Small | 8,089 | 6,924 | 781 | 815 | 288 | 6,330 | 0 |
+| 2081358 | Namespaces | Large | 5,113 | 4,143 | 573 | 620 | 274 | 3,744 | 0 |
+| 6ceacac | Machines | Small | 22,521 | 18,633 | 2,149 | 2,524 | 1,110 | 17,108 | 0 |
+| 6ceacac | Machines | Large | 13,409 | 10,035 | 1,580 | 1,965 | 1,079 | 9,144 | 0 |
 
-A send without an outcome belongs to a client that was killed.
+Earlier loopback runs applied 13,000 to 18,000 batches each, on `bd52a73`, `11b76fc`, `a743f0a`,
+`b7b9e0b` and `5eb7dee`. Only the first had violations (finding 2). Two runs on `909b4f5` were lost
+when the machine's disk filled, and a third to a bug in the harness.
+
+## Separate machines
+
+Five servers and two client machines had 2 AMD EPYC cores each, and a tunnelled network. A small and a
+large cluster ran on them at once, so every fault hit both, and the servers' CPUs were 72 to 100% busy
+at the end. A power loss drops unsynced writes. Clients joined during five faults and left during three.
+One run of 8 minutes a commit; each cell is small tail / large tail.
+
+| Fault | Measure, s | 6ceacac |
+|---|---|---|
+| Power loss of two servers, twice | Slowest step | 1.1 / 2.7 |
+| Two cut off from the other servers; clients reach all | | 0.9 / 1.6 |
+| Two cannot send to the others | | 1.1 / 1.7 |
+| Two cannot hear the others | | 1.2 / 1.9 |
+| Two cut off from servers and clients | | 1.9 / 2.6 |
+| The coordinator reaches one peer | | 0.9 / 2.5 |
+| Two paused | | 0.8 / 1.8 |
+| Two disks at 20 operations a second | | 0.8 / 2.5 |
+| A machine destroyed, and replaced with an empty disk | | 1.1 / 1.6 |
+| Power loss of all, twice, once with every disk at 100 operations a second | Last client resumes, from the processes' start | 5.9 / 6.7 |
+| A three-way split for 50 s | Last client resumes | 2.6 / 3.1 |
+| Any partition | Slowest HTTP error | 1.1 / 0.8 |
+| Whole run | Median step | 0.2 / 0.6 |
+
+In one more partition, half of the clients reached only the minority; they were refused until it ended.
 
 ## Promises
 
-| | Promise | Evidence |
+| | Promise | Evidence on `2081358` |
 |---|---|---|
 | P1 | A batch applies at most once | Every count is 0 or 1, with one payload per step ID. |
 | P2 | An acknowledged batch survives | It is in every later export, and the ledger equals the weights. Copied and wiped majorities refuse batches. |
-| P3 | The gradient is for the activations sent | Every echo is exact. `sum` and `mean` match a local backward pass within 2e-5, with BatchNorm, replay and a custom loss among the cases. |
-| P4 | Versions never go backward | Holds for numbers and weights. The number rises across `restore` and `recover`. |
-| P5 | Private data stays private | Wrong roles get 403. See finding 1. |
-| P6 | Joins during training | Joins during faults, and 37 at once into a full cache. |
-| P7, T10 | Erasure | A leave with a minority off takes under 1 s. No rows stay listed, block files are deleted, and later steps are refused. |
-| P8, T6 | Refusal without a majority | No refused batch was applied and no call hung. Errors within 0.4 s; a step within 0.7 s of resuming a paused majority. |
-| P9 | No mixed versions | All observed weights form one chain, and a version has one digest. |
+| P3 | The gradient is for the activations sent | Every echo is exact. That includes 869 batches of 64 KiB rows on one worker: fragmented, pipelined, truncated first, read slowly, abandoned, or from a tensor that the caller reuses. `sum` and `mean` match a local backward pass, with BatchNorm, replay and a custom loss among the cases. |
+| P4 | Versions never go backward | The weights of each reply hold every step of the last version that its client saw. The number rises across `restore` and `recover`. |
+| P5 | Private data stays private | Wrong roles get 403, and no error names another client. |
+| P6 | Joins during training | Joins during faults, and 37 at once into a full cache. One that starts without a majority completes when it returns. |
+| P7, T10 | Erasure | On loopback, a leave with a minority off takes 0.7 to 1.1 s. None returns without a majority. No rows stay listed, and later steps are refused. With 40 to 56 MB of blocks queued on each server, no marker is on a disk; after every client has left, no cache file is. Markers left all process memory within 37 s. |
+| P8, T6 | Refusal without a majority | No minority acknowledged anything, no refused batch was applied and no call hung. See finding 4. |
+| P9 | No mixed versions | All observed weights form one chain, a version has one digest, and the large tail always agrees with its counts. |
 | P10 | A bounded, fair cache | Under a 4 MiB budget, an absent and a busy client keep equal shares. An absent client's listed rows survive every fault. |
-| P11 | No forgetting | See finding 2. |
-| P12, T7 | Bad links cost only their owners | Stalled uploads delay no step past 2 s. 32 rows pass at 2 Mbit/s. 200 resends within 2 s are duplicates or get 503. |
+| P11 | No forgetting | See finding 3. |
+| P12, T7 | Bad links cost only their owners | Stalled uploads delay no step past 2 s. 32 rows pass at 2 Mbit/s. 200 resends within 1.7 to 3.3 s are duplicates or get 503. |
 | P13 | No batch corrupts the tail | 26 invalid batches, bodies and step IDs change no weight. Extreme valid batches leave it finite. |
-| P14 | No growth | Descriptors and version files stay bounded, and a server's memory grows by under 10%, over some 5,000 versions. |
-| T5 | Failover within 2 s | Slowest step 0.6 to 1.0 s; 1.7 s in an earlier run at a load average of 93. |
-| Docs | Commands and lifecycle | `init`, `server`, `up`, `invite`, `join`, `status`, `export`, `suspend`, `leave`, `backup`, `restore`, `trust-disk` and `recover` work as written. Ctrl-C, SIGTERM and SIGKILL leave no process. |
+| P14 | No growth | Descriptors and version files stay bounded. See finding 6 for memory. |
+| T5 | Failover within 2 s | Slowest step 0.6 to 1.5 s on loopback. See finding 4. |
+| Docs | Commands and lifecycle | `init`, `server`, `up`, `invite`, `join`, `status`, `export`, `suspend`, `leave`, `backup`, `restore`, `trust-disk` and `recover` work as written. Ctrl-C, SIGTERM and SIGKILL leave no process. Forked workers draw different dropout masks. |
 
 ## Findings
 
-1. **An error named another client.** When a duplicate voided a contribution, other callers were
-   told `step 80 of client 'c6' is a duplicate`, a joiner without a certificate among them. At
-   11b76fc the same error names no client.
-2. **Replay reduces forgetting on a toy task, but not to T9's bounds.** A perceptron tail learns
-   classes 0 and 1 from one client, then classes 2 and 3 from another, with default settings. Three
-   runs are in the table below. The absence is shorter than the 2,000 batches after which replay
-   raises a row's weight, which may be the cause; that was not tested.
-3. **`cross_entropy` was not plain cross-entropy, and no page said so.** Gradients were 5 to 17% off
-   a local pass until the client's log label counts were added to the logits. The check's first
-   guess was a P3 violation. `docs/task-file.md` now describes `balance_labels`.
-4. **Under `muon`, an idle replica's weights are not the committed ones.** The difference is
-   proportional to the learning rate. `docs/architecture.md` now says so.
-5. **Misleading messages.** After a rollback of all disks, a client is rightly refused, but is told
-   that the servers have no majority or are not ready. Without a majority, `status` showed a running
-   server as down. At bd52a73 ordinary faults logged `Fatal error on SSL protocol` with a
-   traceback; the run at 11b76fc had none.
+1. **A departed client's activations stayed in memory (P7; fixed).** The check sends rows that are a
+   pattern of 0 and 1, and searches every server process for it as float32 and as int8. On `909b4f5`,
+   20 to 60 s after a leave, idle servers still held all 10,475 float32 matches, about 10 MB, and
+   24,942 of 26,894 int8 ones. Servers now replace their workers after a leave. The search does not
+   cover keys.
+2. **An error named another client (P5; fixed).** On `bd52a73`, when a duplicate voided a
+   contribution, other callers were told `step 80 of client 'c6' is a duplicate`.
+3. **Replay reduces forgetting on a toy task, but not to T9's bounds.** A perceptron tail learns
+   classes 0 and 1 from one client for 200 steps, then classes 2 and 3 from another for 400. With
+   replay, the first client's accuracy is also lower before the second joins. That looked like a
+   regression, but an older commit has it too. Nearly all of those errors name a class that the
+   client never sent: with replay, its accuracy between its own two stays at 96 to 99%.
 
-| Steps of the first and second client | First client's accuracy with replay | Without |
-|---|---|---|
-| 300, 600 | 94.6 to 87.8 | 98.6 to 46.8 |
-| 200, 400 | 94.8 to 73.8 | 99.4 to 71.6 |
-| 200, 400 | 98.2 to 92.2 | 98.6 to 78.4 |
+   | Commit, runs | Replay | Accuracy before, % | Points lost |
+   |---|---|---|---|
+   | 2081358, 7 | On | 72 to 98 | 1 to 21 |
+   | 2081358, 7 | Off | 94 to 99 | 34 to 69 |
+   | b7b9e0b, 6 | On | 59 to 98 | 2 to 22 |
+   | b7b9e0b, 6 | Off | 98 to 99 | 14 to 51 |
+
+4. **T5 and T6 are missed on busy two-core servers.** With the large tail, a minority fault delayed a
+   step by up to 2.7 s, and by 2.4 s in namespaces. After all servers restart, the last client resumes
+   after up to 6.7 s, and 8.2 s in namespaces; the processes need 2 to 5 s to listen.
+5. **A slow server that restarts under load can stay behind.** On `6ceacac`, one restart in 26 on the
+   virtual machines took 13.9 s to listen instead of 2 to 5; the cause is not known. That server then
+   trailed by 3 to 5 versions for 5 s, while `status` called it unreachable, and became available
+   when a partition stopped the commits. On `b194cd6`, with the large tail, a restarted server that
+   may run 100, 50, 30 or 20% of the time was available after 0.6, 1.1, 11.7 and over 42 s.
+6. **Memory rises for some minutes.** With the large tail and no server fault, on `6ceacac`, five
+   servers' resident memory rose by 9 to 19% from version 283 to 4,784, and by up to 2% more until
+   9,161. After the loopback faults one large-tail server had 1,066 MiB instead of 723, probably
+   because a replaced worker shares no pages with its node.
+7. **The docs had gaps (fixed).** `cross_entropy` adds the client's log label counts to the logits,
+   which first looked like a P3 violation of 5 to 17%. Under `muon`, an idle replica's weights are
+   not the committed ones.
+8. **Messages misled on `11b76fc`, and were not checked again.** After a rollback of all disks, a
+   client is rightly refused, but was told that the servers have no majority or are not ready.
+   Without a majority, `status` showed a running server as down.
 
 ## Not checked
 
-- Network partitions, power loss and unsynced writes, and 9 servers.
-- Timing at peak load, and T7's bound on p99: the load was about 30 small batches a second.
+- 9 servers, and `replace-server` with a new address.
+- Timing at peak load, and T7's bound on p99: the load was 20 to 45 batches a second.
 - Growth over hours, and accuracy against a sequential tail.
 - That erased keys are unrecoverable, and what the clinic commands send.
 - The counting histories under `muon` or with local steps, which make counts inexact.
-
-## Repeat
-
-The same harness ran again on `a743f0a`, after the code review's fixes: 16,561 applied batches on 1, 3
-and 5 servers, and no failed check. `cutlayer bench --faults --servers 5 --workers 1` ran beside it
-with 26 server faults and 47,938 acknowledged calls, and had no violation; its slowest step under a
-minority fault took 2.08 s on the shared machine. The independent harness has not run on separate
-machines.
-
-It ran once more on `b7b9e0b`, after the last fix (disk-loss.md): 18,035 applied batches, and no
-failed check.
+- A state of over 8 MiB, whose merges run in threads.
