@@ -101,3 +101,10 @@ the workers at will.
 | A leave confirmed by 2 of 4 servers | `test_leave_on_four_servers_needs_three_erasures` fails |
 | A block listed after 2 of 5 fsyncs | `test_block_is_listed_only_after_a_majority_has_stored_it` fails |
 | A key declared lost before every server answered | `test_block_is_unlisted_only_when_every_server_lacks_it` fails |
+
+## Malformed requests in the log
+
+The ceiling benchmark's echo client was once still running when a real server took its port, and the
+server's log grew by 1.5 MB of those bytes: aiohttp logs a parser's error with the data that caused it.
+A client that understates `Content-Length` would have put its activations into the log, which no leave
+erases. Such errors are now answered with 400 and not logged.

@@ -1,11 +1,13 @@
 """A worker's TLS connections, which its node has accepted, and their time limits."""
 
 import asyncio
+import logging
 import socket
 import ssl
 from collections.abc import Awaitable, Callable
 
 from aiohttp import web
+from aiohttp.http import HttpProcessingError
 
 from cutlayer.server.channel import set_stall_timeout
 
@@ -15,6 +17,17 @@ SEND_STALL_SECONDS = 30.0
 CLOSE_TIMEOUT_SECONDS = 10.0
 CLOSE_POLL_SECONDS = 0.1
 READ_BUFFER_BYTES = 1 << 20
+
+logger = logging.getLogger(__name__)
+
+
+def _is_server_fault(record: logging.LogRecord) -> bool:
+    """A parser's error quotes the bytes received, which can be activations, so it is not logged."""
+    error = record.exc_info[1] if record.exc_info else None
+    return not isinstance(error, HttpProcessingError | web.RequestPayloadError)
+
+
+logger.addFilter(_is_server_fault)
 
 
 class HttpServer:
@@ -33,6 +46,7 @@ class HttpServer:
         self._unauthenticated: set[web.RequestHandler] = set()
         self._server = web.Server(
             self._dispatch_request,
+            logger=logger,
             access_log=None,
             auto_decompress=False,
             keepalive_timeout=IDLE_SECONDS,
