@@ -114,8 +114,8 @@ That proves nothing: one core could not carry the other clients, whose quiet p99
 
 `cutlayer bench --reconnect-storm` spreads the storm over many machines. On nine servers of 8 vCPUs,
 with 400 others at 20,000 samples/s and 40 load machines, the unchanged server (30a5fea) met the
-target. So the cause on one machine was saturation, and not handshakes or session requests: 6,400
-samples are 2.2 s of its spare capacity, and about 0.4 s of that of nine servers.
+target. That points to saturation as the cause on one machine: 6,400 samples are 2.2 s of its spare
+capacity, and about 0.4 s of that of nine servers. Handshakes were not profiled separately.
 
 A second form of the deferral was built (662b6eb) and reverted (b41b727). A connection's first batch
 yielded for up to 3 s, but only if its client's last step was over 3 s old, which spares a failover.
@@ -125,9 +125,11 @@ yielded for up to 3 s, but only if its client's last step was over 3 s old, whic
 | Order of arrival | 337 (337-338) | 126% (122-126) |
 | With the deferral | 327 (315-343) | 124% (111-127) |
 
-Whether it helps a cluster that the storm saturates is still unknown. Three comparisons on a shared
-32-core machine, one with a tail that sleeps instead of computing, were useless: the quiet p99 varied
-from 0.3 to 5 s with the other jobs' load.
+It does not help three servers on 6 cores either: 441% (424-606) of 249 ms with it, and 422% (404-658)
+of 145 ms without it, in one run each on 2081358, the first under more outside load. So the order of the
+compute queue is not what delays the others there. An untested guess: once the storm fills every core,
+the uploads, the nodes and etcd wait for CPU time. Three earlier comparisons, one with a tail that
+sleeps instead of computing, were useless: other jobs moved the quiet p99 between 0.3 and 5 s.
 
 ## The load generator
 
