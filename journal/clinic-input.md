@@ -111,15 +111,15 @@ the whole of `Trainer`. With the reference head that figure is 1,250-1,350.
 A clinic has one step in flight, so its rate is also bounded by the commit. A step spent about 60 ms
 waiting with the reference tail, and 1.2-1.3 s with the 34 MB tail on one CPU worker.
 With four threads the clinic's side alone
-ran at 54-94 samples/s, so the ResNet example misses 50 samples/s end to end because of the wait:
+ran at 54-94 samples/s, so the first ResNet example missed 50 samples/s end to end because of the wait:
 
 | Batch size | Wait per step | Samples/s | With replay off |
 |---|---|---|---|
 | 32 | 1.5 s | 16 | 21 |
 | 128 | 2.1 s | 36 | 38 |
 
-Computing the next batch's activations during the wait would hide the head's time, but not the wait,
-and would train on stale head weights. It was not built.
+Computing the next batch's activations during the wait was first rejected unbuilt, on the guess that
+stale head weights would hurt. The guess was wrong; see the next section.
 
 Three runs of an epoch over 80,000 files gave 232, 280 and 341 samples/s, and first decodes of 53, 47
 and 26 s, as the machine's load and the server's code changed. Four early runs of the ResNet example
@@ -133,4 +133,89 @@ AUROC on synthetic findings after 60 batches, with four clinics on one tail, one
 | ImageNet | 0.80 | 0.72 |
 | Random | 0.73 | 0.71 |
 
-No GPU was available, so `--device cuda` is unchecked and has no throughput figure.
+## Feeding 50 samples/s with the ResNet example
+
+A lone clinic's step, from the server's stage gauges and the clinic's own clock: 4 threads, one CPU
+worker, 1,543 samples, three alternating runs at a load average of 16-24 on 32 vCPUs. Times are in ms.
+
+| Batch, overlap | Wire | Queue | Tail | Commit | Clinic waits | Samples/s |
+|---|---|---|---|---|---|---|
+| 32, off (before) | 4-5 | 5-10 | 330-440 | 360-420 | 68-71% | 25, 30, 26 |
+| 32, on (one run) | 5 | 120 | 440 | 430 | 57% | 33 |
+| 128, off | 19-22 | 0 | 1,000-1,350 | 410-470 | 57-63% | 41, 47, 38 |
+| **128, on** | 19-24 | 340-490 | 850-1,320 | 420-480 | 22-39% | **83, 66, 58** |
+
+The commit costs the same whatever the batch, so the task now sets the batch size. The head and the
+tail each take about 10 ms a sample and used to take turns, so `overlap_steps` (03835da) runs them
+together. Neither change reaches 50 alone. The head by itself does 98-117 samples/s on 4 threads, which
+is the ceiling; it needs about 2.6 GFLOP a sample. The queue time under overlap was not traced; the
+worker's labelling of rows for the replay cache is the likely cause.
+
+| Way to overlap | Outcome |
+|---|---|
+| Use the gradient when it arrives, before its commit | It has no staleness, but hides only the commit, and hands the caller a gradient that is not yet acknowledged. Not built. |
+| Two steps in flight | The ledger takes one step of a client at a time. Not built. |
+| **One step in flight; backward of k-1 and forward of k+1 meanwhile** | Chosen. Each forward pass uses a copy of the weights, so its gradient is exact for them, and is applied one update late. |
+
+The late update costs no measurable accuracy for a lone clinic on a new tail, with synthetic images:
+
+| Model | Overlap off | On |
+|---|---|---|
+| Reference, accuracy after 800 batches, four seeds | 90.2, 90.1, 88.5, 88.3 | 90.6, 87.5, 90.0, 88.4 |
+| Reference, samples/s in those runs | 306, 337, 296, 342 | 405, 296, 442, 452 |
+| ResNet-18 from ImageNet, mean AUROC after 40 batches, three seeds | 0.726, 0.762, 0.742 | 0.731, 0.734, 0.758 |
+
+It stays off by default: a joiner on a trained tail was not measured, the peak memory at batch 128
+goes from 2.1 to 3.5 GB, and `functional_call` refuses TorchScript heads. The effect of batch 128 on
+accuracy per epoch was not measured either; it gives the head a quarter of the updates.
+
+On an overloaded machine, 4 pinned cores fed 19-28 samples/s and 2 cores fed 39-49. OpenMP's threads
+spin at each barrier while one of them is descheduled. The head alone on 4 threads, alternating, in
+samples/s:
+
+| Load average | Spinning (torch's default) | `OMP_WAIT_POLICY=PASSIVE` |
+|---|---|---|
+| 45-80 | 24, 15, 11, 13 | 37, 30, 26, 29 |
+| 17-24 | 107, 106, 117 | 104, 106, 98 |
+
+The clinic's commands now default to passive (b194cd6): twice the speed on a busy machine, for about 7%
+on one with free cores. Whole commands still fell to 27-37 samples/s at a load of 30-65.
+
+The ResNet head's checkpoint is 33 MB with its optimizer. Every 2 s, that is up to 1.4 TB a day on a
+clinic's disk, so checkpoints are now limited to 1 MiB a second.
+
+## A second pass from an installed wheel
+
+89 variants of two label files, 43 unusual images, the NIH and CheXpert tables, proxies and a shifted
+clock were tried against running servers. The variants found no silent misread. Reading the code and
+making a user's mistakes found these:
+
+| Fault | Now |
+|---|---|
+| An unmounted share looked like deleted files, and one `train` emptied the image cache. | Only `train` prunes, and only if it found usable images. |
+| SIGTERM, as from `systemctl stop`, lost the head's last 14 updates. | It saves the head first. |
+| `doctor` needs a completed join, which is the command that a proxy or TLS inspection breaks. | A failed `join` runs the checks. |
+| In a multilabel task, a column of 0 and 1 was read as the first two findings. | Those rows are unknown labels. |
+| Classes numbered from 1 were all shifted by one. | Refused if the last class occurs; otherwise a note shows the mapping. |
+| Rows that nobody had filled in counted as healthy. | They still do, by the stated policy, with a note. |
+| A DICOM window that misses every pixel gave a white square, which was trained. | Skipped as `blank`. |
+| A blank `VOILUTFunction` skipped a good film as damaged. | Read as `LINEAR`. |
+| A finding that was unknown in every row still got a probability. | An empty cell. The first fix wrote 0, which reads as a confident negative. |
+| Tracebacks: `--holdout nan`, a malformed proxy URL, a head that raises or has no parameters. | Errors that name the option. |
+
+Two were left. A file whose pixels have more bits than its BitsStored says decodes as noise, which only
+the preview shows. A 16-bit colour PNG is read at 8 bits, so 12-bit data in one keeps 16 gray levels.
+
+## The GPU
+
+No GPU was available, so `--device cuda` is unchecked and has no throughput figure. What could be
+checked without one:
+
+- A dispatch mode backs torch's `meta` device with CPU memory and refuses operands on two devices. On
+  it, training, replay, rebasing, duplicates and predictions equal the CPU's results. Three planted
+  bugs (two dropped transfers to the device, one dropped copy back) each fail 6 of its 7 tests.
+- With a CUDA build of torch and no driver, the server exits with torch's message and the fix.
+
+Open risks, from reading the code: each step copies a 34 MB gradient to pageable host memory and the
+node adds it on one thread; the first batch of a new size may take cuDNN longer than the worker's 1 s
+stall limit; and running out of GPU memory is reported to the clinic as an invalid batch.
