@@ -26,14 +26,14 @@ from cutlayer.bench.summary import LATENCY_TARGET_MS
 def main(output_file: Path, runs: list[tuple[int, Path, float]]) -> None:
     figure = Figure(figsize=(10, 3.8), layout="constrained")
     latency_axes, scaling_axes = figure.subplots(1, 2)
-    for server_count, summary_file, ceiling in sorted(runs):
+    for index, (server_count, summary_file, ceiling) in enumerate(sorted(runs)):
         phases = json.loads(summary_file.read_text())["phases"]
         rates = [phase["samples_per_second"] for phase in phases]
         if any(phase["offered_samples_per_second"] for phase in phases):
             for name, marker in (("p99", "o"), ("p50", "x")):
                 latencies = [phase[f"latency_{name}_ms"] for phase in phases]
-                label = f"{server_count} servers, {name}"
-                latency_axes.plot(rates, latencies, marker, markersize=4, label=label)
+                label = f"{name}, servers: {server_count}"
+                latency_axes.plot(rates, latencies, f"C{index}{marker}", markersize=4, label=label)
         maximum = statistics.median(
             phase["samples_per_second"]
             for phase in phases
@@ -43,7 +43,7 @@ def main(output_file: Path, runs: list[tuple[int, Path, float]]) -> None:
         bars = scaling_axes.bar(str(server_count), maximum, color="tab:blue")
         scaling_axes.bar_label(bars, [f"{maximum / ceiling:.0%}"])
     latency_axes.axhline(LATENCY_TARGET_MS, color="grey", linestyle=":")
-    latency_axes.set(xlabel="samples/s", ylabel="step latency (ms)", xlim=0, ylim=0)
+    latency_axes.set(xlabel="samples/s", ylabel="step latency (ms)", xlim=0, yscale="log")
     latency_axes.legend(fontsize=8)
     scaling_axes.set(xlabel="servers", ylabel="unpaced samples/s; grey: ceiling")
     figure.savefig(output_file, dpi=90)

@@ -75,3 +75,26 @@ links.
 Dropping the zeros that a ReLU leaves would halve an upload without loss. It was not built: the
 headline is defined at 64 KiB a sample, and bfloat16 already halves both directions at no measurable
 cost in accuracy.
+
+## The final runs
+
+All on `2081358` and one cluster, with a full cache. Every attempt is listed.
+
+| Attempt | Highest rate with p99 under 500 ms | Unpaced samples/s | |
+|---|---|---|---|
+| 1 | 30,000, at 490-494 | 33,234; 32,810; 25,554 | The coordinator's VM was among the slowest: merges took 14-17 ms, and the followers waited 340 ms for a commit. Synced writes took 10 ms on most VMs. |
+| 2 | | 23,000-25,700 | Void. A script's mistake started 1,000 clients, and a leftover fault script killed 4 servers. There was no violation. |
+| 3 | 30,000, at 479-485 | 37,905; 32,322; 35,283 | Another coordinator. One follower's fsync took 65-78 ms, and it kept a third of its share. |
+| 4 | | | Void. Two VMs had been replaced, and started too late. |
+| 5 | 34,000, at 476-544 | 36,258; 35,367; 36,117 | With the two replacements. |
+
+In attempt 5, two intervals paced at 32,000 came straight after unpaced ones. The clients made up for
+lost time and reached 34,500 samples/s, at a p99 of 563 and 595 ms, so they do not count for 32,000.
+
+Attempt 1 shows a gap: nothing moves the role off a slow coordinator. Its own steps are the fastest in
+the cluster, so the router sees no fault. Handing the role to the server with the shortest compute
+time was not built.
+
+A repeat of the large tail on this commit was void too: some load machines started late. With fewer
+clients it gave 3,300-3,700 samples/s, and 3,297 with one slow server, during which the coordinator
+sent 35 MB/s and so kept relaying.

@@ -72,6 +72,9 @@ new median meets its peers' older ones. In the model, p99 from 8 s after the cut
 510 ms, and the other cases stayed within 5%, except 40 s after a 10 s cut: 540 against 480 ms, as
 the capacity is still recovering. Half the recovery gain made that 615.
 
+On the real servers the same cut then gave a p99 of 473, 1,253, 430 and 424 ms in intervals of 10 s.
+The slow server's clients each still take one step of up to 5.6 s before they move.
+
 With 4 of 9 down and the rest at 93% of their links, halving the coordinator's discount gave a p99
 of 775 against 825 ms in the model, whose cost of a busy coordinator is a guess. It was not changed.
 

@@ -175,6 +175,9 @@ On these servers the relay gains far less than on the test bed, and the ranges n
 were short of CPU: a batch took 430 ms, so 4,132 samples/s kept 58 of the 72 cores in the tail's own
 pass. The coordinator sent 32-42 MB/s with the relay, and 143-155 with the hub.
 
+`python -m benchmarks.ceilings machine` gave 6,373 samples/s for this tail on those servers, so the
+relay reaches 62-65% against the aim of 80%. Under load the merge took about 600 ms instead of 295.
+
 **A fault in the exclusion.** In a third interval, with one server slowed, both designs gave about
 3,400 samples/s, and the relay's coordinator sent 161 MB/s: it had fallen back to the hub. The likely
 cause is that a stall of the coordinator, or of the recipients, made every relay look late. Now a
@@ -198,9 +201,9 @@ the node fell behind until it exited; the pool now has a second thread.
   comparisons are between like builds, but 33,000 samples/s is not a figure of the present code.
 - A 100-machine rehearsal shared the network during one full run: 9 servers fell from 31,000 to 26,000
   samples/s when it began, and 5 servers rose from 17,500 to 22,000 when it ended. The run on 9 servers
-  was repeated. The one on 5 was not, and 1 and 3 servers were not measured.
+  was repeated. The one on 5 was repeated only on the final commit.
 - One run never started. Clients of the previous run were still retrying, and presented their
   receipts to a cluster restarted from empty disks, which raised its alarm as designed.
 - Failover at peak first showed steps of 4.9 s, most of them just after a server returned with cold
   workers. A warm-up pass and a slow start of 10 s, added together, removed that peak (1.6 s after
-  a lone server's return). With four of nine down the slowest steps still take 3.1-3.3 s.
+  a lone server's return). With four of nine down at 28,000 samples/s the slowest steps still took 3.1-3.3 s.
