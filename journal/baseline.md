@@ -14,7 +14,7 @@ One VM of 32 vCPUs (AMD EPYC Zen 3), 25 for the servers, three runs, no violatio
 | 20,000 | 14,975, 13,617, 16,453 | 798, 859, 722 | 1,210, 1,486, 1,256 |
 | Unpaced | 15,354, 14,060, 16,761 | | 1,218, 1,383, 1,321 |
 
-That is below the user's peak of 20,000. The 32 vCPUs act like about 17 cores: one pass of 32 rows
+That is below the design peak of 20,000. The 32 vCPUs act like about 17 cores: one pass of 32 rows
 takes 14.0 ms alone and 24.7 ms with 30 running. A sample cost the servers 1.5 ms and the load
 generator 0.39 ms, which caps this machine at 17,000.
 

@@ -141,8 +141,9 @@ What failed:
 Followers cut when a proposal arrives. Their 68 MB need 230 ms on the coordinator's link, and the
 commit takes only 180 ms more, so most contributions arrived just after the next merge had begun.
 The coordinator now waits for the nodes of the previous round, until twice the merge's duration after
-the proposal at most. That deadline needs no setting: the reference tail's passes before its commit
-does. Rounds get longer, and steps shorter by 0.3-0.7 s in each of three alternated pairs, though the
+the proposal at most (capped at 0.2 s, scaled by the state's size). That deadline needs no setting: the
+reference tail's passes before its commit does.
+Rounds get longer, and steps shorter by 0.3-0.7 s in each of three alternated pairs, though the
 ranges overlap. A slow server can hold a round until the deadline.
 
 ### Sharding over nodes
