@@ -5,9 +5,9 @@ mistakes. This check was made by models that did not read the source, the tests 
 and did not use `cutlayer bench`. They worked from the requirements, the public interface and
 `docs/`. The harness is not in the repository.
 
-No history violated P1 to P4, P8 or P9, on one machine (`2081358`) or on seven (`6ceacac`). Runs found
-two bugs, both fixed: a departed client's activations stayed in memory, and an error named another
-client. Some timing targets were missed, and a toy task forgets more than T9 allows.
+No history violated P1 to P4, P8 or P9, on one machine (`89962ce`) or on seven (`6ceacac`). Three
+privacy bugs were fixed (findings 1, 2 and 10). One stall of a healthy server is unexplained (finding
+9), some timing targets were missed, and a toy task forgets more than T9 allows.
 
 ## Method
 
@@ -41,22 +41,24 @@ acknowledgement from the minority. The checker reported every one in every histo
 ## Counts
 
 One machine is a shared one with 32 AMD EPYC cores, of which the check used 5, at a load average of
-15 to 41. A send without an outcome belongs to a client that was killed.
+13 to 25. A send without an outcome belongs to a client that was killed.
 
 | Commit | Setting | Tail | Sends | Acknowledged | Of those, duplicates | Refused | Unknown | Batches applied | Violations |
 |---|---|---|---|---|---|---|---|---|---|
-| 2081358 | Loopback, 1 server | Small | 3,394 | 2,380 | 479 | 849 | 154 | 2,049 | 0 |
-| 2081358 | Loopback, 3 | Small | 7,076 | 5,677 | 895 | 997 | 379 | 5,087 | 0 |
-| 2081358 | Loopback, 5 | Small | 9,360 | 7,892 | 1,142 | 1,014 | 430 | 7,108 | 0 |
-| 2081358 | Loopback, 5 | Large | 6,717 | 5,473 | 875 | 843 | 370 | 4,917 | 0 |
-| 2081358 | Namespaces | Small | 8,089 | 6,924 | 781 | 815 | 288 | 6,330 | 0 |
-| 2081358 | Namespaces | Large | 5,113 | 4,143 | 573 | 620 | 274 | 3,744 | 0 |
+| 89962ce | Loopback, 1 server | Small | 3,621 | 2,534 | 538 | 927 | 146 | 2,150 | 0 |
+| 89962ce | Loopback, 3 | Small | 7,462 | 6,292 | 972 | 813 | 338 | 5,637 | 0 |
+| 89962ce | Loopback, 5 | Small | 9,030 | 7,672 | 1,067 | 930 | 405 | 6,952 | 0 |
+| 89962ce | Loopback, 5 | Large | 6,668 | 5,374 | 816 | 897 | 360 | 4,884 | 0 |
+| 89962ce | Namespaces | Small | 6,495 | 5,275 | 656 | 807 | 318 | 4,825 | 0 |
+| 89962ce | Namespaces | Large | 3,949 | 2,891 | 424 | 695 | 252 | 2,656 | 0 |
 | 6ceacac | Machines | Small | 22,521 | 18,633 | 2,149 | 2,524 | 1,110 | 17,108 | 0 |
 | 6ceacac | Machines | Large | 13,409 | 10,035 | 1,580 | 1,965 | 1,079 | 9,144 | 0 |
 
 Earlier loopback runs applied 13,000 to 18,000 batches each, on `bd52a73`, `11b76fc`, `a743f0a`,
-`b7b9e0b` and `5eb7dee`. Only the first had violations (finding 2). Two runs on `909b4f5` were lost
-when the machine's disk filled, and a third to a bug in the harness.
+`b7b9e0b` and `5eb7dee`, and all six settings applied 29,235 on `2081358`. Only the first had
+violations (finding 2). Two runs on `909b4f5` were lost when the machine's disk filled, and a third
+to a bug in the harness. On `89962ce` the erasure check ran twice, because the harness first gave two
+servers one port.
 
 ## Separate machines
 
@@ -85,23 +87,23 @@ In one more partition, half of the clients reached only the minority; they were 
 
 ## Promises
 
-| | Promise | Evidence on `2081358` |
+| | Promise | Evidence on `89962ce` |
 |---|---|---|
 | P1 | A batch applies at most once | Every count is 0 or 1, with one payload per step ID. |
 | P2 | An acknowledged batch survives | It is in every later export, and the ledger equals the weights. Copied and wiped majorities refuse batches. |
-| P3 | The gradient is for the activations sent | Every echo is exact. That includes 869 batches of 64 KiB rows on one worker: fragmented, pipelined, truncated first, read slowly, abandoned, or from a tensor that the caller reuses. `sum` and `mean` match a local backward pass, with BatchNorm, replay and a custom loss among the cases. |
+| P3 | The gradient is for the activations sent | Every echo is exact. That includes 1,091 batches of 64 KiB rows on one worker: fragmented, pipelined, truncated first, read slowly, abandoned, or from a tensor that the caller reuses. `sum` and `mean` match a local backward pass, with BatchNorm, replay and a custom loss among the cases. |
 | P4 | Versions never go backward | The weights of each reply hold every step of the last version that its client saw. The number rises across `restore` and `recover`. |
-| P5 | Private data stays private | Wrong roles get 403, and no error names another client. |
+| P5 | Private data stays private | Wrong roles get 403, no error names another client, and 12 kinds of malformed request put none of their bytes into the log. |
 | P6 | Joins during training | Joins during faults, and 37 at once into a full cache. One that starts without a majority completes when it returns. |
-| P7, T10 | Erasure | On loopback, a leave with a minority off takes 0.7 to 1.1 s. None returns without a majority. No rows stay listed, and later steps are refused. With 40 to 56 MB of blocks queued on each server, no marker is on a disk; after every client has left, no cache file is. Markers left all process memory within 37 s. |
+| P7, T10 | Erasure | On loopback, a leave with a minority off takes 0.6 to 1.2 s. None returns without a majority. No rows stay listed, and later steps are refused. With 52 to 61 MB of blocks queued on each server, no marker is on a disk; after every client has left, no cache file is. Markers left all process memory within 34 s. |
 | P8, T6 | Refusal without a majority | No minority acknowledged anything, no refused batch was applied and no call hung. See finding 4. |
 | P9 | No mixed versions | All observed weights form one chain, a version has one digest, and the large tail always agrees with its counts. |
 | P10 | A bounded, fair cache | Under a 4 MiB budget, an absent and a busy client keep equal shares. An absent client's listed rows survive every fault. |
 | P11 | No forgetting | See finding 3. |
-| P12, T7 | Bad links cost only their owners | Stalled uploads delay no step past 2 s. 32 rows pass at 2 Mbit/s. 200 resends within 1.7 to 3.3 s are duplicates or get 503. |
+| P12, T7 | Bad links cost only their owners | Stalled uploads delay no step past 2 s. 32 rows pass at 2 Mbit/s. 200 resends within 1.9 to 2.2 s are duplicates or get 503. |
 | P13 | No batch corrupts the tail | 26 invalid batches, bodies and step IDs change no weight. Extreme valid batches leave it finite. |
 | P14 | No growth | Descriptors and version files stay bounded. See finding 6 for memory. |
-| T5 | Failover within 2 s | Slowest step 0.6 to 1.5 s on loopback. See finding 4. |
+| T5 | Failover within 2 s | Slowest step 0.7 to 1.0 s on loopback, except the stall of finding 9. See also finding 4. |
 | Docs | Commands and lifecycle | `init`, `server`, `up`, `invite`, `join`, `status`, `export`, `suspend`, `leave`, `backup`, `restore`, `trust-disk` and `recover` work as written. Ctrl-C, SIGTERM and SIGKILL leave no process. Forked workers draw different dropout masks. |
 
 ## Findings
@@ -127,8 +129,9 @@ In one more partition, half of the clients reached only the minority; they were 
    | b7b9e0b, 6 | Off | 98 to 99 | 14 to 51 |
 
 4. **T5 and T6 are missed on busy two-core servers.** With the large tail, a minority fault delayed a
-   step by up to 2.7 s, and by 2.4 s in namespaces. After all servers restart, the last client resumes
-   after up to 6.7 s, and 8.2 s in namespaces; the processes need 2 to 5 s to listen.
+   step by up to 2.7 s, and by 3.6 s in namespaces, where ten servers shared 5 cores and the small tail
+   reached 2.1 s. After all servers restart, the last client resumes
+   after up to 6.7 s, and 16 s in namespaces. On the machines, a process needs 2 to 5 s to listen.
 5. **A slow server that restarts under load can stay behind.** On `6ceacac`, one restart in 26 on the
    virtual machines took 13.9 s to listen instead of 2 to 5; the cause is not known. That server then
    trailed by 3 to 5 versions for 5 s, while `status` called it unreachable, and became available
@@ -136,7 +139,7 @@ In one more partition, half of the clients reached only the minority; they were 
    may run 100, 50, 30 or 20% of the time was available after 0.6, 1.1, 11.7 and over 42 s.
 6. **Memory rises for some minutes.** With the large tail and no server fault, on `6ceacac`, five
    servers' resident memory rose by 9 to 19% from version 283 to 4,784, and by up to 2% more until
-   9,161. After the loopback faults one large-tail server had 1,066 MiB instead of 723, probably
+   9,161. After the loopback faults one large-tail server had 1,148 MiB instead of 775, probably
    because a replaced worker shares no pages with its node.
 7. **The docs had gaps (fixed).** `cross_entropy` adds the client's log label counts to the logits,
    which first looked like a P3 violation of 5 to 17%. Under `muon`, an idle replica's weights are
@@ -144,6 +147,16 @@ In one more partition, half of the clients reached only the minority; they were 
 8. **Messages misled on `11b76fc`, and were not checked again.** After a rollback of all disks, a
    client is rightly refused, but was told that the servers have no majority or are not ready.
    Without a majority, `status` showed a running server as down.
+9. **One healthy server's steps stalled until the next failover (open).** Seen once, on `89962ce`,
+   with the large tail and 5 servers. Two servers restarted together and raised the epoch twice in
+   0.25 s, with the same coordinator before and after. Steps sent to a third server then got no answer
+   for 3.3 s, while the others committed about 40 versions; three library clients waited up to 3.9 s.
+   The next planned fault killed the coordinator, the new one rejected that server's contribution for a
+   duplicate, and every step completed. So it is not known whether the stall would have ended by
+   itself. 58 more such restarts did not reproduce it.
+10. **Malformed requests put activations into the log (P5; fixed).** This check had missed it, and
+    gained a case once it was known: a `Content-Length` that understates the body, and 11 other
+    requests. Their marker was in 16 log lines on `2081358`, and in none on `89962ce`.
 
 ## Not checked
 
