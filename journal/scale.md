@@ -44,7 +44,7 @@ before the power loss and the run ended during the recovery from the lost majori
 - **The report took each regional client's longest step for the interrupted one**, and so measured the
   loss of the majority. It now looks only before the power loss.
 
-## The full run
+## The run on 1,000 machines
 
 - **T4 was missed: 28,300 samples/s against 34,000.** 800 paced clients reached the same figure, so
   the servers were the limit. Their processes used about 4.7 of 8 cores while the VMs were 96-99% busy;
@@ -111,3 +111,31 @@ servers under 40 load machines took 38,600-39,500 samples/s from 1,000 unpaced c
 
 With 300 clinics, those behind the TCP proxy took up to 61 s to enroll and 97 s for a step. The proxy
 shared its process, and so its GIL, with one usage sampler for each server. They are processes now.
+
+## The repeat on 120 machines
+
+All 1,010 clinics again, 10 to a machine, at `6e7c44f`, with 160 s after the majority's return in
+place of 70. Histories were fetched at once at the end. Making them survive a lost VM was not built:
+its clinics would be lost with it, and the checker needs whole histories.
+
+| 1,000 unpaced clinics | Before the lost majority | After | After, on 1,000 machines |
+|---|---|---|---|
+| Samples/s | 33,600 | 34,100 | 17,400 |
+| New connections a second on each server | 3.5-4.3 | 3.2-3.8 | not counted |
+| Followers' mean upload | 150-310 ms | 210-280 ms | 510-750 ms |
+| Times that a server lost the coordinator, once all were back | 0 | 0 | every few seconds |
+
+Code and network both changed, since a cluster of this size keeps its tunnels open. So the run does
+not say which of the two removed the slow last minute.
+
+- **The servers are still the limit**: the five busiest VMs were at 98-100% CPU, and there were 5
+  rounds a second.
+- **Swaps are still slower on restarted servers**: 106-140 ms against 56-86 on the others. The longer
+  resend interval did not remove that, so a preferred remote member is probably not its cause.
+- **One follower merged nothing for 15 s.** It began when the 4 restarted servers raised the epoch
+  three times within 0.9 s, and ended with the timeout "the servers commit nothing". A guess from
+  reading the code, not reproduced: a proposal that an epoch change voids still lets a node cut its
+  next contribution. With 5 or more unmerged, a resend overflows the connection's queue of 4, which
+  drops the oldest, and that one must merge first.
+- **Absent clinics held 96 of 128 rows on average when they left**, and 64 at least. The queued blocks
+  completed them. The longest queue was 86 MB, and about 10 MB once the cache was full.

@@ -70,7 +70,8 @@ def _draw_servers(run: Run, cpu: Axes, memory: Axes, cache: Axes, shares: Axes) 
         memory_mib = [usage.memory_bytes / 2**20 for usage in usages[1:]]
         cache_mib = [status.servers[index].cache_bytes / 2**20 for status in run.statuses]
         style = {"label": f"server {index}", "linewidth": 0.8}
-        cpu.plot(times[1:], np.where(is_restart, np.nan, cores), **style)
+        # A replaced worker takes its CPU time out of the sum.
+        cpu.plot(times[1:], np.where(is_restart | (cores < 0), np.nan, cores), **style)
         memory.plot(times[1:], np.where(is_restart, np.nan, memory_mib), **style)
         cache.plot(seconds, cache_mib, **style)
     for group in run.group_steps:
