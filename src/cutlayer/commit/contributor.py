@@ -13,6 +13,8 @@ from cutlayer.commit.version import Cursor, Delta, Version
 from cutlayer.protocol.errors import OutcomeUnknownError, UnavailableError
 
 RESEND_SECONDS = 1.0
+MAX_SUBMITTED_COUNT = 4
+"""A resend must fit a connection's queue, which would drop the one that has to merge first."""
 MAX_COMMIT_SECONDS = 15.0
 NONCE_BITS = 24
 
@@ -121,7 +123,8 @@ class Contributor:
         """Submit one contribution a round, even if the previous one just missed its round."""
         now, unproposed_count = self._context.now, self._sequence - self._proposed_sequence
         is_due = unproposed_count == 0 or (unproposed_count == 1 and self._has_new_proposal)
-        if is_due and now >= self._cut_at and self._open.request_ids:
+        has_room = len(self._submitted) < MAX_SUBMITTED_COUNT
+        if is_due and has_room and now >= self._cut_at and self._open.request_ids:
             self._has_new_proposal = False
             self._context.send(self._cut(), coordinator)
             self._resend_at = now + RESEND_SECONDS

@@ -15,6 +15,7 @@ from typing import Literal, TypeVar
 
 import msgspec
 
+from cutlayer.commit.contributor import MAX_SUBMITTED_COUNT
 from cutlayer.commit.messages import BulkMessage, Message, Proposal
 from cutlayer.protocol.certificates import SERVER_NAME
 from cutlayer.protocol.deployment import ServerDirectory
@@ -36,7 +37,7 @@ ReplyT = TypeVar("ReplyT")
 CallHandler = Callable[[int, bytes], Awaitable[bytes]]
 _QUEUE_LENGTHS: dict[Lane, int] = {
     "control": 20_000,
-    "bulk": 4,
+    "bulk": MAX_SUBMITTED_COUNT,
     "relay": MAX_PIECE_COUNT,
     "call": 1024,
 }
