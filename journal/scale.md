@@ -136,6 +136,9 @@ not say which of the two removed the slow last minute.
   three times within 0.9 s, and ended with the timeout "the servers commit nothing". A guess from
   reading the code, not reproduced: a proposal that an epoch change voids still lets a node cut its
   next contribution. With 5 or more unmerged, a resend overflows the connection's queue of 4, which
-  drops the oldest, and that one must merge first.
+  drops the oldest, and that one must merge first. The independent check saw a like stall after two
+  quick epoch changes. Cutting on every proposal (commit-schedule.md) had made 5 easy to reach, and the
+  simulation's network has no such queue. `837d521` allows 4; a unit test shows the overflow without
+  it. The stall itself was not reproduced, before or after.
 - **Absent clinics held 96 of 128 rows on average when they left**, and 64 at least. The queued blocks
   completed them. The longest queue was 86 MB, and about 10 MB once the cache was full.
