@@ -5,9 +5,10 @@ mistakes. This check was made by models that did not read the source, the tests 
 and did not use `cutlayer bench`. They worked from the requirements, the public interface and
 `docs/`. The harness is not in the repository.
 
-No history violated P1 to P4, P8 or P9, on one machine (`89962ce`) or on seven (`6ceacac`). Three
-privacy bugs were fixed (findings 1, 2 and 10). One stall of a healthy server is unexplained (finding
-9), some timing targets were missed, and a toy task forgets more than T9 allows.
+No history violated P1 to P4, P8 or P9, on one machine or on seven. The whole check last ran on the
+source of `89962ce`; after one more fix, `837d521`, only loopback fault runs were repeated. Three
+privacy bugs were fixed (findings 1, 2 and 10), and probably a stall (finding 9). Some timing targets
+were missed, and a toy task forgets more than T9 allows.
 
 ## Method
 
@@ -31,7 +32,7 @@ that was applied shows in the export. The tail is exported throughout.
 |---|---|---|
 | Loopback; 1, 3 and 5 servers | 16. One uses a proxy that drops connections, one is suspended, one restarts on an old state directory. | The largest minority, with the coordinator: kill, pause, wipe, restore from a copy, overwrite in place, corrupt files. A majority: pause, kill, kill during recovery, stale servers with a wiped one. One server: SIGTERM, kill its children, kill its node while the children are paused. 35 s of overlapping pauses and kills. |
 | 7 network namespaces; 5 servers | 28, one of them pinned to each server | Seven partitions, kills, a pause and a wipe |
-| 7 virtual machines; 5 servers | 29, likewise | [Below](#separate-machines) |
+| 7 virtual machines; 5 servers | 28 or 29, likewise | [Below](#separate-machines) |
 
 To test the checker, each history is altered in eight ways: a batch applied twice, a lost batch, a
 refused batch applied, a lower version, older weights, one version with two sets of weights, and a
@@ -51,6 +52,8 @@ One machine is a shared one with 32 AMD EPYC cores, of which the check used 5, a
 | 89962ce | Loopback, 5 | Large | 6,668 | 5,374 | 816 | 897 | 360 | 4,884 | 0 |
 | 89962ce | Namespaces | Small | 6,495 | 5,275 | 656 | 807 | 318 | 4,825 | 0 |
 | 89962ce | Namespaces | Large | 3,949 | 2,891 | 424 | 695 | 252 | 2,656 | 0 |
+| 89962ce | Machines | Small | 10,902 | 9,148 | 1,048 | 1,108 | 528 | 8,439 | 0 |
+| 89962ce | Machines | Large | 6,175 | 4,754 | 706 | 760 | 509 | 4,376 | 0 |
 | 6ceacac | Machines | Small | 22,521 | 18,633 | 2,149 | 2,524 | 1,110 | 17,108 | 0 |
 | 6ceacac | Machines | Large | 13,409 | 10,035 | 1,580 | 1,965 | 1,079 | 9,144 | 0 |
 
@@ -63,27 +66,28 @@ servers one port.
 ## Separate machines
 
 Five servers and two client machines had 2 AMD EPYC cores each, and a tunnelled network. A small and a
-large cluster ran on them at once, so every fault hit both, and the servers' CPUs were 72 to 100% busy
-at the end. A power loss drops unsynced writes. Clients joined during five faults and left during three.
-One run of 8 minutes a commit; each cell is small tail / large tail.
+large cluster ran on them at once, so every fault hit both, and the servers' CPUs were 68 to 100% busy
+at the end. A power loss drops unsynced writes. Clients joined during four or five faults and left during
+three. The run took 8 minutes on `6ceacac` and 4 on `89962ce`; each cell is small tail / large tail.
 
-| Fault | Measure, s | 6ceacac |
-|---|---|---|
-| Power loss of two servers, twice | Slowest step | 1.1 / 2.7 |
-| Two cut off from the other servers; clients reach all | | 0.9 / 1.6 |
-| Two cannot send to the others | | 1.1 / 1.7 |
-| Two cannot hear the others | | 1.2 / 1.9 |
-| Two cut off from servers and clients | | 1.9 / 2.6 |
-| The coordinator reaches one peer | | 0.9 / 2.5 |
-| Two paused | | 0.8 / 1.8 |
-| Two disks at 20 operations a second | | 0.8 / 2.5 |
-| A machine destroyed, and replaced with an empty disk | | 1.1 / 1.6 |
-| Power loss of all, twice, once with every disk at 100 operations a second | Last client resumes, from the processes' start | 5.9 / 6.7 |
-| A three-way split for 50 s | Last client resumes | 2.6 / 3.1 |
-| Any partition | Slowest HTTP error | 1.1 / 0.8 |
-| Whole run | Median step | 0.2 / 0.6 |
+| Fault | Measure, s | 6ceacac | 89962ce |
+|---|---|---|---|
+| Power loss of two servers, twice | Slowest step | 1.1 / 2.7 | 1.5 / 3.2 |
+| Two cut off from the other servers; clients reach all | | 0.9 / 1.6 | 1.4 / 2.0 |
+| Two cannot send to the others | | 1.1 / 1.7 | 1.3 / 2.1 |
+| Two cannot hear the others | | 1.2 / 1.9 | 1.7 / 2.3 |
+| Two cut off from servers and clients | | 1.9 / 2.6 | 1.5 / 2.3 |
+| The coordinator reaches one peer | | 0.9 / 2.5 | Not run |
+| Two paused | | 0.8 / 1.8 | 1.2 / 2.1 |
+| Two disks at 20 operations a second | | 0.8 / 2.5 | 1.6 / 1.7 |
+| A machine destroyed, and replaced with an empty disk | | 1.1 / 1.6 | 0.9 / 2.2 |
+| Power loss of all; on 6ceacac again with every disk at 100 operations a second | Last client resumes, from the processes' start | 5.9 / 6.7 | 5.8 / 6.9 |
+| A three-way split, for 50 s and for 10 s | Last client resumes | 2.6 / 3.1 | 1.9 / 3.1 |
+| Any partition | Slowest HTTP error | 1.1 / 0.8 | 0.9 / 0.9 |
+| The return of a minority or the end of a partition | Slowest step | 2.2 / 3.1 | 3.1 / 5.0 |
+| Whole run | Median step | 0.2 / 0.6 | 0.2 / 0.6 |
 
-In one more partition, half of the clients reached only the minority; they were refused until it ended.
+In one more partition on `6ceacac`, half of the clients reached only the minority; they were refused until it ended.
 
 ## Promises
 
@@ -129,9 +133,11 @@ In one more partition, half of the clients reached only the minority; they were 
    | b7b9e0b, 6 | Off | 98 to 99 | 14 to 51 |
 
 4. **T5 and T6 are missed on busy two-core servers.** With the large tail, a minority fault delayed a
-   step by up to 2.7 s, and by 3.6 s in namespaces, where ten servers shared 5 cores and the small tail
+   step by up to 3.2 s, and by 3.6 s in namespaces, where ten servers shared 5 cores and the small tail
    reached 2.1 s. After all servers restart, the last client resumes
-   after up to 6.7 s, and 16 s in namespaces. On the machines, a process needs 2 to 5 s to listen.
+   after up to 6.9 s, and 16 s in namespaces. On the machines, a process needs 2 to 5 s to listen.
+   The return of two servers cost more than their loss: up to 3.1 s with the small tail and 5.0 s with
+   the large. Whether that is the stall of finding 9 is not known.
 5. **A slow server that restarts under load can stay behind.** On `6ceacac`, one restart in 26 on the
    virtual machines took 13.9 s to listen instead of 2 to 5; the cause is not known. That server then
    trailed by 3 to 5 versions for 5 s, while `status` called it unreachable, and became available
@@ -147,13 +153,14 @@ In one more partition, half of the clients reached only the minority; they were 
 8. **Messages misled on `11b76fc`, and were not checked again.** After a rollback of all disks, a
    client is rightly refused, but was told that the servers have no majority or are not ready.
    Without a majority, `status` showed a running server as down.
-9. **One healthy server's steps stalled until the next failover (open).** Seen once, on `89962ce`,
+9. **One healthy server's steps stalled until the next failover (probably fixed).** Seen once, on `89962ce`,
    with the large tail and 5 servers. Two servers restarted together and raised the epoch twice in
    0.25 s, with the same coordinator before and after. Steps sent to a third server then got no answer
    for 3.3 s, while the others committed about 40 versions; three library clients waited up to 3.9 s.
    The next planned fault killed the coordinator, the new one rejected that server's contribution for a
    duplicate, and every step completed. So it is not known whether the stall would have ended by
-   itself. 58 more such restarts did not reproduce it.
+   itself. 60 more such restarts did not reproduce it. `837d521` fixes a resend that overflowed a queue
+   and dropped a contribution, which fits the stall; without a reproduction, this check cannot confirm it.
 10. **Malformed requests put activations into the log (P5; fixed).** This check had missed it, and
     gained a case once it was known: a `Content-Length` that understates the body, and 11 other
     requests. Their marker was in 16 log lines on `2081358`, and in none on `89962ce`.
