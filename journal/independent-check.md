@@ -42,10 +42,13 @@ acknowledgement from the minority. The checker reported every one in every histo
 ## Counts
 
 One machine is a shared one with 32 AMD EPYC cores, of which the check used 5, at a load average of
-13 to 25. A send without an outcome belongs to a client that was killed.
+13 to 41. A send without an outcome belongs to a client that was killed.
 
 | Commit | Setting | Tail | Sends | Acknowledged | Of those, duplicates | Refused | Unknown | Batches applied | Violations |
 |---|---|---|---|---|---|---|---|---|---|
+| 837d521 | Loopback, 3 | Small | 4,240 | 3,495 | 543 | 479 | 247 | 3,164 | 0 |
+| 837d521 | Loopback, 5 | Small | 4,628 | 3,876 | 583 | 467 | 262 | 3,516 | 0 |
+| 837d521 | Loopback, 5 | Large | 3,512 | 2,793 | 500 | 397 | 293 | 2,536 | 0 |
 | 89962ce | Loopback, 1 server | Small | 3,621 | 2,534 | 538 | 927 | 146 | 2,150 | 0 |
 | 89962ce | Loopback, 3 | Small | 7,462 | 6,292 | 972 | 813 | 338 | 5,637 | 0 |
 | 89962ce | Loopback, 5 | Small | 9,030 | 7,672 | 1,067 | 930 | 405 | 6,952 | 0 |
@@ -56,6 +59,9 @@ One machine is a shared one with 32 AMD EPYC cores, of which the check used 5, a
 | 89962ce | Machines | Large | 6,175 | 4,754 | 706 | 760 | 509 | 4,376 | 0 |
 | 6ceacac | Machines | Small | 22,521 | 18,633 | 2,149 | 2,524 | 1,110 | 17,108 | 0 |
 | 6ceacac | Machines | Large | 13,409 | 10,035 | 1,580 | 1,965 | 1,079 | 9,144 | 0 |
+
+The runs on `837d521` were cut to 3 minutes, and injected 10 or 11 of the 19 faults each. Their slowest
+failover step took 1.1 to 1.9 s.
 
 Earlier loopback runs applied 13,000 to 18,000 batches each, on `bd52a73`, `11b76fc`, `a743f0a`,
 `b7b9e0b` and `5eb7dee`, and all six settings applied 29,235 on `2081358`. Only the first had
