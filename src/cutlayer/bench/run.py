@@ -44,6 +44,7 @@ class ClusterSettings:
     faults: tuple[str, ...] = ()
     fault_interval: float = 2.0
     spared_index: int | None = None
+    device: str = "cpu"
 
 
 def run_load(
@@ -96,6 +97,7 @@ def start_local_cluster(
             count,
             task_file,
             settings.worker_count or max(1, len(cpus) // count),
+            device=settings.device,
             hosts=network.hosts if network else (),
             command_prefixes=dict.fromkeys(range(count), build_pinning_prefix(settings.cpus or ())),
         )

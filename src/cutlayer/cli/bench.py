@@ -67,6 +67,7 @@ _series_option = click.option("--series", is_flag=True, help="Add per-second fig
 @click.option("--processes", "process_count", type=_COUNT, help="Load processes.")
 @click.option("--seed", type=click.IntRange(0, 2**32), default=0)
 @click.option("--workers", "worker_count", type=_COUNT, help="Workers per local server.")
+@click.option("--device", help="Torch device of the local servers' replicas.  [default: cpu]")
 @click.option("--task", "task_file", type=_EXISTING_FILE, help="The local cluster's task file.")
 @click.option("--replay-ratio", type=_Number(0, 4), help="Replaces the task's replay.ratio.")
 @click.option("--server-cpus", help="Cores of the local servers, such as 0-7.")
@@ -147,7 +148,7 @@ def _run_benchmark(admin: Path | None, directory: Path, options: dict[str, Any])
         return run_local(ClusterSettings(**cluster_options), settings, directory, _print_fault)
     if cluster_options:
         raise click.UsageError(
-            "--admin uses a running cluster, so omit --servers, --workers, --task, "
+            "--admin uses a running cluster, so omit --servers, --workers, --device, --task, "
             "--replay-ratio, --server-cpus and --fault-interval"
         )
     with contextlib.closing(Admin(admin)) as remote_admin:
