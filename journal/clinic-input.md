@@ -203,8 +203,30 @@ making a user's mistakes found these:
 | A finding that was unknown in every row still got a probability. | An empty cell. The first fix wrote 0, which reads as a confident negative. |
 | Tracebacks: `--holdout nan`, a malformed proxy URL, a head that raises or has no parameters. | Errors that name the option. |
 
-Two were left. A file whose pixels have more bits than its BitsStored says decodes as noise, which only
-the preview shows. A 16-bit colour PNG is read at 8 bits, so 12-bit data in one keeps 16 gray levels.
+Two were left at first, although both trained a wrong image without a message:
+
+**A 16-bit colour PNG** was read at 8 bits, so 12-bit data in one kept 16 gray levels. Pillow has no
+16-bit colour mode, but decoding again with the little-endian raw mode yields the low bytes. OpenCV or
+imagecodecs would do it in one call, for tens of MB of dependencies; neither was tried. The second
+decode runs only if the image has 14 bits or fewer, so full-range files keep their pixels, and with them
+their identity in the schedule and the holdout.
+
+**Pixels with more bits than BitsStored** wrapped around into noise, because pydicom masks the bits
+above it. The mask is right for overlays and garbage, which the standard allows there, so refusing every
+such file would lose good ones. The two cases differ in smoothness. The table gives the roughness (mean
+squared difference of neighbours, over the variance) with the mask, divided by that without it:
+
+| File of `pydicom-data` | BitsStored too low by 1, 2, 4, 6 | Overlay of text, a solid box, noise |
+|---|---|---|
+| Chest film RG1 | 11, 88, 354, 808 | 0.01, 1.1, 0.00 |
+| Film RG3 | 60, 169, 864, 1,924 | 0.01, 0.3, 0.00 |
+| CT 693 | 4.2, 5.4, 8.7, 15 | 0.05, 1.1, 0.01 |
+| MR2 | 1.5, 8.3, 21, 26 | 0.10, 3.8, 0.02 |
+| Test pattern mlut_18 | 0.9, 0.8, 0.7, 0.6 | 0.92, 1.8, 0.25 |
+
+A ratio above 4 skips the file. The threshold was chosen on these files and three more, so it is not
+validated on others. It misses images that are rough anyway, and those in which few pixels wrap. All
+244 test files decode to the same bytes as before.
 
 ## The GPU
 

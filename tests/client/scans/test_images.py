@@ -1,9 +1,11 @@
 import io
+import struct
+import zlib
 
 import numpy as np
 import pydicom
 import pytest
-from PIL import ExifTags, Image
+from PIL import ExifTags, Image, PngImagePlugin
 from pydicom import uid
 
 from cutlayer.client.scans import images
@@ -66,6 +68,30 @@ def test_uniform_image_is_skipped(path):
     assert decode_image(path, SIZE).reason == "blank"
 
 
+@pytest.mark.parametrize(
+    "syntax", [None, uid.RLELossless, uid.JPEGLSLossless, uid.JPEG2000Lossless]
+)
+@pytest.mark.parametrize("bit_count", [13, 16])
+def test_pixels_above_bits_stored_are_never_wrapped(path, syntax, bit_count):
+    dataset = create_dicom(quantize(bit_count), bits_stored=bit_count)
+    if syntax:
+        dataset.compress(syntax)
+    dataset.BitsStored, dataset.HighBit = 12, 11
+    dataset.save_as(path, enforce_file_format=True)
+    detail = f"BitsStored is 12, but its pixels reach {2**bit_count - 1}"
+    assert decode_image(path, SIZE) == images.DecodeFailure("damaged", detail)
+
+
+@pytest.mark.parametrize("dtype", ["u2", "i2"])
+@pytest.mark.parametrize("unused_bits", [0, 15, np.eye(SIZE), np.arange(SIZE) * 7 % 16])
+def test_overlays_and_garbage_above_bits_stored_are_ignored(path, dtype, unused_bits):
+    pixels = quantize(12, dtype) - (2048 if dtype == "i2" else 0)
+    dataset = create_dicom(pixels)
+    dataset.PixelData = (pixels.view("u2") & 4095 | np.uint16(unused_bits) << 12).tobytes()
+    dataset.save_as(path, enforce_file_format=True)
+    assert_decodes_to(path, RAMP)
+
+
 def test_signed_pixels(path):
     assert_decodes_to(write_dicom(path, quantize(12, "i2") - 2048), RAMP)
 
@@ -124,6 +150,27 @@ def test_rgb_dicom(path):
 def test_16_bit_png_is_not_saturated(path, bit_count):
     Image.fromarray(quantize(bit_count)).save(path, "PNG")
     assert_decodes_to(path, RAMP)
+
+
+@pytest.mark.parametrize("bit_count", [8, 10, 12, 14, 16])
+@pytest.mark.parametrize(
+    ("color_type", "color_count", "alpha_count"), [(2, 3, 0), (4, 1, 1), (6, 3, 1)]
+)
+def test_16_bit_png_with_several_channels(path, bit_count, color_type, color_count, alpha_count):
+    opaque = np.full((SIZE, SIZE), 65535)
+    pixels = np.dstack([quantize(bit_count)] * color_count + [opaque] * alpha_count).astype(">u2")
+    exif = Image.Exif()
+    exif[ExifTags.Base.Orientation] = 6
+    with path.open("wb") as file:
+        file.write(b"\x89PNG\r\n\x1a\n")
+        for chunk_type, content in (
+            (b"IHDR", struct.pack(">2I5B", SIZE, SIZE, 16, color_type, 0, 0, 0)),
+            (b"eXIf", exif.tobytes().removeprefix(b"Exif\0\0")),
+            (b"IDAT", zlib.compress(b"".join(b"\0" + row.tobytes() for row in pixels))),
+            (b"IEND", b""),
+        ):
+            PngImagePlugin.putchunk(file, chunk_type, content)
+    assert_decodes_to(path, RAMP.T)
 
 
 @pytest.mark.parametrize("mode", ["L", "LA", "P", "RGB", "RGBA"])

@@ -12,11 +12,10 @@ import xxhash
 from numpy.typing import NDArray
 
 from cutlayer.client.scans.decoder_pool import decode_images
-from cutlayer.client.scans.images import DecodeFailure
+from cutlayer.client.scans.images import DECODER_REVISION, DecodeFailure
 from cutlayer.protocol.errors import ConfigurationError, FormatVersionError
 
 FORMAT_VERSION = 1
-"""Raise it when the table or the result of decode_image changes."""
 
 _SCHEMA = f"""
 PRAGMA journal_mode = WAL;
@@ -113,7 +112,8 @@ class ImageCache:
     def _read_signature(self, path: Path) -> str:
         # The change time reveals a replacement that preserved the size and modification time.
         status = path.stat()
-        return f"{self._image_size} {status.st_size} {status.st_mtime_ns} {status.st_ctime_ns}"
+        times = f"{status.st_mtime_ns} {status.st_ctime_ns}"
+        return f"{DECODER_REVISION} {self._image_size} {status.st_size} {times}"
 
     @contextlib.contextmanager
     def _translate_errors(self) -> Iterator[None]:

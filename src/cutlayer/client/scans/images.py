@@ -11,12 +11,23 @@ from numpy.typing import NDArray
 from PIL import Image, ImageOps, UnidentifiedImageError
 from pydicom import uid
 from pydicom.pixels.processing import apply_color_lut, apply_modality_lut, apply_windowing
+from pydicom.pixels.utils import pixel_array
 
 WHITE = 65535
 MAX_PIXEL_COUNT = 64_000_000
+DECODER_REVISION = 2
+"""Raise it when the result of decode_image changes, so that cached images are decoded again."""
 
 _LUMA_WEIGHTS = np.array([0.299, 0.587, 0.114], dtype=np.float32)
 _COMMON_BIT_DEPTHS = (8, 10, 12, 14, 16)
+# Pillow keeps the high bytes of a 16-bit PNG with several channels. These raw modes give the low
+# bytes, in the channels that follow.
+_LOW_BYTES_BY_RAW_MODE = {
+    "RGB;16B": ("RGB;16L", [0, 1, 2]),
+    "RGBA;16B": ("RGBA;16L", [0, 1, 2]),
+    "LA;16B": ("RGBA", [1, 1, 1]),
+}
+_MAX_ROUGHNESS_RATIO = 4
 _TRANSFORM_DEFAULTS = {"RescaleSlope": 1, "RescaleIntercept": 0, "VOILUTFunction": "LINEAR"}
 _TRANSFER_SYNTAX_BY_ENCODING = {
     (True, True): uid.ImplicitVRLittleEndian,
@@ -84,12 +95,23 @@ def _read_picture(path: Path, image_size: int) -> Brightness:
     with Image.open(path, formats=("PNG", "JPEG")) as image:
         _check_pixel_count(*image.size)
         image.draft("L", (2 * image_size, 2 * image_size))  # JPEG decodes faster at a lower scale.
+        raw_mode = str(image.tile[0].args)
         ImageOps.exif_transpose(image, in_place=True)
         pixels = np.array(image if image.mode.startswith("I") else image.convert("L"), np.float32)
-    # Exporters put 10 to 14 bits in a 16-bit PNG without scaling them or recording the depth.
+        # Exporters put 10 to 14 bits in a 16-bit PNG without scaling them or recording the depth.
+        if raw_mode in _LOW_BYTES_BY_RAW_MODE and pixels.max() < 2 ** (14 - 8):
+            colors = np.array(image, np.uint16)[..., :3] << 8 | _read_low_bytes(path, raw_mode)
+            pixels = np.rint(colors @ _LUMA_WEIGHTS)
     maximum = pixels.max()
     pixels /= next(2**depth - 1 for depth in _COMMON_BIT_DEPTHS if maximum < 2**depth)
     return pixels
+
+
+def _read_low_bytes(path: Path, raw_mode: str) -> NDArray[np.uint8]:
+    low_byte_mode, channels = _LOW_BYTES_BY_RAW_MODE[raw_mode]
+    with Image.open(path, formats=("PNG",)) as image:
+        image.tile = [image.tile[0]._replace(args=low_byte_mode)]
+        return np.array(ImageOps.exif_transpose(image), np.uint8)[..., channels]
 
 
 def _read_dicom(path: Path) -> tuple[Brightness, str]:
@@ -97,7 +119,7 @@ def _read_dicom(path: Path) -> tuple[Brightness, str]:
     if int(dataset.get("NumberOfFrames") or 1) > 1:
         raise _SkippedFileError("unsupported", f"it has {dataset.NumberOfFrames} frames, not 1")
     _check_pixel_count(dataset.Columns, dataset.Rows)
-    pixels = dataset.pixel_array
+    pixels = _read_stored_values(dataset)
     if dataset.PhotometricInterpretation == "PALETTE COLOR":
         colors = apply_color_lut(pixels, dataset)[..., :3]
         brightness = colors @ _LUMA_WEIGHTS / np.iinfo(colors.dtype).max
@@ -106,7 +128,7 @@ def _read_dicom(path: Path) -> tuple[Brightness, str]:
     elif dataset.BitsStored > 16:
         raise _SkippedFileError("unsupported", f"BitsStored is {dataset.BitsStored}, above 16")
     else:
-        lowest = -(2 ** (dataset.BitsStored - 1)) if dataset.PixelRepresentation else 0
+        lowest = _get_lowest_value(dataset)
         table = _compute_brightness(np.arange(2**dataset.BitsStored) + lowest, dataset)
         brightness = table.take(pixels.astype(np.int32) - lowest, mode="clip")
     return brightness.astype(np.float32, copy=False), str(dataset.get("PatientID") or "").strip()
@@ -129,6 +151,33 @@ def _read_dicom_dataset(path: Path) -> pydicom.Dataset:
         transfer_syntax = _TRANSFER_SYNTAX_BY_ENCODING[is_implicit, is_little_endian]
         dataset.file_meta.TransferSyntaxUID = transfer_syntax
     return dataset
+
+
+def _get_lowest_value(dataset: pydicom.Dataset) -> int:
+    return -(1 << int(dataset.BitsStored) - 1) if dataset.PixelRepresentation else 0
+
+
+def _read_stored_values(dataset: pydicom.Dataset) -> NDArray[np.integer]:
+    """Return the pixels without the bits above BitsStored, which may hold overlays or garbage.
+
+    If the image is far smoother with those bits, they are part of it and BitsStored is wrong.
+    """
+    words: NDArray[np.integer] = pixel_array(dataset, correct_unused_bits=False)
+    lowest, value_count = _get_lowest_value(dataset), 1 << dataset.BitsStored
+    if lowest <= int(words.min()) and int(words.max()) < lowest + value_count:
+        return words
+    values = (words.astype(np.int32) - lowest) % value_count + lowest
+    if _measure_roughness(values) > _MAX_ROUGHNESS_RATIO * _measure_roughness(words):
+        raise _SkippedFileError(
+            "damaged", f"BitsStored is {dataset.BitsStored}, but its pixels reach {words.max()}"
+        )
+    return dataset.pixel_array
+
+
+def _measure_roughness(pixels: NDArray[np.integer]) -> float:
+    """Return the mean squared difference of horizontal neighbours, relative to the variance."""
+    rows = pixels[:: max(1, len(pixels) // 64)].astype(np.float32)
+    return float(np.square(np.diff(rows, axis=1)).mean() / rows.var())
 
 
 def _compute_brightness(stored_values: NDArray[np.int64], dataset: pydicom.Dataset) -> Brightness:
