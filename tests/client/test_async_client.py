@@ -16,6 +16,7 @@ from cutlayer import (
     StepConflictError,
     UnavailableError,
 )
+from cutlayer.client import channel
 from cutlayer.protocol.api import FRAME_HEADER, RECEIPT_HEADER, FrameKind
 from tests.client.mock_cluster import (
     apply_then_disconnect,
@@ -79,12 +80,26 @@ async def test_explicit_step_id_reports_a_conflict(mock, make_batch):
         await client.train_step(*make_batch(), step_id=1)
 
 
-async def test_only_refusals_raise_unavailable(mock, make_batch):
-    client = await mock.join()
+async def test_only_refusals_raise_unavailable(mock, make_batch, monkeypatch):
+    """The timeout expires between two attempts. During one, the outcome would be unknown."""
+    client, create_timeout, timeouts_by_delay = await mock.join(), asyncio.timeout, {}
+
+    def record_timeout(delay):
+        timeouts_by_delay[delay] = create_timeout(delay)
+        return timeouts_by_delay[delay]
+
+    def expire_after_two_attempts():
+        while len(mock.attempts) < 2:
+            yield 0
+        timeouts_by_delay[123].reschedule(0)
+        yield 60
+
+    monkeypatch.setattr(asyncio, "timeout", record_timeout)
+    monkeypatch.setattr(channel, "generate_backoff_delays", expire_after_two_attempts)
     mock.faults += [create_refusal(UnavailableError("no majority"))] * 100
     with pytest.raises(UnavailableError, match="no majority"):
-        while len(mock.attempts) < 2:
-            await client.train_step(*make_batch(), timeout=1)
+        await client.train_step(*make_batch(), timeout=123)
+    assert len(mock.attempts) == 2
 
 
 @pytest.mark.parametrize(
