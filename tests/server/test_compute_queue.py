@@ -25,3 +25,14 @@ async def test_a_device_error_rejects_one_batch_and_no_other(make_batch, monkeyp
     with pytest.raises(UnavailableError):
         await queue.run_committed(4, predict)
     assert queue.device_error is error
+
+
+async def test_a_failed_rebase_is_repeated(make_batch):
+    replica = Mock(rebase=Mock(side_effect=[torch.OutOfMemoryError(), None]))
+    weights = Mock(read=lambda reference, copy: copy(reference) or True)
+    queue = ComputeQueue(replica, Mock(stage_times=StageTimes()), weights, np.empty((1, 1)))
+    arguments = (Mock(), "clinic", 1, Mock(activations=make_batch()[0]), (), Mock())
+    with pytest.raises(UnavailableError, match="out of memory"):
+        await queue.train(*arguments)
+    await queue.train(*arguments)
+    assert [call[0] for call in replica.method_calls] == ["rebase", "rebase", "train"]

@@ -12,7 +12,7 @@ import numpy as np
 import torch
 from msgspec.structs import replace
 
-from cutlayer.protocol.errors import InvalidBatchError
+from cutlayer.protocol.errors import InvalidBatchError, UnavailableError
 from cutlayer.protocol.records import LedgerEntry
 from cutlayer.protocol.task import Task
 from cutlayer.protocol.tensors import Batch
@@ -149,7 +149,7 @@ class WorkerCache:
         """Add the committed tail's outputs, and hand the block to the node."""
         try:
             await self._queue.run_committed(len(rows), partial(self._add_views, rows))
-        except InvalidBatchError as error:
+        except (InvalidBatchError, UnavailableError) as error:
             logger.warning("skipped a cache block of %r: %s", client, error)
             return
         if cache := self._clients.get(client, ClientCache()):

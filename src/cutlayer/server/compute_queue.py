@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import heapq
 import itertools
+import logging
 import time
 from collections.abc import AsyncIterator, Callable
 from concurrent.futures import ThreadPoolExecutor
@@ -27,6 +28,8 @@ MAX_INLINE_SECONDS = 0.1
 IO_ITERATIONS_PER_TURN = 6
 
 ResultT = TypeVar("ResultT")
+
+logger = logging.getLogger(__name__)
 
 
 class ComputeQueue:
@@ -131,8 +134,12 @@ class ComputeQueue:
             )
             self._base = version
             read = partial(self._weights.read, version.training_weights, rebase)
-            if await self._run(row_count, read):
-                return
+            try:
+                if await self._run(row_count, read):
+                    return
+            except BaseException:
+                self._base = None
+                raise
             await self._link.wait_for_version_after(version)
 
     async def _run(
@@ -147,6 +154,9 @@ class ComputeQueue:
                 result = compute()
             else:
                 result = await asyncio.get_running_loop().run_in_executor(self._thread, compute)
+        except torch.OutOfMemoryError as error:
+            logger.error("%d rows did not fit the device; lower --workers: %s", row_count, error)
+            raise UnavailableError("not applied: this worker's device is out of memory") from None
         except torch.AcceleratorError as error:
             self.device_error = error
             raise InvalidBatchError(f"the device failed on this batch: {error!r}") from error

@@ -32,7 +32,7 @@ from cutlayer.tail.replica import Replica
 ALIVE_SECONDS = 0.2
 MIN_DRAIN_SECONDS = 2.0
 MAX_COMPUTE_SECONDS = 300.0
-WARM_UP_ROW_COUNT = 32
+CPU_WARM_UP_ROW_COUNT = 32
 
 logger = logging.getLogger("cutlayer.server.worker")
 
@@ -41,7 +41,7 @@ class Worker:
     def __init__(self, options: WorkerOptions, channel: Channel[ToWorker]) -> None:
         directory = ServerDirectory(options.server_directory)
         replica = Replica(directory.task, directory.task_directory, options.device)
-        _warm_up(replica, directory.task.task)
+        _warm_up(replica, directory.task.task, options.device)
         self._link = NodeLink(channel, options.first_request_id)
         self._queue = ComputeQueue(
             replica,
@@ -102,12 +102,15 @@ class Worker:
             self._tasks.create_task(self._http_server.add_connection(connection))
 
 
-def _warm_up(replica: Replica, task: TaskSettings) -> None:
+def _warm_up(replica: Replica, task: TaskSettings, device: str) -> None:
     """Pay for torch's lazy imports and first allocations before a client waits for them.
 
+    On a GPU this reserves the memory of the largest batch, so a worker that does not fit fails now.
     The replica is rebased before its first real step. A custom loss may refuse these labels.
     """
-    row_count = min(WARM_UP_ROW_COUNT, task.max_batch_size)
+    row_count = task.max_batch_size
+    if device == "cpu":
+        row_count = min(row_count, CPU_WARM_UP_ROW_COUNT)
     labels = torch.zeros(row_count, dtype=torch.int64)
     if task.loss == "multilabel":
         labels = torch.zeros(row_count, task.class_count)
@@ -122,6 +125,12 @@ async def _run_worker(options: WorkerOptions) -> None:
         worker = Worker(options, await Channel.open(connection, ToWorker))
     except CutlayerError as error:
         logger.error("%s", error)
+        os._exit(1)
+    except torch.OutOfMemoryError as error:
+        logger.error(
+            "device %r has no room for this worker; lower --workers or max_batch_size: %s",
+            *(options.device, error),
+        )
         os._exit(1)
     # A full collection of torch's objects would pause every request for tens of milliseconds.
     gc.freeze()

@@ -216,8 +216,8 @@ def _flatten_gradients(gradients: Sequence[Tensor], output: Tensor) -> None:
 def _reject_batch_on_error() -> Iterator[None]:
     try:
         yield
-    except torch.AcceleratorError:
-        raise  # The device may be unusable until the process ends, which the caller must know.
+    except (torch.AcceleratorError, torch.OutOfMemoryError):
+        raise  # These concern the device, which the caller must know.
     except Exception as error:
         raise InvalidBatchError(f"the tail or its loss failed on this batch: {error!r}") from error
 
