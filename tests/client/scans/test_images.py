@@ -7,6 +7,7 @@ import pydicom
 import pytest
 from PIL import ExifTags, Image, PngImagePlugin
 from pydicom import uid
+from pydicom.encaps import encapsulate
 
 from cutlayer.client.scans import images
 from cutlayer.client.scans.images import WHITE, decode_image
@@ -120,6 +121,43 @@ def test_voi_lut_takes_precedence_over_window(path, bit_count, dtype, value_repr
     assert_decodes_to(path, RAMP**2)
 
 
+def test_negative_start_of_a_voi_lut_in_implicit_vr(path):
+    lut = create_lut(np.arange(4096, dtype="<u2"), 65536 - 1024, 12, "OW")
+    write_dicom(path, quantize(12), VOILUTSequence=lut, RescaleSlope=1, RescaleIntercept=-1024)
+    assert_decodes_to(path, RAMP)
+
+
+def test_descending_presentation_lut_inverts(path):
+    lut = create_lut(np.arange(4095, -1, -1, dtype="<u2"), 0, 12)
+    assert_decodes_to(write_dicom(path, quantize(12), PresentationLUTSequence=lut), 1 - RAMP)
+
+
+def test_window_with_decimal_commas(path):
+    write_dicom(path, quantize(12), WindowCenter=["1024.5", "1"], WindowWidth=["2048.0", "2"])
+    path.write_bytes(path.read_bytes().replace(b"1024.5", b"1024,5").replace(b"48.0", b"48,0"))
+    assert_decodes_to(path, np.clip(2 * RAMP, 0, 1))
+
+
+def test_padding_is_black_without_a_window(path):
+    dataset = create_dicom(np.where(RAMP < 0.9, quantize(12), 4095))
+    dataset.add_new("PixelPaddingValue", "US", 4095)
+    dataset.save_as(path, enforce_file_format=True)
+    assert_decodes_to(path, np.where(RAMP < 0.9, RAMP, 0))
+
+
+def test_truncated_jpeg_within_a_complete_dicom_file_is_damaged(path):
+    content = io.BytesIO()
+    Image.fromarray(quantize(8, "u1")).save(content, "JPEG", quality=100)
+    dataset = create_dicom(quantize(8, "u1"), bits_stored=8)
+    dataset.file_meta.TransferSyntaxUID = uid.JPEGBaseline8Bit
+    dataset.PixelData = encapsulate([content.getvalue()])
+    dataset.save_as(path, enforce_file_format=True)
+    assert_decodes_to(path, RAMP, tolerance=0.02)
+    dataset.PixelData = encapsulate([content.getvalue()[:-20]])
+    dataset.save_as(path, enforce_file_format=True)
+    assert "truncated" in decode_image(path, SIZE).detail
+
+
 def test_modality_lut(path):
     lut = create_lut(np.linspace(65535, 0, 4096).astype("u2"), 0, 16)
     assert_decodes_to(write_dicom(path, quantize(12), ModalityLUTSequence=lut), 1 - RAMP)
@@ -139,6 +177,12 @@ def test_dicom_without_preamble_gives_its_patient(path):
     dataset.save_as(path, implicit_vr=True)
     assert_decodes_to(path, RAMP)
     assert decode_image(path, SIZE).patient == "007"
+
+
+def test_inverse_rgb_dicom_is_ambiguous(path):
+    pixels = np.dstack([quantize(8, "u1")] * 3)
+    write_dicom(path, pixels, bits_stored=8, photometric="RGB", PresentationLUTShape="INVERSE")
+    assert "may be a negative" in decode_image(path, SIZE).detail
 
 
 def test_rgb_dicom(path):

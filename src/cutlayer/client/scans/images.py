@@ -10,8 +10,10 @@ import pydicom
 from numpy.typing import NDArray
 from PIL import Image, ImageOps, UnidentifiedImageError
 from pydicom import uid
-from pydicom.pixels.processing import apply_color_lut, apply_modality_lut, apply_windowing
+from pydicom.pixels.processing import apply_color_lut
 from pydicom.pixels.utils import pixel_array
+
+from cutlayer.client.scans.dicom_display import compute_brightness
 
 WHITE = 65535
 MAX_PIXEL_COUNT = 64_000_000
@@ -28,7 +30,7 @@ _LOW_BYTES_BY_RAW_MODE = {
     "LA;16B": ("RGBA", [1, 1, 1]),
 }
 _MAX_ROUGHNESS_RATIO = 4
-_TRANSFORM_DEFAULTS = {"RescaleSlope": 1, "RescaleIntercept": 0, "VOILUTFunction": "LINEAR"}
+_JPEG_END_MARKER = b"\xff\xd9"
 _TRANSFER_SYNTAX_BY_ENCODING = {
     (True, True): uid.ImplicitVRLittleEndian,
     (False, True): uid.ExplicitVRLittleEndian,
@@ -120,6 +122,11 @@ def _read_dicom(path: Path) -> tuple[Brightness, str]:
         raise _SkippedFileError("unsupported", f"it has {dataset.NumberOfFrames} frames, not 1")
     _check_pixel_count(dataset.Columns, dataset.Rows)
     pixels = _read_stored_values(dataset)
+    is_grayscale = dataset.PhotometricInterpretation.startswith("MONOCHROME")
+    if not is_grayscale and dataset.get("PresentationLUTShape") == "INVERSE":
+        raise _SkippedFileError(
+            "unsupported", "it is in colour and INVERSE, so it may be a negative"
+        )
     if dataset.PhotometricInterpretation == "PALETTE COLOR":
         colors = apply_color_lut(pixels, dataset)[..., :3]
         brightness = colors @ _LUMA_WEIGHTS / np.iinfo(colors.dtype).max
@@ -129,7 +136,7 @@ def _read_dicom(path: Path) -> tuple[Brightness, str]:
         raise _SkippedFileError("unsupported", f"BitsStored is {dataset.BitsStored}, above 16")
     else:
         lowest = _get_lowest_value(dataset)
-        table = _compute_brightness(np.arange(2**dataset.BitsStored) + lowest, dataset)
+        table = compute_brightness(np.arange(2**dataset.BitsStored) + lowest, dataset)
         brightness = table.take(pixels.astype(np.int32) - lowest, mode="clip")
     return brightness.astype(np.float32, copy=False), str(dataset.get("PatientID") or "").strip()
 
@@ -150,6 +157,9 @@ def _read_dicom_dataset(path: Path) -> pydicom.Dataset:
         is_implicit, is_little_endian = map(bool, dataset.original_encoding)
         transfer_syntax = _TRANSFER_SYNTAX_BY_ENCODING[is_implicit, is_little_endian]
         dataset.file_meta.TransferSyntaxUID = transfer_syntax
+    is_jpeg = dataset.file_meta.TransferSyntaxUID in uid.JPEGTransferSyntaxes
+    if is_jpeg and _JPEG_END_MARKER not in dataset.PixelData:  # libjpeg would fill in gray.
+        raise _SkippedFileError("damaged", "the JPEG data in the DICOM file is truncated")
     return dataset
 
 
@@ -178,43 +188,3 @@ def _measure_roughness(pixels: NDArray[np.integer]) -> float:
     """Return the mean squared difference of horizontal neighbours, relative to the variance."""
     rows = pixels[:: max(1, len(pixels) // 64)].astype(np.float32)
     return float(np.square(np.diff(rows, axis=1)).mean() / rows.var())
-
-
-def _compute_brightness(stored_values: NDArray[np.int64], dataset: pydicom.Dataset) -> Brightness:
-    """Apply the modality LUT, the VOI LUT or window, and the polarity to every storable value."""
-    for keyword, default in _TRANSFORM_DEFAULTS.items():
-        if not dataset.get(keyword):  # Blank, absent, or a slope of 0.
-            setattr(dataset, keyword, default)
-    values = apply_modality_lut(stored_values, dataset)
-    if dataset.get("VOILUTSequence") and dataset.VOILUTSequence[0].get("LUTData"):
-        values = _apply_voi_table(values, dataset)
-        black, white = 0, max(values.max(), 1)
-    elif _has_window(dataset):
-        black, white = apply_windowing(np.array([-np.inf, np.inf]), dataset)
-        values = apply_windowing(values, dataset)
-    else:
-        black, white = values.min(), values.max()
-    brightness: Brightness = ((values - black) / (white - black)).astype(np.float32)
-    # A MONOCHROME1 file that also says INVERSE describes one inversion, not two.
-    is_inverted = (
-        dataset.PhotometricInterpretation == "MONOCHROME1"
-        or dataset.get("PresentationLUTShape") == "INVERSE"
-    )
-    return 1 - brightness if is_inverted else brightness
-
-
-def _has_window(dataset: pydicom.Dataset) -> bool:
-    width = dataset.get("WindowWidth") or 0
-    return dataset.get("WindowCenter") is not None and float(np.ravel(width)[0]) >= 1
-
-
-def _apply_voi_table(values: NDArray[np.float64], dataset: pydicom.Dataset) -> NDArray[np.float64]:
-    """Look `values` up in the VOI LUT. pydicom's apply_voi wraps indices of 8-bit tables at 256."""
-    item = dataset.VOILUTSequence[0]
-    entry_count, first_value, _ = item.LUTDescriptor
-    entries = item.LUTData
-    if isinstance(entries, bytes):
-        word_type = "<u2" if dataset.file_meta.TransferSyntaxUID.is_little_endian else ">u2"
-        entries = np.frombuffer(entries, "u1" if len(entries) == entry_count else word_type)
-    indices = values.astype(np.int64) - first_value
-    return np.asarray(np.take(entries, indices, mode="clip"), np.float64)
