@@ -67,7 +67,7 @@ def measure_clinic(
             ("first check", ["train", "--check"], "usable_samples"),
             ("second check", ["train", "--check"], "usable_samples"),
             ("epoch from the cache", [*train, "--epochs", "1"], "trained_samples"),
-            ("evaluate", ["evaluate"], "sample_count"),
+            ("evaluate", ["evaluate", "--all"] if film else ["evaluate"], "sample_count"),
         ):
             command = ["taskset", "-c", cpus, sys.executable, "-m", "cutlayer", *arguments]
             started_at = time.monotonic()

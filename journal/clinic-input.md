@@ -228,6 +228,42 @@ A ratio above 4 skips the file. The threshold was chosen on these files and thre
 validated on others. It misses images that are rough anyway, and those in which few pixels wrap. All
 244 test files decode to the same bytes as before.
 
+## A third pass, by a tester who had not written the code
+
+It used a wheel and two running servers, and was told to look where the earlier passes had not. The
+readers held up again (138 label variants, about 90 encodings of one film). Nearly all faults were in
+what is remembered between commands, which no earlier pass had varied.
+
+| Fault | Observed | Now |
+|---|---|---|
+| `evaluate` knew trained images only by name and pixels together, and patients only through the rows of the present file. | Renamed files scored 0.964 instead of 0.726. Follow-up scans of trained patients were all scored. | `train` stores hashes of each image's pixels, patient and DICOM PatientID. |
+| `--output` replaced any file that was not an input of the command. | `predict` destroyed a label file and a scan; `finetune` the head. | It replaces only its own kind of file. |
+| An own head with the built-in shapes loaded without `--head`. | 0.516 instead of 0.726. | The checkpoint names the layer types. |
+| `finetune` took the label counts from its own rows. | A subset removed seven classes: 0.298. | It continues the ledger's counts. |
+| `finetune --epochs 0` took an untrained head, or another network's tail. | 0.169 and 0.226. | The first is refused. The held-out score shows the second. |
+| A half-filled patient column, `N/A`, or one file that differed from the anonymizer's ID. | Patients in both parts; or 1 image trained and 199 held out. | Rows are linked by PatientID, and placeholders dropped. |
+| Label files: ignored finding columns, a cut last row, a second header in another order, ditto marks read as quotes, a typo in an image's second row. | Wrong labels or lost rows, without a message. | Each is a skipped row or an error. |
+| DICOM: a cut JPEG stream, a descending presentation LUT, white padding, colour with `INVERSE` (which the standard forbids, so its polarity is unknown); decimal commas and a negative LUT start. | Wrong images; good ones skipped. | Skipped or decoded. |
+
+Options that lost:
+
+- The first version of the stored hashes was a plain set, written before training. A `train --holdout 0`
+  that trained nothing then marked every patient for good. They are now stored per sample ID, and count
+  only once the schedule has that sample.
+- The second version copied them into the model file, from which short patient IDs could have been
+  guessed. They stay in the state directory, which `evaluate` needs anyway.
+- One namespace for the column's and the header's patient IDs would exclude held-out patient 42
+  because a trained file has the PatientID 42.
+- The head's output on a probe image would tell any two heads apart, but `Trainer` does not know its
+  input shape. `repr(head)` changes between torch releases. Layer types miss a changed stride, and are
+  checked only for the built-in head, so that users may still edit their own.
+- Refusing a tail from another cluster would forbid a proper use: after a network is created anew,
+  fine-tuning adapts the head.
+
+Left: pixels overwritten by zeros in an uncompressed file, and a JPEG that was cut and given a new end
+marker, both decode. `--head` cannot name a file with a second dot.
+`Trainer` passes on torch's own errors for samples that are not tensors.
+
 ## The GPU
 
 No GPU was available, so `--device cuda` is unchecked and has no throughput figure. What could be

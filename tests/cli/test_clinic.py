@@ -12,11 +12,13 @@ import sys
 import pytest
 from click.testing import CliRunner
 from PIL import Image
+from safetensors.torch import save_file
 
 from cutlayer import Client
 from cutlayer.bench.cluster import LocalCluster, wait_until
 from cutlayer.cli.main import main
 from cutlayer.client.checkpoint import CheckpointStore
+from cutlayer.reference.model import build_tail
 from tests.scan_files import write_report, write_scans
 
 
@@ -44,7 +46,7 @@ def dataset(tmp_path):
 def test_check_reports_rows_and_trains_nothing(tmp_path, dataset, state_directory, client):
     write_report(tmp_path / "images" / "report")
     with (tmp_path / "labels.csv").open("a") as file:
-        file.write("report,0,x\nabsent.png,1,x\nscan-000,Flu,x\n../labels.csv,0,x\n")
+        file.write("report,0,x\nabsent.png,1,x\nother.png,Flu,x\n../labels.csv,0,x\n")
     report = run_json("train", "--state", state_directory, *dataset, "--check")
     assert report["usable_samples"] == 60
     assert report["class_counts"] == {str(index): 30 * (index < 2) for index in range(10)}
@@ -65,8 +67,69 @@ def test_commands_name_the_fix_for_a_mistake(tmp_path, dataset, state_directory)
     assert "cutlayer join" in run("train", "--state", tmp_path, *dataset, exit_code=1).stderr
     assert "input" in run("evaluate", *state, *dataset, "--output", labels, exit_code=2).stderr
     assert "--holdout" in run("train", *state, *dataset, "--holdout", "nan", exit_code=2).stderr
+    save_file(build_tail().state_dict(), tmp_path / "tail")
+    finetune = ["finetune", *state, *dataset, "--tail-weights", tmp_path / "tail", "--epochs", 0]
+    assert "no trained head" in run(*finetune, "--output", tmp_path / "model", exit_code=2).stderr
     labels.write_text("image,label\nabsent.png,0\n")
     assert "row 2" in run("train", *state, *dataset, exit_code=1).stderr
+
+
+def test_output_replaces_only_an_earlier_output(tmp_path, dataset, state_directory):
+    state, output = ["--state", state_directory], tmp_path / "predictions.csv"
+    run("train", *state, *dataset, "--epochs", 1)
+    predict = ["predict", *state, *dataset[:2], "--output"]
+    finetune = ["finetune", *state, *dataset, "--tail-weights", dataset[3], "--output"]
+    for path in (
+        dataset[3],
+        dataset[1] / "scan-000",
+        state_directory / "training/head.safetensors",
+    ):
+        content = path.read_bytes()
+        for command in (predict, finetune):
+            assert "did not write it" in run(*command, path, exit_code=2).stderr
+        assert path.read_bytes() == content
+    output.touch()
+    run(*predict, output)
+    (dataset[1] / "scan-000").unlink()
+    (dataset[1] / "link").symlink_to(dataset[3])
+    assert run_json(*predict, output)["skipped"] == {"outside_images": 1}
+    assert len(read_predictions(output)) == 59
+
+
+def test_evaluate_recognizes_trained_patients_and_pixels_in_any_label_file(
+    tmp_path, dataset, state_directory
+):
+    state, images, labels = ["--state", state_directory], dataset[1], dataset[3]
+    header, *rows = labels.read_text().splitlines()
+
+    def evaluate(rows):
+        labels.write_text("\n".join([header, *rows]))
+        return run_json("evaluate", *state, *dataset)["sample_count"]
+
+    labels.write_text("\n".join([header, *rows[::2]]))
+    held_out_count = 30 - run_json("train", *state, *dataset, "--epochs", 1)["trained_samples"]
+    assert run_json("train", *state, *dataset, "--epochs", 1, "--holdout", 0)["trained_steps"] == 0
+    assert 0 < held_out_count == evaluate(rows[1::2])
+    for path in list(images.iterdir()):
+        path.rename(images / f"new-{path.name}")
+    assert evaluate([f"new-{row}-renumbered" for row in rows[::2]]) == held_out_count
+
+
+def test_own_head_with_the_built_in_shapes_must_be_named_again(tmp_path, dataset, state_directory):
+    (tmp_path / "tanh_head.py").write_text(
+        "import torch\n"
+        "from cutlayer.reference.model import build_head\n"
+        "def build():\n"
+        "    head = build_head()\n"
+        "    head[1] = torch.nn.Tanh()\n"
+        "    return head\n"
+    )
+    options, head = ["--state", state_directory, *dataset], f"{tmp_path}/tanh_head.py:build"
+    assert "--head" in run("train", *options, "--check", "--head", head + "x", exit_code=1).stderr
+    run("train", *options, "--epochs", 1, "--head", head)
+    for command in ("train", "evaluate"):
+        assert "pass the same --head" in run(command, *options, exit_code=1).stderr
+    run("evaluate", *options, "--head", head)
 
 
 def test_only_training_on_a_present_directory_prunes_the_image_cache(
@@ -135,6 +198,12 @@ def test_killed_training_resumes_and_leaves_a_model_to_keep(tmp_path, dataset):
     assert run_json("evaluate", *state, *dataset, "--model", model) == evaluation
     mistake = ["evaluate", *state, *dataset, "--model", tmp_path / "tail"]
     assert "cutlayer finetune" in run(*mistake, exit_code=1).stderr
+    header, *rows = dataset[3].read_text().splitlines()
+    dataset[3].write_text("\n".join([header, *rows[::2]]))
+    one_class = ["finetune", *state, *dataset, "--tail-weights", tmp_path / "tail", "--epochs", 0]
+    assert "accuracy: 1.0000" in run(*one_class, "--output", tmp_path / "subset").stdout
+    run("predict", "--model", tmp_path / "subset", *dataset[:2], "--output", tmp_path / "s.csv")
+    assert read_predictions(tmp_path / "s.csv") == expected
     shutil.rmtree(state_directory)
     run("predict", "--model", model, *dataset[:2], "--output", tmp_path / "offline.csv")
     assert read_predictions(tmp_path / "offline.csv") == expected

@@ -57,6 +57,20 @@ def test_accuracy():
     assert (evaluation.accuracy, evaluation.balanced_accuracy) == (0.75, 0.5)
 
 
+@pytest.mark.parametrize(
+    ("loss", "labels", "message"),
+    [
+        ("cross_entropy", torch.tensor([[0], [1]]), r"shape \(2, 1\); the task expects \(2,\)"),
+        ("cross_entropy", torch.tensor([0, 3]), "holds 3; the task expects integers 0 to 2"),
+        ("multilabel", torch.zeros(2, 4), r"the task expects \(2, 3\)"),
+        ("multilabel", torch.full((2, 3), 0.5), "holds 0.5"),
+    ],
+)
+def test_labels_that_do_not_fit_the_task_are_not_scored(loss, labels, message):
+    with pytest.raises(ConfigurationError, match=message):
+        create_classifier((), loss=loss).score(torch.zeros(2, 3), labels)
+
+
 def test_auroc_ignores_unknown_labels_and_findings_with_one_value():
     probabilities = torch.tensor([0.1, 0.2, 0.3, 0.4])[:, None].expand(4, 3)
     labels = torch.tensor([[0.0, 0, 0], [1, 1, 0], [0, -1, 0], [1, -1, -1]])

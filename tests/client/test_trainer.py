@@ -38,6 +38,7 @@ class LedgerClient:
             task=TASK,
             clinic=self.clinic,
             last_step_id=len(self.batches),
+            label_counts=(),
             sample_count=sum(map(len, self.batches)),
         )
 

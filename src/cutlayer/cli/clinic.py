@@ -13,12 +13,13 @@ from torch import nn
 from cutlayer.cli import clinic_input
 from cutlayer.cli.clinic_input import EXISTING_FILE, DatasetSource
 from cutlayer.cli.options import json_option, proxy_option
-from cutlayer.client.checkpoint import CheckpointStore
-from cutlayer.client.models import build_head, build_tail, load_weights
-from cutlayer.client.offline_model import ModelHeader, OfflineModel, finetune_head
+from cutlayer.client.checkpoint import Checkpoint, CheckpointStore
+from cutlayer.client.models import build_tail, list_layer_types, load_weights
+from cutlayer.client.offline_model import ModelHeader, OfflineModel, finetune_head, is_model_file
 from cutlayer.client.scans.dataset import ScanDataset
 from cutlayer.client.scans.preview import render_preview
 from cutlayer.client.scans.samples import split_by_patient
+from cutlayer.client.scans.training_record import TrainingRecord
 from cutlayer.client.schedule import compute_sample_ids
 from cutlayer.client.task_description import TaskDescription
 from cutlayer.client.tensor_file import read_safetensors
@@ -86,14 +87,18 @@ def train_command(
     proxy: str | None,
 ) -> None:
     """Train on a directory of scans and a label file. Run it again to resume."""
+    store = CheckpointStore(state)
     if check:
-        _check_dataset(state, source, _load_description(state, proxy), holdout, as_json)
+        description = _load_description(state, proxy)
+        if head:
+            store.build_head(description, head)
+        _check_dataset(state, source, description, holdout, as_json)
         return
     rate = max_mbit and max_mbit * _BYTES_PER_MEGABIT
     with clinic_input.connect(state, proxy=proxy, max_bytes_per_second=rate) as (client, session):
         description = TaskDescription.from_session(session)
-        head_module = build_head(description, head)
-        if checkpoint := CheckpointStore(state).read_checkpoint():
+        head_module = store.build_head(description, head)
+        if checkpoint := store.read_checkpoint():
             unused = ", not from --head-weights" if head_weights else ""
             click.echo(f"The head continues from step {checkpoint.step_id}{unused}", err=True)
         elif head_weights:
@@ -106,6 +111,7 @@ def train_command(
             cache.remove_deleted_files()
             samples, held_out = split_by_patient(inventory.samples, holdout)
             click.echo(f"{len(samples)} training images, {len(held_out)} held out", err=True)
+            TrainingRecord(state).add_samples(samples)
             summary = trainer.train(
                 ScanDataset(samples, cache, description.clinic),
                 epochs,
@@ -147,12 +153,16 @@ def finetune_command(
     proxy: str | None,
 ) -> None:
     """Fit a copy of the head to an exported tail, and save both for offline use."""
-    clinic_input.refuse_overwrite(output, source.labels, tail_weights)
+    clinic_input.refuse_overwrite(output, is_model_file)
     description = _load_description(state, proxy)
-    head_module, tail_module = build_head(description, head), build_tail(description, tail)
-    load_weights(tail_module, read_safetensors(tail_weights)[1], "tail", tail_weights)
     store = CheckpointStore(state)
-    checkpoint = store.load_head(head_module)
+    head_module, tail_module = store.build_head(description, head), build_tail(description, tail)
+    load_weights(tail_module, read_safetensors(tail_weights)[1], "tail", tail_weights)
+    checkpoint = store.load_head(head_module) or Checkpoint(description, 0, 0)
+    if not (checkpoint.update_count or epochs):
+        raise click.UsageError(
+            f"--state {state} has no trained head; run `cutlayer train`, or raise --epochs"
+        )
     with source.open(state, description) as (inventory, cache):
         source.require_samples(inventory)
         samples, _ = split_by_patient(inventory.samples, holdout)
@@ -162,11 +172,22 @@ def finetune_command(
             tail_module,
             ScanDataset(samples, cache, description.clinic),
             epochs=epochs,
-            update_count=checkpoint.update_count if checkpoint else 0,
+            update_count=checkpoint.update_count,
+            label_counts=checkpoint.label_counts,
         )
-    trained_ids = store.read_trained_ids().union(compute_sample_ids(s.key for s in samples))
-    header = ModelHeader(description, label_counts, trained_ids)
-    OfflineModel(header, head_module, tail_module).save(output)
+        record = TrainingRecord(state)
+        record.add_samples(samples)
+        trained_ids = store.read_trained_ids().union(compute_sample_ids(s.key for s in samples))
+        header = ModelHeader(description, label_counts, trained_ids, list_layer_types(head_module))
+        model = OfflineModel(header, head_module, tail_module)
+        model.save(output)
+        # A low score reveals a tail that belongs to another network.
+        if held_out := record.select_untrained(inventory.samples, trained_ids):
+            classifier = model.create_classifier()
+            dataset = ScanDataset(held_out, cache, description.clinic)
+            evaluation = classifier.score(*classifier.predict_dataset(dataset))
+            click.echo("On the held-out patients:")
+            clinic_input.print_report(msgspec.to_builtins(evaluation), as_json=False, indent="  ")
     click.echo(f"Wrote {output}. Pass it to `evaluate` or `predict` as --model.")
 
 

@@ -20,7 +20,8 @@ from cutlayer.client.async_client import ClientOptions
 from cutlayer.client.client import Client
 from cutlayer.client.scans.image_cache import ImageCache
 from cutlayer.client.scans.image_directory import ImageDirectory
-from cutlayer.client.scans.labels import POLICIES, LabelOptions, read_labels
+from cutlayer.client.scans.label_values import POLICIES
+from cutlayer.client.scans.labels import LabelOptions, read_labels
 from cutlayer.client.scans.samples import Inventory, collect_samples
 from cutlayer.client.task_description import TaskDescription
 from cutlayer.protocol.api import SessionReply
@@ -181,10 +182,19 @@ def connect(state: Path, **options: Unpack[ClientOptions]) -> Iterator[tuple[Cli
         yield client, session
 
 
-def refuse_overwrite(output: Path | None, *inputs: Path | None) -> None:
-    """Stop a command whose --output is one of its input files."""
-    if output and output.exists() and any(path and output.samefile(path) for path in inputs):
+def refuse_overwrite(
+    output: Path | None, is_earlier_output: Callable[[Path], bool], labels: Path | None = None
+) -> None:
+    """Let --output replace nothing but an empty file or an earlier output of the same kind."""
+    if output is None or not output.exists():
+        return
+    if labels and output.samefile(labels):
         raise click.UsageError(f"--output {output} is an input of this command; name another file")
+    if not output.is_file() or (output.stat().st_size and not is_earlier_output(output)):
+        raise click.UsageError(
+            f"--output {output} exists, and this command did not write it; "
+            "name another file, or delete it first"
+        )
 
 
 def print_report(report: Mapping[str, object], as_json: bool, indent: str = "") -> None:

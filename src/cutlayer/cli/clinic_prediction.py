@@ -15,14 +15,13 @@ from cutlayer.cli.clinic_input import EXISTING_FILE, DatasetSource
 from cutlayer.cli.options import json_option, proxy_option
 from cutlayer.client.checkpoint import CheckpointStore
 from cutlayer.client.classifier import Classifier
-from cutlayer.client.models import build_head
 from cutlayer.client.offline_model import OfflineModel
-from cutlayer.client.prediction_file import write_predictions
+from cutlayer.client.prediction_file import is_prediction_file, write_predictions
 from cutlayer.client.scans.dataset import ScanDataset, preprocess_pixels
 from cutlayer.client.scans.decoder_pool import decode_images
 from cutlayer.client.scans.image_directory import ImageDirectory
 from cutlayer.client.scans.images import DecodeFailure
-from cutlayer.client.schedule import compute_sample_ids
+from cutlayer.client.scans.training_record import TrainingRecord
 from cutlayer.client.task_description import TaskDescription
 
 model_option = click.option(
@@ -53,7 +52,7 @@ def evaluate_command(
     proxy: str | None,
 ) -> None:
     """Print accuracy, or AUROC per finding, on the patients that were never trained on."""
-    clinic_input.refuse_overwrite(output, source.labels, model)
+    clinic_input.refuse_overwrite(output, is_prediction_file, source.labels)
     with (
         _open_classifier(state, model, head, tail, proxy) as (classifier, trained_ids),
         source.open(state, classifier.description) as (inventory, cache),
@@ -61,9 +60,7 @@ def evaluate_command(
         source.require_samples(inventory)
         samples = inventory.samples
         if not includes_trained:
-            is_trained = (i in trained_ids for i in compute_sample_ids(s.key for s in samples))
-            trained_groups = {sample.group for sample in itertools.compress(samples, is_trained)}
-            samples = [sample for sample in samples if sample.group not in trained_groups]
+            samples = TrainingRecord(state).select_untrained(samples, trained_ids)
             skipped_count = len(inventory.samples) - len(samples)
             click.echo(f"{skipped_count} images of training patients are left out", err=True)
         if not samples:
@@ -99,17 +96,26 @@ def predict_command(
     proxy: str | None,
 ) -> None:
     """Write the predictions for every image in a directory to a CSV file."""
-    clinic_input.refuse_overwrite(output, model)
-    paths = ImageDirectory(images).paths
+    clinic_input.refuse_overwrite(output, is_prediction_file)
+    directory = ImageDirectory(images)
+    paths = directory.paths
     names: list[str] = []
     skipped: Counter[str] = Counter()
+
+    def report_skipped(name: str, reason: str, detail: str) -> None:
+        click.echo(f"skipped {name!r}: {detail}", err=True)
+        skipped[reason] += 1
+
+    for name in sorted(directory.external_links):
+        report_skipped(name, "outside_images", "it is a symbolic link that leads out of --images")
+    for name in directory.unreadable_directories:
+        report_skipped(name, "unreadable", "there is no permission to read this directory")
 
     def generate_inputs(description: TaskDescription) -> Iterator[torch.Tensor]:
         results = decode_images(list(paths.values()), description.clinic.image_size)
         for name, result in zip(paths, results, strict=True):
             if isinstance(result, DecodeFailure):
-                click.echo(f"skipped {name!r}: {result.detail}", err=True)
-                skipped[result.reason] += 1
+                report_skipped(name, result.reason, result.detail)
             else:
                 names.append(name)
                 yield preprocess_pixels(result.pixels, description.clinic)
@@ -142,7 +148,7 @@ def _open_classifier(
         raise click.ClickException(f"--state {state} has no trained head; run `cutlayer train`")
     with clinic_input.connect(state, proxy=proxy) as (client, session):
         description = TaskDescription.from_session(session)
-        head_module = build_head(description, head)
+        head_module = store.build_head(description, head)
         store.load_head(head_module)
         classifier = Classifier(description, head_module, client.predict, session.label_counts)
         yield classifier, store.read_trained_ids()

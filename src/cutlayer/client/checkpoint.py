@@ -9,7 +9,7 @@ import msgspec
 import torch
 from torch import nn
 
-from cutlayer.client.models import load_weights
+from cutlayer.client.models import build_head, load_weights
 from cutlayer.client.schedule import Schedule
 from cutlayer.client.task_description import TaskDescription
 from cutlayer.client.tensor_file import read_tensor_file, write_tensor_file
@@ -17,11 +17,16 @@ from cutlayer.protocol.errors import ConfigurationError
 
 
 class Checkpoint(msgspec.Struct, frozen=True):
-    """The header of the head's file: the head has had `update_count` updates, up to `step_id`."""
+    """The header of the head's file: the head has had `update_count` updates, up to `step_id`.
+
+    `label_counts` are the ledger's at the last start or end of an epoch.
+    """
 
     description: TaskDescription
     step_id: int
     update_count: int
+    label_counts: tuple[int, ...] = ()
+    layer_types: tuple[str, ...] = ()
 
 
 class CheckpointStore:
@@ -55,6 +60,11 @@ class CheckpointStore:
         if not self._head_path.exists():
             return None
         return read_tensor_file(self._head_path, Checkpoint)[0]
+
+    def build_head(self, description: TaskDescription, own_function: str | None) -> nn.Module:
+        """Build a head that can take the checkpoint's weights. They are not loaded."""
+        checkpoint = self.read_checkpoint()
+        return build_head(description, own_function, checkpoint.layer_types if checkpoint else ())
 
     def load_head(
         self, head: nn.Module, optimizer: torch.optim.Optimizer | None = None

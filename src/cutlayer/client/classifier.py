@@ -73,6 +73,7 @@ class Classifier:
 
     def score(self, probabilities: Tensor, labels: Tensor) -> Evaluation:
         """Compare `probabilities` with `labels`. Unknown findings (-1) are left out."""
+        self._check_labels(labels, len(probabilities))
         if not self.description.is_multilabel:
             is_correct = (probabilities.argmax(dim=1) == labels).double()
             recalls = [is_correct[labels == label].mean().item() for label in set(labels.tolist())]
@@ -84,6 +85,21 @@ class Classifier:
         defined = [value for value in auroc.values() if value is not None]
         mean_auroc = statistics.fmean(defined) if defined else None
         return Evaluation(len(labels), auroc=auroc, mean_auroc=mean_auroc)
+
+    def _check_labels(self, labels: Tensor, row_count: int) -> None:
+        class_count = self.description.task.class_count
+        shape: tuple[int, ...] = (row_count,)
+        values = range(class_count)
+        if self.description.is_multilabel:
+            shape, values = (row_count, class_count), range(-1, 2)
+        if labels.shape != shape:
+            raise ConfigurationError(
+                f"labels has shape {tuple(labels.shape)}; the task expects {shape}"
+            )
+        if invalid := [value for value in set(labels.flatten().tolist()) if value not in values]:
+            raise ConfigurationError(
+                f"labels holds {invalid[0]}; the task expects integers {values[0]} to {values[-1]}"
+            )
 
 
 def run_head(head: nn.Module, images: Tensor, *, copies_weights: bool = False) -> Tensor:

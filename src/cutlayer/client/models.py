@@ -22,11 +22,28 @@ _BUILT_IN_HEADS: _Builders = {"reference": model.build_head, "resnet18": resnet.
 _BUILT_IN_TAILS: _Builders = {"cutlayer.reference.model:build_tail": model.build_tail}
 
 
-def build_head(description: TaskDescription, own_function: str | None = None) -> nn.Module:
-    """Build the task's head, or call `own_function`, from a private seed, and check its output."""
+def list_layer_types(head: nn.Module) -> tuple[str, ...]:
+    """Name the innermost modules, which tells apart most heads with equal parameter shapes."""
+    return tuple(type(layer).__name__ for layer in head.modules() if not list(layer.children()))
+
+
+def build_head(
+    description: TaskDescription,
+    own_function: str | None = None,
+    trained_layer_types: tuple[str, ...] = (),
+) -> nn.Module:
+    """Build the task's head, or call `own_function`, from a private seed, and check its output.
+
+    The task's head is refused if the weights that it will get were trained with other layers.
+    """
     with torch.random.fork_rng(devices=[]):
         torch.default_generator.manual_seed(secrets.randbits(63))
         head = _build_module("head", description.clinic.head, _BUILT_IN_HEADS, own_function)
+        if own_function is None and trained_layer_types not in ((), list_layer_types(head)):
+            raise ConfigurationError(
+                f"the head was trained with layers {list(trained_layer_types[:12])}, which are not "
+                f"those of the task's head {description.clinic.head!r}; pass the same --head again"
+            )
         if not any(parameter.requires_grad for parameter in head.parameters()):
             raise ConfigurationError(f"--head {own_function} has no trainable parameter")
         input_shape = (1, description.clinic.image_size, description.clinic.image_size)

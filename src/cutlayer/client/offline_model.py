@@ -28,6 +28,7 @@ class ModelHeader(msgspec.Struct, frozen=True):
     description: TaskDescription
     label_counts: tuple[int, ...]
     trained_ids: frozenset[int]
+    layer_types: tuple[str, ...] = ()
 
 
 @dataclass(frozen=True)
@@ -48,7 +49,7 @@ class OfflineModel:
         except FormatVersionError as error:
             hint = "a model file is the --output of `cutlayer finetune`, not an exported tail"
             raise FormatVersionError(f"{error}; {hint}") from error
-        head = build_head(header.description, head_function)
+        head = build_head(header.description, head_function, header.layer_types)
         tail = build_tail(header.description, tail_function)
         load_weights(head, sections.get("head", {}), "head", path)
         load_weights(tail, sections.get("tail", {}), "tail", path)
@@ -62,6 +63,14 @@ class OfflineModel:
         return Classifier(self.header.description, self.head, self.tail, self.header.label_counts)
 
 
+def is_model_file(path: Path) -> bool:
+    try:
+        read_tensor_file(path, ModelHeader)
+    except (ConfigurationError, FormatVersionError):
+        return False
+    return True
+
+
 def finetune_head(
     description: TaskDescription,
     head: nn.Module,
@@ -70,10 +79,12 @@ def finetune_head(
     *,
     epochs: int,
     update_count: int = 0,
+    label_counts: tuple[int, ...] = (),
 ) -> tuple[int, ...]:
     """Train `head` against the frozen `tail` with the task's loss, and return the label counts.
 
-    `update_count` is how many updates the head has had; its learning rate continues from there.
+    `update_count` and `label_counts` are those of the head's training so far. Both continue, so a
+    class that `dataset` lacks is still predicted.
     """
     task = description.task
     loss = (
@@ -82,7 +93,6 @@ def finetune_head(
         else CrossEntropyLoss(task.class_count, task.balance_labels)
     )
     loader = DataLoader(dataset, batch_size=description.default_batch_size, shuffle=True)
-    label_counts: tuple[int, ...] = ()
     for _, labels in loader:
         label_counts = loss.add_label_counts(label_counts, labels)
     counts = torch.tensor(label_counts, dtype=torch.float32)

@@ -13,6 +13,7 @@ from cutlayer.protocol.files import write_atomically
 
 _FORMULA_PREFIXES = ("=", "+", "-", "@")
 _FINDING_THRESHOLD = 0.5
+_HEADER_START = '"image","prediction",'
 
 
 def write_predictions(
@@ -37,6 +38,12 @@ def write_predictions(
     # Excel reads UTF-8 only after a byte-order mark, which some other readers trip over.
     encoding = "ascii" if text.isascii() else "utf-8-sig"
     write_atomically(path, text.encode(encoding, errors="backslashreplace"))
+
+
+def is_prediction_file(path: Path) -> bool:
+    """Return whether `path` starts as `write_predictions` starts it."""
+    with path.open(encoding="utf-8-sig", errors="replace") as file:
+        return file.read(len(_HEADER_START)) == _HEADER_START
 
 
 def _escape_formula(text: str) -> str:

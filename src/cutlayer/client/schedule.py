@@ -68,13 +68,17 @@ class Schedule(msgspec.Struct, frozen=True):
         return self.skipped_ids if epoch == self.first_epoch else frozenset()
 
 
+def compute_sample_id(key: str, occurrence: int = 0) -> int:
+    """Hash `key` to a 63-bit ID."""
+    return xxhash.xxh3_64_intdigest(key.encode(errors="surrogatepass"), seed=occurrence) >> 1
+
+
 def compute_sample_ids(sample_keys: Iterable[str]) -> list[int]:
-    """Hash each key to a 63-bit ID. Equal keys get distinct IDs, by their order of appearance."""
+    """Hash each key. Equal keys get distinct IDs, by their order of appearance."""
     occurrences: Counter[str] = Counter()
     sample_ids = []
     for key in sample_keys:
-        content = key.encode(errors="surrogatepass")
-        sample_ids.append(xxhash.xxh3_64_intdigest(content, seed=occurrences[key]) >> 1)
+        sample_ids.append(compute_sample_id(key, occurrences[key]))
         occurrences[key] += 1
     return sample_ids
 

@@ -17,7 +17,7 @@ from cutlayer.client.checkpoint import Checkpoint, CheckpointStore
 from cutlayer.client.classifier import Classifier, Evaluation
 from cutlayer.client.client import Client
 from cutlayer.client.head_rules import create_head_optimizer, step_head_optimizer
-from cutlayer.client.models import build_head
+from cutlayer.client.models import list_layer_types
 from cutlayer.client.schedule import Schedule, compute_sample_ids, split_into_batches
 from cutlayer.client.step_pipeline import StepPipeline
 from cutlayer.client.task_description import TaskDescription
@@ -50,9 +50,10 @@ class Trainer:
         self._client = client
         self._store = CheckpointStore(client.state_directory)
         self._description = TaskDescription.from_session(client.get_session())
-        self.head = build_head(self._description) if head is None else head
+        self.head = self._store.build_head(self._description, None) if head is None else head
         self._optimizer = create_head_optimizer(self.head)
         self._checkpoint = Checkpoint(self._description, step_id=0, update_count=0)
+        self._label_counts: tuple[int, ...] = ()
         self._next_save_at = 0.0
         self._load_checkpoint()
 
@@ -76,7 +77,8 @@ class Trainer:
         if batch_size is None:
             batch_size = self._description.default_batch_size
         self._check_arguments(size, batch_size, sample_keys)
-        sample_ids = compute_sample_ids(sample_keys or map(str, range(size)))
+        keys = range(size) if sample_keys is None else sample_keys
+        sample_ids = compute_sample_ids(map(str, keys))
         summary = TrainingSummary()
         with self._store.lock():
             if self._store.read_checkpoint() != self._checkpoint:
@@ -127,6 +129,7 @@ class Trainer:
     ) -> tuple[Schedule, list[list[int]]]:
         """Read the ledger into `summary`, and return the batches that the current epoch lacks."""
         session = self._client.get_session(timeout=math.inf)
+        self._label_counts = session.label_counts
         lost_update_count = session.last_step_id - self._checkpoint.step_id
         if not summary.trained_steps and lost_update_count > _MAX_INTERRUPTED_STEP_COUNT:
             _logger.warning(
@@ -183,6 +186,11 @@ class Trainer:
         self._checkpoint = self._store.load_head(self.head, self._optimizer) or self._checkpoint
 
     def _save_checkpoint(self) -> None:
+        self._checkpoint = msgspec.structs.replace(
+            self._checkpoint,
+            label_counts=self._label_counts,
+            layer_types=list_layer_types(self.head),
+        )
         byte_count = self._store.save_head(self._checkpoint, self.head, self._optimizer)
         self._next_save_at = time.monotonic() + max(
             MIN_CHECKPOINT_INTERVAL_SECONDS, byte_count / MAX_CHECKPOINT_BYTES_PER_SECOND

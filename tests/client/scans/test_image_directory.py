@@ -34,6 +34,7 @@ def test_only_regular_files_inside_are_listed(directory):
         ("train/p2/view.jpg", "p2/view.jpg"),
         ("00042", "00042.dcm"),
         ("42", "00042.dcm"),
+        ("42.0", "00042.dcm"),
         ("1.2.840.5", "1.2.840.5"),
     ],
 )

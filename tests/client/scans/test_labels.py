@@ -120,6 +120,50 @@ def test_finding_columns_follow_the_policies(read, options, expected):
     assert ("Épanchement" in "".join(label_file.notes)) == ("aliases" not in options)
 
 
+@pytest.mark.parametrize("content", ["image,label\na,Edema|2\n", "image,Edema,2\na,1,1\n"])
+def test_an_ignored_finding_of_the_task_is_unknown(read, content):
+    assert list_labels(read(content, True, ("Edema", "2"), aliases={"2": ""})) == [(1, -1)]
+
+
+def test_finding_columns_must_agree_with_a_label_column(read):
+    content = "image,finding,Edema,Épanchement\na,Edema,1,1\nb,Edema,1,\nc,Edema,0,0\n"
+    label_file = read(content, is_multilabel=True)
+    assert list_problems(label_file) == [(2, "invalid_label"), (4, "invalid_label")]
+    assert "rename that column" in label_file.notes[0]
+    assert list_labels(read(content, True, label_column="finding")) == [(1, 0, 0)] * 3
+
+
+def test_no_finding_column_makes_blanks_negative(read):
+    content = "image,No Finding,Edema,Épanchement\na,1,,\nb,,1,\n"
+    assert list_labels(read(content, True, blank="unknown")) == [(0, -1, 0), (1, -1, -1)]
+
+
+def test_truncated_last_row_is_not_negative(read):
+    content = "image,Edema,Épanchement\na,1\nb,1"
+    assert list_problems(read(content, is_multilabel=True)) == [(3, "malformed_row")]
+    assert list_labels(read(content + ",", is_multilabel=True)) == [(1, -1, 0)] * 2
+
+
+def test_second_header_must_have_the_same_columns(read):
+    content = "image,Edema,Épanchement\na,1,0\n"
+    assert list_labels(read(content * 2, is_multilabel=True)) == [(1, -1, 0)] * 2
+    with pytest.raises(ConfigurationError, match="row 3 is a second header"):
+        read(content + "image,Épanchement,Edema\nb,1,0\n", is_multilabel=True)
+    assert list_problems(read(content + "b,Edema,image\n", True)) == [(3, "invalid_label")]
+
+
+def test_note_of_several_lines_is_one_cell(read):
+    assert list_labels(read('image,label,note\na,0,"left,\nlower"\nb,1,\n')) == [0, 1]
+
+
+def test_sheet_with_a_distant_stray_cell_is_refused(read, monkeypatch):
+    monkeypatch.setattr(table, "MAX_CELL_COUNT", 100)
+    workbook = openpyxl.Workbook()
+    workbook.active["C40"] = "x"
+    with pytest.raises(ConfigurationError, match="row 40 and column 3"):
+        read(workbook)
+
+
 def test_invalid_rows_are_reported_by_number(read):
     label_file = read("Title\nimage,label\na,3\n\nb,-1\nc,1.5\nd,e,Edema\n,Edema\nf,Edema|1\n")
     assert label_file.rows == []
@@ -167,6 +211,7 @@ def test_flags_name_the_columns(read):
         (PLAIN, {"patient_column": "mrn"}, "'mrn'"),
         ("image,label,Label\na,0,1\n", {}, "two columns"),
         ('image,label,note\na,0,"5 cm\nb,1,\nc,1,\n', {}, "line 2 has an unmatched quote"),
+        ('image,label,note\na,0,"\nb,1,\nc,1,"\n', {}, "line 2 .* 2 lines that look like rows"),
         (b"PK\x03\x04 truncated", {}, "unreadable"),
         (PLAIN.encode("cp1252"), {}, "row 3.*--encoding"),
         (PLAIN, {"encoding": "nonsense"}, "unknown encoding"),

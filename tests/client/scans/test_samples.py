@@ -12,7 +12,14 @@ from cutlayer.client.scans.image_cache import ImageCache
 from cutlayer.client.scans.image_directory import ImageDirectory
 from cutlayer.client.scans.images import DecodeFailure, decode_image
 from cutlayer.client.scans.labels import LabelOptions, read_labels
-from cutlayer.client.scans.samples import Sample, collect_samples, split_by_patient
+from cutlayer.client.scans.patients import PatientIds, assign_patients
+from cutlayer.client.scans.samples import (
+    Sample,
+    collect_samples,
+    split_by_patient,
+)
+from cutlayer.client.scans.training_record import TrainingRecord
+from cutlayer.client.schedule import compute_sample_ids
 from cutlayer.protocol.errors import ConfigurationError, FormatVersionError
 from tests.scan_files import write_dicom, write_png, write_report
 
@@ -68,11 +75,66 @@ def test_patient_id_that_all_files_share_is_ignored(tmp_path, cache):
     label_file = read_labels(tmp_path / "labels.csv", ("x",), False, LabelOptions())
     inventory = collect_samples(label_file, ImageDirectory(tmp_path), cache)
     assert len({sample.group for sample in inventory.samples}) == 2
-    assert "no patient ID" in inventory.notes[-1]
+    assert "no patient ID" in inventory.notes[1]
+
+
+def collect(tmp_path, cache, rows):
+    (tmp_path / "labels.csv").write_text("\n".join(["image,label,patient", *rows]))
+    label_file = read_labels(tmp_path / "labels.csv", ("x", "y"), False, LabelOptions())
+    return collect_samples(label_file, ImageDirectory(tmp_path), cache)
+
+
+def test_a_misspelled_row_discredits_the_other_rows_of_its_image(tmp_path, cache):
+    write_png(tmp_path / "a.png")
+    inventory = collect(tmp_path, cache, ["a.png,x", "a,yy"])
+    assert [problem.reason for problem in inventory.problems] == [
+        "conflicting_rows",
+        "unknown_label",
+    ]
+    assert inventory.samples == []
+
+
+def test_rows_agree_if_their_patient_ids_differ_only_in_format(tmp_path, cache):
+    write_png(tmp_path / "a.png")
+    inventory = collect(tmp_path, cache, ["a,x,0042", "a,x,42", "a,x,42.0"])
+    assert (len(inventory.samples), inventory.count_skipped()["duplicate_row"]) == (1, 2)
+
+
+def test_copies_of_an_image_are_pointed_out(tmp_path, cache):
+    for name, seed in (("a", 0), ("b", 1), ("c", 0)):
+        write_png(tmp_path / f"{name}.png", seed)
+    (note,) = collect(tmp_path, cache, ["a,x,1", "b,x,2", "c,y,3"]).notes
+    assert "1 images have the pixels of another, such as 'c.png' and 'a.png'" in note
+
+
+@pytest.mark.parametrize(
+    ("stated_ids", "expected"),
+    [
+        ([("7", "H1"), ("", "H1"), ("", "H2")], ["7", "7", "H2"]),
+        ([("N/A", "H1"), ("-", "ANON"), ("", "Anonymized")], ["H1", "patient1", "patient2"]),
+        ([("", "H1"), ("", "H1"), ("", "H2")], ["H1", "H1", "H2"]),
+        ([("", "X17")] + [("", "123")] * 101, ["X17"] + [f"patient{i + 1}" for i in range(101)]),
+    ],
+)
+def test_patients_come_from_the_ids_that_identify_somebody(stated_ids, expected):
+    names = [f"patient{index}/scan" for index in range(len(stated_ids))]
+    assigned = assign_patients(names, [PatientIds(*ids) for ids in stated_ids])
+    assert [ids.patient for ids in assigned] == expected
+
+
+def test_trained_patient_is_recognized_by_the_header_or_by_trainer_keys(tmp_path):
+    record, trained = TrainingRecord(tmp_path), Sample("a", Path("a"), 0, "digest-a", "7", "H1")
+    samples = [
+        Sample(f"x/{name}", Path(name), 0, name, *ids)
+        for name, ids in (("b", ("H1", "H1")), ("c", ("8", "7")), ("d", ("9",)), ("e", ("09",)))
+    ]
+    record.add_samples([trained, samples[1]])
+    trained_ids = set(compute_sample_ids([trained.key, "d"]))
+    assert record.select_untrained(samples, trained_ids) == [samples[1]]
 
 
 def create_samples(patients):
-    return [Sample("", Path(), 0, patient, str(index)) for index, patient in enumerate(patients)]
+    return [Sample("", Path(), 0, str(index), patient) for index, patient in enumerate(patients)]
 
 
 def test_split_keeps_patients_whole_and_survives_new_rows_and_lost_zeros():

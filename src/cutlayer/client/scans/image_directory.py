@@ -11,6 +11,7 @@ from cutlayer.client.scans.problems import RowError
 
 _IMAGE_EXTENSION = re.compile(r"\.(dcm|dicom|png|jpe?g)$")
 _LEADING_ZEROS = re.compile(r"(?<![^/])0+(?=\d+$)")
+_ZERO_FRACTION = re.compile(r"^(\d+)\.0$")
 
 
 class ImageDirectory:
@@ -24,7 +25,8 @@ class ImageDirectory:
         self._given_root = root.absolute()
         self._root = root.resolve()
         self.paths: dict[str, Path] = {}
-        self._external_links: set[str] = set()
+        self.external_links: set[str] = set()
+        self.unreadable_directories: list[str] = []
         self._list_files(self._root, "")
         self._get_index = functools.cache(self._build_index)
 
@@ -32,7 +34,7 @@ class ImageDirectory:
         """Return the key in `paths` of the one file that `reference` names. Raises RowError.
 
         After an exact match come matches of the end of a path, in any case: first as written,
-        then without the extension, then without the leading zeros that spreadsheets drop.
+        then without the extension, then as the number that a spreadsheet made of it.
         """
         if reference in self.paths:
             return reference
@@ -40,12 +42,13 @@ class ImageDirectory:
         for root in (self._given_root, self._root):
             name = name.removeprefix(root.as_posix() + "/")
         parts = [part for part in name.split("/") if part not in ("", ".")]
-        if PureWindowsPath(name).anchor or ".." in parts or name in self._external_links:
+        if PureWindowsPath(name).anchor or ".." in parts or name in self.external_links:
             raise RowError("outside_images", f"image {reference!r} is outside {self._root}")
         if (name := "/".join(parts)) in self.paths:
             return name
         for leniency in range(3):
-            matches = self._get_index(len(parts), leniency).get(_fold_case(name), [])
+            key = _fold_case(name if leniency < 2 else _ZERO_FRACTION.sub(r"\1", name))
+            matches = self._get_index(len(parts), leniency).get(key, [])
             if len(matches) == 1:
                 return matches[0]
             if matches:
@@ -64,8 +67,10 @@ class ImageDirectory:
             if entry.is_dir(follow_symlinks=False):
                 if os.access(path, os.R_OK | os.X_OK):  # lost+found, System Volume Information
                     self._list_files(path, name + "/")
+                else:
+                    self.unreadable_directories.append(name)
             elif entry.is_symlink() and not Path(os.path.realpath(path)).is_relative_to(self._root):
-                self._external_links.add(name)
+                self.external_links.add(name)
             elif entry.is_file(follow_symlinks=False) or os.path.isfile(path):
                 self.paths[name] = path
 

@@ -1,29 +1,28 @@
 """The label file: which columns mean what, and each row's label in the task's terms."""
 
-import functools
-import re
-import unicodedata
+import itertools
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
 
+from cutlayer.client.scans.label_values import (
+    CERTAIN_VALUES,
+    POSITIVE,
+    UNKNOWN,
+    ClassNames,
+    Label,
+    create_finding_values,
+    normalize_text,
+)
 from cutlayer.client.scans.problems import Problem, RowError
 from cutlayer.client.scans.table import Cells, Table, read_table
 from cutlayer.protocol.errors import ConfigurationError
-
-POSITIVE, NEGATIVE, UNKNOWN = 1, 0, -1
-POLICIES = {"positive": POSITIVE, "negative": NEGATIVE, "unknown": UNKNOWN}
-
-Label = int | tuple[int, ...]
-"""A class index, or POSITIVE, NEGATIVE or UNKNOWN for each finding."""
 
 _DEFAULT_HEADERS = {
     "image": ("image", "image index", "path", "file", "file name", "image id"),
     "label": ("label", "labels", "finding labels", "findings", "finding"),
     "patient": ("patient", "patient id"),
 }
-_NO_FINDING_NAMES = ("nofinding", "nofindings", "normal")
-_WHOLE_NUMBER = re.compile(r"\+?(-?\d{1,9})(?:[.,]0*)?")
 
 
 @dataclass(frozen=True)
@@ -55,11 +54,15 @@ class LabelRow:
 
 @dataclass(frozen=True)
 class LabelFile:
-    """The valid rows, the skipped rows, and notes on how the file was understood."""
+    """The valid rows, the skipped rows, and notes on how the file was understood.
+
+    `mislabelled_images` holds the image cells of the rows with an invalid label, by row number.
+    """
 
     rows: list[LabelRow]
     problems: list[Problem]
     notes: list[str]
+    mislabelled_images: dict[int, str]
 
 
 def read_labels(
@@ -72,25 +75,23 @@ def read_labels(
         table = read_table(
             path, options.sheet, parser.is_header, encoding=options.encoding, errors="replace"
         )
-        notes = parser.select_columns(table)
+        return _parse_table(parser, table)
     except ConfigurationError as error:
         raise ConfigurationError(f"label file {path}: {error}") from error
-    label_file = LabelFile([], [], notes)
+
+
+def _parse_table(parser: "_RowParser", table: Table) -> LabelFile:
+    label_file = LabelFile([], [], parser.select_columns(table), {})
+    truncated_number = max(table.rows, default=0) if table.may_be_truncated else 0
     for number, cells in table.rows.items():
         try:
-            label_file.rows.append(parser.parse_row(number, cells))
+            label_file.rows.append(parser.parse_row(number, cells, number == truncated_number))
         except RowError as error:
+            parser.refuse_other_header(number, cells)
             label_file.problems.append(Problem(number, error.reason, str(error)))
+            if error.reason in ("unknown_label", "invalid_label"):
+                label_file.mislabelled_images[number] = parser.get_cell(cells, "image")
     return label_file
-
-
-@functools.lru_cache(maxsize=4096)
-def _normalize(text: str) -> str:
-    """Reduce a header or label to what distinguishes it: no case, spacing or number format."""
-    text = unicodedata.normalize("NFKC", text).strip().replace("\N{MINUS SIGN}", "-")
-    if number := _WHOLE_NUMBER.fullmatch(text):
-        return str(int(number[1]))
-    return re.sub(r"[\s_\u200b\ufeff]|(?<=[^\W\d])-(?=\w)", "", text).casefold()
 
 
 class _RowParser:
@@ -100,37 +101,12 @@ class _RowParser:
         self._class_names = class_names
         self._is_multilabel = is_multilabel
         self._options = options
-        self._class_indices = {_normalize(name): index for index, name in enumerate(class_names)}
-        if len(self._class_indices) < len(class_names):
-            raise ConfigurationError(
-                f"the task's class_names {list(class_names)} differ only in case or spacing"
-            )
-        self._ignored_names = set()
-        for alias, name in options.aliases.items():
-            if not name and is_multilabel:
-                self._ignored_names.add(_normalize(alias))
-            elif _normalize(name) in map(_normalize, class_names):
-                index = [_normalize(other) for other in class_names].index(_normalize(name))
-                self._class_indices[_normalize(alias)] = index
-            else:
-                raise ConfigurationError(
-                    f"--alias {alias}={name}: {name!r} is not one of {list(class_names)}"
-                )
-        # If a class is named "1", the cell "2" could be a name or an index, so indices are off.
-        # In a multilabel task, 0 and 1 more likely mean normal and abnormal than two findings.
-        self._accepts_indices = not (is_multilabel or any(map(str.isdecimal, self._class_indices)))
-        has_punctuation = any(re.search("[;,]", name) for name in (*class_names, *options.aliases))
-        self._finding_separator = re.compile(r"\|" if has_punctuation else "[|;,]")
-        self._values = {
-            **dict.fromkeys(("1", "yes", "y", "true", "x", "positive"), POSITIVE),
-            **dict.fromkeys(("0", "no", "n", "false", "negative"), NEGATIVE),
-            **dict.fromkeys(("-1", "?", "uncertain"), POLICIES[options.uncertain]),
-            **dict.fromkeys(("na", "n/a", "unknown"), UNKNOWN),
-            "": POLICIES[options.blank],
-        }
+        self._classes = ClassNames(class_names, is_multilabel, options.aliases)
+        self._values = create_finding_values(options.blank, options.uncertain)
         self._header: Cells = []
         self._columns: dict[str, int | None] = {}
         self._finding_columns: dict[int, int] = {}
+        self._no_finding_columns: list[int] = []
 
     def is_header(self, cells: Cells) -> bool:
         return bool(
@@ -148,7 +124,7 @@ class _RowParser:
                 raise ConfigurationError(
                     f"two columns are named {header[columns[0]]!r}; rename one"
                 )
-            if role == "label" and not columns:
+            if role == "label" and not (columns and self._options.label_column):
                 self._finding_columns = self._find_finding_columns(header)
             name = self._get_column_option(role)
             is_optional = role == "patient" or (role == "label" and self._finding_columns)
@@ -158,11 +134,38 @@ class _RowParser:
                     f"no column is named {name or role!r} among {header[:30]}; "
                     f"name the right one with --{role}-column"
                 )
-        if self._finding_columns:
+        self._no_finding_columns = [
+            column for column, cell in enumerate(header) if self._classes.means_no_finding(cell)
+        ]
+        if self._finding_columns and self._columns["label"] is None:
             return self._describe_finding_columns(table)
-        return self._describe_indices(table) if self._accepts_indices else []
+        if self._finding_columns:
+            return [
+                f"The labels come from column {self.get_cell(header, 'label')!r}, and the "
+                "findings' own columns must agree with it. To use those alone, rename that column."
+            ]
+        return self._describe_indices(table) if self._classes.accepts_indices else []
 
-    def parse_row(self, number: int, cells: Cells) -> LabelRow:
+    def get_cell(self, cells: Cells, role: str) -> str:
+        column = self._columns[role]
+        return "" if column is None or column >= len(cells) else cells[column]
+
+    def refuse_other_header(self, number: int, cells: Cells) -> None:
+        """The rows below a header with other columns would be read in the wrong order."""
+        keys, header_keys = (
+            list(map(normalize_text, cells)),
+            list(map(normalize_text, self._header)),
+        )
+        is_data = normalize_text(self.get_cell(cells, "image")) not in header_keys
+        is_repeated = all(a == b for a, b in itertools.zip_longest(keys, header_keys, fillvalue=""))
+        if not (is_data or is_repeated) and self.is_header(cells):
+            raise ConfigurationError(
+                f"row {number} is a second header with other columns; give the table one header"
+            )
+
+    def parse_row(self, number: int, cells: Cells, may_be_truncated: bool) -> LabelRow:
+        if may_be_truncated and len(cells) <= max(self._finding_columns, default=0):
+            raise RowError("malformed_row", "the file ends within this row; copy it again")
         if any(cells[len(self._header) :]):
             raise RowError(
                 "malformed_row",
@@ -170,21 +173,20 @@ class _RowParser:
                 "quote the cells that contain the separator",
             )
         cells = cells + [""] * (len(self._header) - len(cells))
-        image, text, patient = (
-            "" if column is None else cells[column] for column in self._columns.values()
-        )
+        image, text, patient = (self.get_cell(cells, role) for role in _DEFAULT_HEADERS)
         self._check_encoding(f"row {number}", image, text)
         if not image:
             raise RowError("missing_image", "the image cell is empty")
         label: Label
-        if self._finding_columns:
+        if self._columns["label"] is None:
             label = self._parse_finding_cells(cells)
         elif not text.strip("|;, "):
             raise RowError("missing_label", f"image {image!r} has no label")
         elif self._is_multilabel:
-            label = self._parse_joined_findings(text)
+            label = self._classes.parse_joined_findings(text)
+            self._check_agreement(label, cells)
         else:
-            label = self._parse_class(text)
+            label = self._classes.parse_class(text)
         return LabelRow(number, image, label, patient)
 
     def _check_encoding(self, location: str, *cells: str) -> None:
@@ -201,24 +203,21 @@ class _RowParser:
 
     def _find_columns(self, header: Cells, role: str) -> list[int]:
         name = self._get_column_option(role)
-        keys = [_normalize(cell) for cell in header]
-        for expected in map(_normalize, [name] if name else _DEFAULT_HEADERS[role]):
+        keys = [normalize_text(cell) for cell in header]
+        for expected in map(normalize_text, [name] if name else _DEFAULT_HEADERS[role]):
             if expected in keys:
                 return [column for column, key in enumerate(keys) if key == expected]
         return []
 
     def _find_finding_columns(self, header: Cells) -> dict[int, int]:
         """Map columns to the findings after which they are named."""
-        return {
-            column: self._class_indices[key]
-            for column, key in enumerate(map(_normalize, header))
-            if self._is_multilabel and key in self._class_indices
-        }
+        indices = enumerate(map(self._classes.find_index, header if self._is_multilabel else ()))
+        return {column: index for column, index in indices if index is not None}
 
     def _describe_indices(self, table: Table) -> list[str]:
         """Say how numbers are read. Numbers that start at 1 would shift every class."""
         column, class_count = self._columns["label"] or 0, len(self._class_names)
-        keys = {_normalize(cells[column]) for cells in table.rows.values() if cells[column:]}
+        keys = {normalize_text(cells[column]) for cells in table.rows.values() if cells[column:]}
         if {"1", str(class_count)} <= keys and "0" not in keys:
             raise ConfigurationError(
                 f"the labels go from 1 to {class_count}, and the task's classes count from 0; "
@@ -239,7 +238,7 @@ class _RowParser:
             f"One column per finding: blank cells count as {self._options.blank} (--blank), "
             f"and -1 as {self._options.uncertain} (--uncertain)."
         ]
-        used_columns = {*self._finding_columns, *self._columns.values()}
+        used_columns = {*self._finding_columns, *self._no_finding_columns, *self._columns.values()}
         if unused := [
             name for i, name in enumerate(self._header) if name and i not in used_columns
         ]:
@@ -261,6 +260,7 @@ class _RowParser:
             number
             for number, cells in table.rows.items()
             if not any(cell for i, cell in enumerate(cells) if i in self._finding_columns)
+            and not self._is_marked_healthy(cells)
         ]
         if blank_rows and self._options.blank == "negative":
             notes.append(
@@ -269,34 +269,26 @@ class _RowParser:
             )
         return notes
 
-    def _parse_class(self, text: str) -> int:
-        key = _normalize(text)
-        if key in self._class_indices:
-            return self._class_indices[key]
-        if self._accepts_indices and key in map(str, range(len(self._class_names))):
-            return int(key)
-        raise RowError(
-            "unknown_label",
-            f"label {text!r} is not one of the task's {list(self._class_names[:20])}; "
-            "correct it or pass --alias",
-        )
+    def _check_agreement(self, label: tuple[int, ...], cells: Cells) -> None:
+        for column, index in self._finding_columns.items():
+            value = CERTAIN_VALUES.get(normalize_text(cells[column]))
+            if value not in (None, label[index]):
+                raise RowError(
+                    "invalid_label",
+                    f"label {self.get_cell(cells, 'label')!r} contradicts {cells[column]!r} "
+                    f"in column {self._header[column]!r}",
+                )
 
-    def _parse_joined_findings(self, text: str) -> tuple[int, ...]:
-        parts = self._finding_separator.split(text)
-        names = {_normalize(name): name.strip() for name in parts if name.strip()}
-        positives = set()
-        for key, name in names.items():
-            if key in _NO_FINDING_NAMES and key not in self._class_indices:
-                if len(names) > 1:
-                    raise RowError("invalid_label", f"label {text!r} contradicts itself")
-            elif key not in self._ignored_names:
-                positives.add(self._parse_class(name))
-        return tuple(int(index in positives) for index in range(len(self._class_names)))
+    def _is_marked_healthy(self, cells: Cells) -> bool:
+        """Return whether a column such as `No Finding` is positive."""
+        keys = (normalize_text(cells[i]) for i in self._no_finding_columns if i < len(cells))
+        return POSITIVE in map(CERTAIN_VALUES.get, keys)
 
     def _parse_finding_cells(self, cells: Cells) -> tuple[int, ...]:
         label = [UNKNOWN] * len(self._class_names)
+        blank_key = "0" if self._is_marked_healthy(cells) else ""
         for column, index in self._finding_columns.items():
-            value = self._values.get(cells[column] and _normalize(cells[column]))
+            value = self._values.get(normalize_text(cells[column]) if cells[column] else blank_key)
             if value is None:
                 raise RowError(
                     "invalid_label",

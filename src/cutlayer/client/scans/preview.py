@@ -8,7 +8,7 @@ import numpy as np
 from PIL import Image, ImageDraw
 
 from cutlayer.client.scans.image_cache import ImageCache
-from cutlayer.client.scans.labels import POSITIVE
+from cutlayer.client.scans.label_values import POSITIVE
 from cutlayer.client.scans.samples import Sample
 
 _COLUMN_COUNT = 6

@@ -13,6 +13,7 @@ from python_calamine import CalamineError, CalamineWorkbook, CellError, SheetVis
 from cutlayer.protocol.errors import ConfigurationError
 
 MAX_FILE_MIB = 256
+MAX_CELL_COUNT = 20_000_000
 _MAX_HEADER_ROW = 100
 _DELIMITERS = ",;\t|"
 _WORKBOOK_SIGNATURES = (b"PK\x03\x04", b"\xd0\xcf\x11\xe0")
@@ -22,10 +23,14 @@ Cells = list[str]
 
 @dataclass(frozen=True)
 class Table:
-    """A header, and the non-empty rows below it by row number. Cells are stripped."""
+    """A header, and the non-empty rows below it by row number. Cells are stripped.
+
+    Text without a final line break `may_be_truncated`.
+    """
 
     header: Cells
     rows: dict[int, Cells]
+    may_be_truncated: bool = False
 
 
 def read_table(
@@ -45,10 +50,12 @@ def read_table(
         raise ConfigurationError(f"it exceeds the limit of {MAX_FILE_MIB} MiB")
     content = path.read_bytes()
     is_workbook = content.startswith(_WORKBOOK_SIGNATURES)
+    may_be_truncated = False
     if is_workbook:
         candidates = _read_sheets(content, sheet_name)
     else:
         text = _decode_text(content, encoding, errors)
+        may_be_truncated = not text.endswith(("\r", "\n"))
         candidates = [(delimiter, _parse_rows(text, delimiter)) for delimiter in _DELIMITERS]
     tables: dict[str, Table] = {}
     widest_row: Cells = []
@@ -56,7 +63,8 @@ def read_table(
         rows = enumerate(([_format_cell(cell) for cell in row] for row in raw_rows), start=1)
         for _, cells in itertools.islice(rows, _MAX_HEADER_ROW):
             if is_header(cells):
-                tables[name] = Table(cells, {number: row for number, row in rows if any(row)})
+                filled_rows = {number: row for number, row in rows if any(row)}
+                tables[name] = Table(cells, filled_rows, may_be_truncated)
                 break
             widest_row = max(widest_row, cells, key=lambda row: sum(map(bool, row)))
         if tables and not is_workbook:
@@ -84,13 +92,20 @@ def _read_sheets(
         ]
     except CalamineError as error:
         raise ConfigurationError(
-            f"the workbook is unreadable ({error}); save it as XLSX without a password"
+            f"the workbook is unreadable ({error}); copy the table alone into a new XLSX file "
+            "without a password"
         ) from error
 
 
 def _read_sheet(workbook: CalamineWorkbook, name: str) -> Iterable[Iterable[object]]:
     """Return the cells. A cell that is merged over several rows has its value in each."""
     sheet = workbook.get_sheet_by_name(name, load_merged_cells=True)
+    last_row, last_column = sheet.end or (0, 0)
+    if (last_row + 1) * (last_column + 1) > MAX_CELL_COUNT:
+        raise ConfigurationError(
+            f"sheet {name!r} reaches row {last_row + 1} and column {last_column + 1}, which "
+            f"exceeds {MAX_CELL_COUNT:,} cells; delete stray cells, or save it as CSV"
+        )
     cells = sheet.to_python(skip_empty_area=False, preserve_errors=True)
     rows: list[list[object]] = [list(row) for row in cells]
     for (top, column), (bottom, _) in sheet.merged_cell_ranges:
@@ -117,6 +132,7 @@ def _parse_rows(text: str, delimiter: str) -> Iterator[Cells]:
                 # A quote that is never closed would silently absorb the rows below it.
                 record = lines[first_line : reader.line_num]
                 next(csv.reader(record, delimiter=delimiter, skipinitialspace=True, strict=True))
+                _check_stray_quotes(record, delimiter, len(cells))
             first_line = reader.line_num
             yield cells
     except csv.Error as error:
@@ -124,6 +140,13 @@ def _parse_rows(text: str, delimiter: str) -> Iterator[Cells]:
             raise ConfigurationError(
                 f"line {first_line + 1} has an unmatched quote or an oversized cell ({error})"
             ) from error
+
+
+def _check_stray_quotes(record: list[str], delimiter: str, cell_count: int) -> None:
+    """Refuse a quoted cell whose lines are each a whole row, as between two ditto marks."""
+    delimiter_counts = {line.count(delimiter) for line in record}
+    if cell_count > 2 and delimiter_counts == {cell_count - 1}:
+        raise csv.Error(f"a cell holds {len(record) - 1} lines that look like rows")
 
 
 def _format_cell(cell: object) -> str:
