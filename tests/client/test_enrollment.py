@@ -2,13 +2,19 @@
 
 import asyncio
 import datetime
+from unittest.mock import AsyncMock, Mock
 
 import pytest
 
 from cutlayer import AsyncClient, AuthenticationError, ConfigurationError, OutcomeUnknownError
+from cutlayer.client import renewal
+from cutlayer.client.call import Call
+from cutlayer.client.connection import LinkOptions
 from cutlayer.client.enrollment import write_identity
+from cutlayer.client.router import Router
 from cutlayer.client.state import StateDirectory
 from cutlayer.protocol import certificates
+from cutlayer.protocol.api import Route
 from tests.client.mock_cluster import MockCluster
 
 
@@ -64,6 +70,22 @@ async def test_expired_certificate_is_a_final_error(mock, make_batch):
     write_identity(state, key, certificates.encode_certificate(expired))
     with pytest.raises(AuthenticationError, match="expired"):
         await mock.open_client().train_step(*make_batch(), timeout=20)
+
+
+@pytest.mark.parametrize("is_clock_ahead", [False, True])
+async def test_expiry_ends_the_backoff_of_a_renewal_once(mock, monkeypatch, is_clock_ahead):
+    state = (await mock.join()).state
+    router = Router([Route(mock.addresses[0], 1.0)], LinkOptions(False))
+    certificate_renewal = renewal.Renewal(state, router)
+    renew = AsyncMock(side_effect=[None if is_clock_ahead else TimeoutError(), None])
+    monkeypatch.setattr(certificate_renewal, "_renew", renew)
+    attempt_counts = []
+    for offset in (-20, -10, 10, 20):
+        now = router.certificate_expires_at + offset + 1000 * is_clock_ahead
+        monkeypatch.setattr(renewal, "time", Mock(time=Mock(return_value=now), monotonic=lambda: 0))
+        await certificate_renewal.renew_if_due(Call("step 1", 60))
+        attempt_counts.append(renew.call_count)
+    assert attempt_counts == ([1, 1, 1, 1] if is_clock_ahead else [1, 1, 2, 2])
 
 
 def test_directory_that_never_joined_is_named(tmp_path):

@@ -138,6 +138,22 @@ def test_changed_dataset_finishes_the_epoch_with_untrained_samples(ledger, fault
     assert len(CheckpointStore(ledger.state_directory).read_trained_ids()) == 70
 
 
+@pytest.mark.parametrize("second_fault", ["before commit", "in flight"])
+@pytest.mark.parametrize("batch_size", [3, 16])
+@pytest.mark.parametrize("first_sample", [0, 10], ids=["added", "also_removed"])
+def test_late_step_of_either_of_two_crashed_runs_is_not_trained_again(
+    ledger, second_fault, batch_size, first_sample
+):
+    crash(ledger, 3, "in flight", epochs=1, batch_size=7)
+    first_step, ledger.in_flight = ledger.in_flight, None
+    crash(ledger, 3, second_fault, epochs=1, samples=range(first_sample, 60), batch_size=batch_size)
+    late_step = ledger.in_flight = ledger.in_flight or first_step
+    train(ledger, range(first_sample, 90), epochs=1)
+    assert set(Counter(ledger.list_samples()).values()) == {1}
+    skipped_samples = set(range(first_sample, 90)) - set(ledger.list_samples())
+    assert len(skipped_samples) <= sum(sample < first_sample for sample in late_step)
+
+
 @pytest.mark.parametrize("is_backup_empty", [False, True])
 def test_restored_state_directory_trains_no_sample_twice(ledger, tmp_path, is_backup_empty, caplog):
     if not is_backup_empty:

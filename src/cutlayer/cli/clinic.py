@@ -1,6 +1,7 @@
 """The commands that train a clinic's head: `train` and `finetune`."""
 
 import contextlib
+import math
 import signal
 from collections.abc import Iterator
 from pathlib import Path
@@ -104,7 +105,7 @@ def train_command(
         elif head_weights:
             load_weights(head_module, read_safetensors(head_weights)[1], "head", head_weights)
         _tune_process_for(head_module)
-        trainer = Trainer(client, head_module)
+        trainer = Trainer(client, head_module, timeout=math.inf)
         with source.open(state, description) as (inventory, cache):
             source.require_samples(inventory)
             # Not earlier, and in no other command: an unmounted share would empty the cache.

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import functools
 import ipaddress
 import os
 import socket
@@ -12,7 +13,7 @@ import time
 import urllib.request
 from collections.abc import Mapping
 from dataclasses import dataclass, field
-from typing import TypeVar
+from typing import Any, TypeVar, cast
 
 import aiohttp
 import msgspec
@@ -34,6 +35,8 @@ MAX_MESSAGE_SIZE = 1 << 16
 _UPLOAD_CHUNK_SIZE = 1 << 18
 _READ_BUFFER_SIZE = 1 << 22
 _PACING_INTERVAL_SECONDS = 0.05
+_RECEIVE_BUFFER_SECONDS = 0.15
+_MIN_RECEIVE_BUFFER_SIZE = 1 << 14
 _NO_LINGER = struct.pack("HH" if sys.platform == "win32" else "ii", 1, 0)
 
 MessageT = TypeVar("MessageT")
@@ -130,10 +133,12 @@ def describe_error(error: BaseException) -> str:
     return str(error) or type(error).__name__
 
 
-def _create_socket(address_info: aiohttp.AddrInfoType) -> socket.socket:
+def _create_socket(buffer_size: int | None, address_info: aiohttp.AddrInfoType) -> socket.socket:
     # Closing then discards unsent bytes: an abandoned upload does not compete with its retry.
     new_socket = socket.socket(*address_info[:3])
     new_socket.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, _NO_LINGER)
+    if buffer_size:
+        new_socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, buffer_size)
     return new_socket
 
 
@@ -171,11 +176,18 @@ class Connection:
         self._paced_until = 0.0
         self.is_aborted = False
         self._chunk_size = int(self._rate * _PACING_INTERVAL_SECONDS) if self._rate else None
+        # A paced reader slows its sender only once the receive buffers are full.
+        self._buffer_size = None
+        if self._rate:
+            buffer_size = max(int(self._rate * _RECEIVE_BUFFER_SECONDS), _MIN_RECEIVE_BUFFER_SIZE)
+            self._buffer_size = min(buffer_size, _READ_BUFFER_SIZE)
         self._transport: asyncio.Transport | None = None
         self._proxy = select_proxy(address, options.proxy)
         self._session = aiohttp.ClientSession(
             connector=aiohttp.TCPConnector(
-                ssl=options.ssl_context, keepalive_timeout=3600, socket_factory=_create_socket
+                ssl=options.ssl_context,
+                keepalive_timeout=3600,
+                socket_factory=functools.partial(_create_socket, self._buffer_size),
             ),
             timeout=aiohttp.ClientTimeout(),
             cookie_jar=aiohttp.DummyCookieJar(),
@@ -217,6 +229,9 @@ class Connection:
 
     async def write_body(self, body: bytes, writer: StreamWriter) -> None:
         self._transport = writer.transport
+        if self._buffer_size:
+            # asyncio's TLS transport has this method, which its base class does not declare.
+            cast(Any, self._transport).set_read_buffer_limits(self._buffer_size)
         view = memoryview(body)
         chunk_size = self._chunk_size or _UPLOAD_CHUNK_SIZE
         for offset in range(0, len(body), chunk_size):

@@ -96,7 +96,10 @@ def _check_validity(state: StateDirectory, server_time: float) -> Diagnosis:
     expiry = load_certificate(state.identity_file).not_valid_after_utc
     if expiry.timestamp() < server_time:
         cause = f"this clinic's certificate expired on {expiry:%Y-%m-%d}"
-        fix = "Run `cutlayer train` or another command that connects; it renews the certificate."
+        fix = (
+            "Run `cutlayer train` or another command that connects; it renews the certificate. "
+            f"If the servers refuse, the key was replaced. {_REJOIN_FIX}"
+        )
         return Diagnosis("certificate", "expired_certificate", cause, fix)
     return Diagnosis("certificate", "ok", f"valid until {expiry:%Y-%m-%d}")
 

@@ -29,17 +29,21 @@ class Renewal:
         self._state = state
         self._router = router
         self._retry_at = 0.0
+        self._was_expired_after_attempt = False
         self._load_identity()
 
     async def renew_if_due(self, call: Call) -> None:
         """Renew in the last third of the lifetime. Raises AuthenticationError only past expiry."""
-        if time.time() < self._renew_at or time.monotonic() < self._retry_at:
+        if time.time() < self._renew_at:
+            return
+        has_newly_expired = self._is_expired() and not self._was_expired_after_attempt
+        if time.monotonic() < self._retry_at and not has_newly_expired:
             return
         # Another process may have renewed the certificate.
         self._load_identity()
         if time.time() < self._renew_at:
             return
-        is_expired = time.time() >= self._router.certificate_expires_at
+        is_expired = self._is_expired()
         try:
             async with asyncio.timeout(None if is_expired else _EARLY_RENEWAL_TIMEOUT_SECONDS):
                 await self._renew(call)
@@ -52,6 +56,10 @@ class Renewal:
         self._load_identity()
         # Without this limit, a clock that is months ahead would renew before every request.
         self._retry_at = time.monotonic() + min(self._lifetime / 10, _MAX_RETRY_SECONDS)
+        self._was_expired_after_attempt = is_expired and self._is_expired()
+
+    def _is_expired(self) -> bool:
+        return time.time() >= self._router.certificate_expires_at
 
     def _load_identity(self) -> None:
         state, router = self._state, self._router

@@ -22,7 +22,7 @@ class Schedule(msgspec.Struct, frozen=True):
     """The order of training from the ledger's `first_sample_count` on, for one set of samples.
 
     `skipped_ids` were trained in `first_epoch` under an earlier schedule. `retired_ids` were in
-    an earlier schedule and are not in this one.
+    an earlier schedule and are not in this one. `leading_ids` come first in `first_epoch`.
     """
 
     sample_ids: frozenset[int]
@@ -30,6 +30,7 @@ class Schedule(msgspec.Struct, frozen=True):
     first_epoch: int = 0
     skipped_ids: frozenset[int] = frozenset()
     retired_ids: frozenset[int] = frozenset()
+    leading_ids: tuple[int, ...] = ()
 
     def locate(self, sample_count: int) -> Position:
         """Return the position when the ledger has counted `sample_count` samples."""
@@ -42,26 +43,32 @@ class Schedule(msgspec.Struct, frozen=True):
 
     def compute_order(self, epoch: int) -> list[int]:
         """Shuffle the IDs by a hash, which no library's random number generator can change."""
-        return sorted(
-            self.sample_ids - self._get_skipped_ids(epoch),
+        leading_ids = list(self.leading_ids) if epoch == self.first_epoch else []
+        return leading_ids + sorted(
+            self.sample_ids.difference(self._get_skipped_ids(epoch), leading_ids),
             key=lambda sample_id: xxhash.xxh3_64_intdigest(sample_id.to_bytes(8), seed=epoch),
         )
 
-    def continue_with(self, sample_ids: frozenset[int], sample_count: int) -> "Schedule":
+    def continue_with(
+        self, sample_ids: frozenset[int], sample_count: int, max_batch_size: int
+    ) -> "Schedule":
         """Return the schedule for `sample_ids` from `sample_count` on; itself if it still fits.
 
         The current epoch goes on with the samples that it has not trained, new ones included.
+        A crashed run's step may still commit, so both schedules begin with the same samples.
         """
         if sample_ids == self.sample_ids and sample_count >= self.first_sample_count:
             return self
         position = self.locate(sample_count)
-        trained_ids = self.compute_order(position.epoch)[: position.offset]
+        order = self.compute_order(position.epoch)
+        next_ids = order[position.offset : position.offset + max_batch_size]
         return Schedule(
             sample_ids,
             sample_count,
             position.epoch,
-            self._get_skipped_ids(position.epoch).union(trained_ids),
+            self._get_skipped_ids(position.epoch).union(order[: position.offset]),
             (self.retired_ids | self.sample_ids) - sample_ids,
+            tuple(sample_id for sample_id in next_ids if sample_id in sample_ids),
         )
 
     def _get_skipped_ids(self, epoch: int) -> frozenset[int]:

@@ -44,12 +44,15 @@ class Trainer:
     """Trains `head` (default: the task's built-in head) through `client`.
 
     If the client's state directory has a checkpoint, it replaces the weights of `head`.
+    `timeout` limits the constructor's wait for a server, as in `Client.get_session`.
     """
 
-    def __init__(self, client: Client, head: nn.Module | None = None) -> None:
+    def __init__(
+        self, client: Client, head: nn.Module | None = None, *, timeout: float | None = None
+    ) -> None:
         self._client = client
         self._store = CheckpointStore(client.state_directory)
-        self._description = TaskDescription.from_session(client.get_session())
+        self._description = TaskDescription.from_session(client.get_session(timeout=timeout))
         self.head = self._store.build_head(self._description, None) if head is None else head
         self._optimizer = create_head_optimizer(self.head)
         self._checkpoint = Checkpoint(self._description, step_id=0, update_count=0)
@@ -138,7 +141,9 @@ class Trainer:
                 self._checkpoint.step_id,
                 session.last_step_id,
             )
-        schedule = previous.continue_with(frozenset(sample_ids), session.sample_count)
+        schedule = previous.continue_with(
+            frozenset(sample_ids), session.sample_count, session.task.max_batch_size
+        )
         position = schedule.locate(session.sample_count)
         summary.completed_epochs, summary.last_step_id = position.epoch, session.last_step_id
         index_by_id = {sample_id: index for index, sample_id in enumerate(sample_ids)}

@@ -25,7 +25,9 @@ def write_atomically(path: Path, content: bytes) -> None:
             file.flush()
             os.fsync(descriptor)
         os.replace(temporary_name, path)
-    except BaseException:
+    except BaseException as error:
         Path(temporary_name).unlink(missing_ok=True)
+        if isinstance(error, OSError) and error.errno:
+            error.filename = error.filename or str(path)
         raise
     sync_directory(path.parent)
