@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import functools
 import ipaddress
 import os
 import socket
@@ -13,20 +12,27 @@ import time
 import urllib.request
 from collections.abc import Mapping
 from dataclasses import dataclass, field
-from typing import Any, TypeVar, cast
+from typing import TypeVar
 
 import aiohttp
 import msgspec
 from aiohttp.abc import AbstractStreamWriter
 from aiohttp.http_writer import StreamWriter
 
-from cutlayer.protocol.api import API_PREFIX, FRAME_HEADER, STREAM_CONTENT_TYPE, FrameKind
+from cutlayer.protocol.api import (
+    API_PREFIX,
+    FRAME_HEADER,
+    RATE_HEADER,
+    STREAM_CONTENT_TYPE,
+    FrameKind,
+)
 from cutlayer.protocol.errors import (
     ConfigurationError,
     CutlayerError,
     ErrorReply,
     InvalidRequestError,
 )
+from cutlayer.protocol.pacing import MIN_BYTES_PER_SECOND, Pacer
 from cutlayer.protocol.records import ServerAddress
 
 MAX_MESSAGE_SIZE = 1 << 16
@@ -34,9 +40,6 @@ MAX_MESSAGE_SIZE = 1 << 16
 
 _UPLOAD_CHUNK_SIZE = 1 << 18
 _READ_BUFFER_SIZE = 1 << 22
-_PACING_INTERVAL_SECONDS = 0.05
-_RECEIVE_BUFFER_SECONDS = 0.15
-_MIN_RECEIVE_BUFFER_SIZE = 1 << 14
 _NO_LINGER = struct.pack("HH" if sys.platform == "win32" else "ii", 1, 0)
 
 MessageT = TypeVar("MessageT")
@@ -79,9 +82,10 @@ class LinkOptions:
     max_bytes_per_second: float | None = None
 
     def __post_init__(self) -> None:
-        if self.max_bytes_per_second is not None and not self.max_bytes_per_second >= 1000:
+        rate = self.max_bytes_per_second
+        if rate is not None and not rate >= MIN_BYTES_PER_SECOND:
             raise ConfigurationError(
-                f"max_bytes_per_second is {self.max_bytes_per_second}; use at least 1000, or None"
+                f"max_bytes_per_second is {rate}; use at least {MIN_BYTES_PER_SECOND}, or None"
             )
 
 
@@ -133,12 +137,10 @@ def describe_error(error: BaseException) -> str:
     return str(error) or type(error).__name__
 
 
-def _create_socket(buffer_size: int | None, address_info: aiohttp.AddrInfoType) -> socket.socket:
+def _create_socket(address_info: aiohttp.AddrInfoType) -> socket.socket:
     # Closing then discards unsent bytes: an abandoned upload does not compete with its retry.
     new_socket = socket.socket(*address_info[:3])
     new_socket.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, _NO_LINGER)
-    if buffer_size:
-        new_socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, buffer_size)
     return new_socket
 
 
@@ -173,27 +175,19 @@ class Connection:
         self.is_request_sent = False
         self.received_at = 0.0
         self._rate = options.max_bytes_per_second
-        self._paced_until = 0.0
+        self._pacer = Pacer(self._rate, _READ_BUFFER_SIZE)
         self.is_aborted = False
-        self._chunk_size = int(self._rate * _PACING_INTERVAL_SECONDS) if self._rate else None
-        # A paced reader slows its sender only once the receive buffers are full.
-        self._buffer_size = None
-        if self._rate:
-            buffer_size = max(int(self._rate * _RECEIVE_BUFFER_SECONDS), _MIN_RECEIVE_BUFFER_SIZE)
-            self._buffer_size = min(buffer_size, _READ_BUFFER_SIZE)
         self._transport: asyncio.Transport | None = None
         self._proxy = select_proxy(address, options.proxy)
         self._session = aiohttp.ClientSession(
             connector=aiohttp.TCPConnector(
-                ssl=options.ssl_context,
-                keepalive_timeout=3600,
-                socket_factory=functools.partial(_create_socket, self._buffer_size),
+                ssl=options.ssl_context, keepalive_timeout=3600, socket_factory=_create_socket
             ),
             timeout=aiohttp.ClientTimeout(),
             cookie_jar=aiohttp.DummyCookieJar(),
             auto_decompress=False,
             skip_auto_headers=["Accept-Encoding"],
-            read_bufsize=2 * self._chunk_size if self._chunk_size else _READ_BUFFER_SIZE,
+            read_bufsize=self._pacer.chunk_size,
         )
 
     async def exchange(self, request: Request) -> Reply:
@@ -202,6 +196,9 @@ class Connection:
         headers = dict(request.headers)
         if request.is_streamed:
             headers["Accept"] = STREAM_CONTENT_TYPE
+            if self._rate:
+                # Slow reads alone would let the reply fill the receive buffers at full speed.
+                headers[RATE_HEADER] = str(self._rate)
         async with self._session.request(
             request.method,
             f"https://{self.address}{API_PREFIX}{request.path}",
@@ -229,11 +226,8 @@ class Connection:
 
     async def write_body(self, body: bytes, writer: StreamWriter) -> None:
         self._transport = writer.transport
-        if self._buffer_size:
-            # asyncio's TLS transport has this method, which its base class does not declare.
-            cast(Any, self._transport).set_read_buffer_limits(self._buffer_size)
         view = memoryview(body)
-        chunk_size = self._chunk_size or _UPLOAD_CHUNK_SIZE
+        chunk_size = min(self._pacer.chunk_size, _UPLOAD_CHUNK_SIZE)
         for offset in range(0, len(body), chunk_size):
             if self.is_aborted:
                 raise ConnectionAbortedError("the upload was abandoned")
@@ -241,23 +235,16 @@ class Connection:
             if offset + chunk_size >= len(body):
                 self.is_request_sent = True
             await writer.write(chunk)
-            await self._pace(len(chunk))
-
-    async def _pace(self, byte_count: int) -> None:
-        if self._rate:
-            now = time.monotonic()
-            start = max(self._paced_until, now - _PACING_INTERVAL_SECONDS)
-            self._paced_until = start + byte_count / self._rate
-            await asyncio.sleep(self._paced_until - now)
+            await self._pacer.wait(len(chunk))
 
     async def _read_up_to(self, stream: aiohttp.StreamReader, size: int) -> bytearray:
         """Return `size` bytes, or fewer at the end of the reply."""
         chunks = []
-        while size and (chunk := await stream.read(min(size, self._chunk_size or size))):
+        while size and (chunk := await stream.read(min(size, self._pacer.chunk_size))):
             chunks.append(chunk)
             size -= len(chunk)
             self.received_at = time.monotonic()
-            await self._pace(len(chunk))
+            await self._pacer.wait(len(chunk))
         return bytearray().join(chunks)
 
     async def _read_exactly(self, stream: aiohttp.StreamReader, size: int) -> bytearray:

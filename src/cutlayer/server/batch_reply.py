@@ -9,7 +9,8 @@ from aiohttp import web
 
 from cutlayer.protocol import api
 from cutlayer.protocol.api import FrameKind
-from cutlayer.protocol.errors import CutlayerError, ErrorReply
+from cutlayer.protocol.errors import CutlayerError, ErrorReply, InvalidRequestError
+from cutlayer.protocol.pacing import MIN_BYTES_PER_SECOND, Pacer
 
 CHUNK_BYTES = 1 << 18
 """Encrypting and copying a reply in pieces of this size keeps them in the core's cache."""
@@ -56,6 +57,7 @@ class StreamReply(PlainReply):
     def __init__(self, request: web.BaseRequest) -> None:
         super().__init__(request)
         self._response = web.StreamResponse(headers={"Content-Type": api.STREAM_CONTENT_TYPE})
+        self._pacer = Pacer(_parse_rate(request.headers.get(api.RATE_HEADER)), CHUNK_BYTES)
         self._lock = asyncio.Lock()
         self._is_finished = False
 
@@ -96,5 +98,18 @@ class StreamReply(PlainReply):
                     return
                 await self._response.write(start)
                 for part in parts:
-                    for offset in range(0, len(part), CHUNK_BYTES):
-                        await self._response.write(part[offset : offset + CHUNK_BYTES])
+                    for offset in range(0, len(part), self._pacer.chunk_size):
+                        chunk = part[offset : offset + self._pacer.chunk_size]
+                        await self._response.write(chunk)
+                        await self._pacer.wait(len(chunk))
+
+
+def _parse_rate(text: str | None) -> float | None:
+    if text is None:
+        return None
+    with contextlib.suppress(ValueError):
+        if float(text) >= MIN_BYTES_PER_SECOND:
+            return float(text)
+    raise InvalidRequestError(
+        f"{api.RATE_HEADER} is {text[:40]!r}; send a number of at least {MIN_BYTES_PER_SECOND}"
+    )
