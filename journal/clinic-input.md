@@ -224,9 +224,12 @@ squared difference of neighbours, over the variance) with the mask, divided by t
 | MR2 | 1.5, 8.3, 21, 26 | 0.10, 3.8, 0.02 |
 | Test pattern mlut_18 | 0.9, 0.8, 0.7, 0.6 | 0.92, 1.8, 0.25 |
 
-A ratio above 4 skips the file. The threshold was chosen on these files and three more, so it is not
-validated on others. It misses images that are rough anyway, and those in which few pixels wrap. All
-244 test files decode to the same bytes as before.
+A ratio above 4 skips the file. That alone refused good films with an overlay of full width, which adds
+variance and no horizontal edge. So the image must also be continuous where its high bits change, unless
+they change between a tenth of all neighbours. On these files and three more, none of 224 overlays is
+then refused, and both films are caught with 1 to 8 bits too few. The thresholds were chosen on the same
+files. The rule misses images that are rough anyway, those in which few pixels wrap, and the CT with 4 or
+6 bits too few. All 244 test files decode to the same bytes as before.
 
 ## A third pass, by a tester who had not written the code
 
@@ -260,7 +263,20 @@ Options that lost:
 - Refusing a tail from another cluster would forbid a proper use: after a network is created anew,
   fine-tuning adapts the head.
 
-Left: pixels overwritten by zeros in an uncompressed file, and a JPEG that was cut and given a new end
+A second tester reviewed these fixes against the previous release, and found that they had added faults:
+
+| Fault | Now |
+|---|---|
+| Images that decode differently got new sample IDs: after the upgrade 600 were scored instead of 67, and 160 trained twice. | The cache keeps an unchanged file's first digest. |
+| A device that writes one PatientID for everybody excluded every held-out patient. | An ID that the column gives to several patients is dropped. |
+| Label counts reached the checkpoint only at an epoch's end, and never in a clinic that had finished. | They are counted per step, and a `train` without steps adds them. |
+| The test for ditto marks counted commas per line, and refused a valid note of two lines. | It looks at the cell's first and last character. |
+
+The NIH and CheXpert tables give the same labels in both releases, in the same time. Old and new
+clinics and servers worked in all four pairings, and through six rolling changes of three servers.
+
+Left: a last row that is cut just after a separator reads as blank, and a label file with a single
+patient and no patient column is not recognized as trained. Pixels overwritten by zeros in an uncompressed file, and a JPEG that was cut and given a new end
 marker, both decode. `--head` cannot name a file with a second dot.
 `Trainer` passes on torch's own errors for samples that are not tensors.
 
@@ -274,6 +290,11 @@ checked without one:
   bugs (two dropped transfers to the device, one dropped copy back) each fail 6 of its 7 tests.
 - With a CUDA build of torch and no driver, the server exits with torch's message and the fix.
 
+Running out of GPU memory was reported to the clinic as an invalid batch, which ended its `train`. It is
+now a refusal that the client retries, and a worker computes the largest batch as it starts. A tail that
+raises `torch.OutOfMemoryError` on a real server tests both. A failed rebase
+had also left the replica marked as current.
+
 Open risks, from reading the code: each step copies a 34 MB gradient to pageable host memory and the
 node adds it on one thread; the first batch of a new size may take cuDNN longer than the worker's 1 s
-stall limit; and running out of GPU memory is reported to the clinic as an invalid batch.
+stall limit; and cuBLAS or cuDNN may report a lack of memory as another error.

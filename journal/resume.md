@@ -47,6 +47,18 @@ If the set changed in the same restart, the late step followed the *old* schedul
 therefore counts as confirmed only after its first acknowledged step; a conflict before that goes back
 to the old one.
 
+That confirmation lives in memory. An independent check showed the gap with a proxy that held a step:
+crash, add rows, crash again before the first reply, release the step. In 4 of 4 runs, 4 images were
+trained twice and 4 never, with exact totals. This journal had listed the case as remaining, while the
+reference promised otherwise.
+
+| Option | Outcome |
+|---|---|
+| Store the confirmation | Both runs' steps may be in flight, and the count does not say whose won. |
+| Count both candidates as trained | Skips a batch after any crash in a new schedule's first step. |
+| Compare the ledger's digest | Exact, but needs a new session field and a durable write between encoding and sending. Not built. |
+| **The new order begins with the old order's next `max_batch_size` samples** | Chosen. Whichever step wins, it trained the first samples of both orders, for any number of crashes. |
+
 ## The head
 
 The head and its optimizer are saved every 2 seconds, but at most 1 MiB a second on average, and on any
@@ -71,13 +83,33 @@ On a real server, one run of 6 epochs over 808 images went through a 25 s server
 eight kills, each kill followed by a random batch size from 3 to 40. The ledger ended at 4,848 samples,
 which is 6 x 808.
 
+On two VMs, 50 ms apart, a clinic trained through `HTTPS_PROXY` with a cap. It lost power four times,
+with its unsynced writes, and its link for 45 s, and each restart drew another batch size. The ledger
+ended at 4,952 samples, which is 8 x 619.
+
+The independent check used 3 servers on loopback, a tail whose weights count each image, and a logging
+head. In two runs at c8b9ee4 it covered 22,962 steps, 448 kills of a clinic (147 inside a checkpoint's
+write), 141 faults of servers and workers, 529 of a proxy and 8 full disks. It caught its 3 planted bugs.
+Time was emulated with libfaketime, so no real day passed:
+
+| Case | Emulation | Result |
+|---|---|---|
+| Stopped for a day | All clocks moved 24 h | The head and the position continued. |
+| Link down for a day | The clinic's clock ran at 300 times its speed | Resumed within 4.6 s. Memory grew by at most 2 MiB over up to 109,000 connections. |
+| Back after 91 days | All clocks moved | `doctor` names the expiry, and `train` renews. |
+
+Besides the late step, it found: a failed early renewal silenced the next for an hour, even past expiry;
+`train` gave up after 600 s if the link fell between its first two requests; `doctor` gave advice that
+cannot work for an expired certificate whose key was replaced; a full disk's error named no file; and
+[download bursts](bandwidth-cap.md). All are fixed.
+
 ## What remains
 
 - A directory restored from before a change of the set no longer knows when the change happened. No
   step ID is reused, but the position in the current epoch is approximate.
-- A second crash between writing a new schedule and its first reply, while the first crash's step is
-  still in flight, attributes that one step to the wrong schedule.
-- If a decoder's upgrade changes pixels and the image cache is rebuilt, those images get new IDs. They
-  can then repeat within the current epoch, and `evaluate` does not recognize them as trained until
-  the next `train` schedules them. It prints how many images it left out.
+- A late step that holds samples which were then removed, followed by a second crash before the first
+  reply, skips as many other samples for that epoch. The removed ones repeat if they return within it.
+- If a decoder's upgrade changes pixels, the image cache keeps the old digest and so the ID. If the
+  cache is then deleted, those images get new IDs. They can repeat within the current epoch, and
+  `evaluate` knows them only by their patients.
 - Steps sent by other code under the same identity skip images. They never repeat any.

@@ -17,6 +17,7 @@ from cutlayer import (
     UnavailableError,
 )
 from cutlayer.client import channel
+from cutlayer.client.call import generate_backoff_delays
 from cutlayer.protocol.api import FRAME_HEADER, RECEIPT_HEADER, FrameKind
 from tests.client.mock_cluster import (
     apply_then_disconnect,
@@ -88,18 +89,19 @@ async def test_only_refusals_raise_unavailable(mock, make_batch, monkeypatch):
         timeouts_by_delay[delay] = create_timeout(delay)
         return timeouts_by_delay[delay]
 
-    def expire_after_two_attempts():
-        while len(mock.attempts) < 2:
+    def expire_after_ten_attempts():
+        delays = generate_backoff_delays()
+        while next(delays) and len(mock.attempts) < 10:
             yield 0
         timeouts_by_delay[123].reschedule(0)
         yield 60
 
     monkeypatch.setattr(asyncio, "timeout", record_timeout)
-    monkeypatch.setattr(channel, "generate_backoff_delays", expire_after_two_attempts)
+    monkeypatch.setattr(channel, "generate_backoff_delays", expire_after_ten_attempts)
     mock.faults += [create_refusal(UnavailableError("no majority"))] * 100
     with pytest.raises(UnavailableError, match="no majority"):
         await client.train_step(*make_batch(), timeout=123)
-    assert len(mock.attempts) == 2
+    assert len(mock.attempts) == 10
 
 
 @pytest.mark.parametrize(

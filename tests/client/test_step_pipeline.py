@@ -45,7 +45,7 @@ def test_each_gradient_uses_the_weights_of_its_forward_pass(overlap_steps, expec
             yield batch
 
     pipeline = StepPipeline(EchoClient(events), head, overlap_steps)
-    for index, (activations, result) in enumerate(pipeline.run_steps(load_batches(), 1)):
+    for index, (activations, _, result) in enumerate(pipeline.run_steps(load_batches(), 1)):
         events.append(f"update {result.step_id}")
         activations.backward(result.gradient)
         snapshots[index](BATCHES[index][0]).backward(result.gradient)

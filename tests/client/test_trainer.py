@@ -5,6 +5,7 @@ import types
 from collections import Counter
 from concurrent.futures import Future
 
+import numpy as np
 import pytest
 import torch
 from torch import nn
@@ -12,7 +13,7 @@ from torch.utils.data import TensorDataset
 
 from cutlayer import StepResult, Trainer
 from cutlayer.client import tensor_file, trainer
-from cutlayer.client.checkpoint import CheckpointStore
+from cutlayer.client.checkpoint import Checkpoint, CheckpointStore
 from cutlayer.protocol.errors import ConfigurationError, FormatVersionError, StepConflictError
 from cutlayer.protocol.task import ClinicSettings, TaskSettings
 
@@ -38,7 +39,7 @@ class LedgerClient:
             task=TASK,
             clinic=self.clinic,
             last_step_id=len(self.batches),
-            label_counts=(),
+            label_counts=tuple(np.bincount(self.list_samples(), minlength=1000).tolist()),
             sample_count=sum(map(len, self.batches)),
         )
 
@@ -182,6 +183,19 @@ def test_resumed_head_equals_an_uninterrupted_one(ledger, tmp_path):
     train(ledger, trainer=stale_trainer)
     expected = uninterrupted.head.state_dict()
     torch.testing.assert_close(create_trainer(ledger).head.state_dict(), expected, rtol=0, atol=0)
+
+
+def test_checkpoint_has_the_ledgers_label_counts(ledger):
+    store = CheckpointStore(ledger.state_directory)
+    crash(ledger, 4, "before commit")
+    checkpoint = store.read_checkpoint()
+    assert checkpoint.label_counts == ledger.get_session().label_counts
+    train(ledger)
+    complete, head = store.read_checkpoint(), nn.Linear(1, 2)
+    without_counts = Checkpoint(complete.description, complete.step_id, complete.update_count)
+    store.save_head(without_counts, head, torch.optim.Adam(head.parameters()))
+    assert train(ledger).trained_steps == 0
+    assert store.read_checkpoint() == complete
 
 
 def test_large_head_is_saved_less_often(ledger, monkeypatch):

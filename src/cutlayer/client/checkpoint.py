@@ -19,7 +19,7 @@ from cutlayer.protocol.errors import ConfigurationError
 class Checkpoint(msgspec.Struct, frozen=True):
     """The header of the head's file: the head has had `update_count` updates, up to `step_id`.
 
-    `label_counts` are the ledger's at the last start or end of an epoch.
+    `label_counts` are the clinic's totals, as in the ledger.
     """
 
     description: TaskDescription

@@ -17,7 +17,6 @@ from cutlayer.client.models import build_head, build_tail, load_weights
 from cutlayer.client.task_description import TaskDescription
 from cutlayer.client.tensor_file import read_tensor_file, write_tensor_file
 from cutlayer.protocol.errors import ConfigurationError, FormatVersionError
-from cutlayer.tail.losses import CrossEntropyLoss, MultilabelLoss
 
 _logger = logging.getLogger(__name__)
 
@@ -86,12 +85,7 @@ def finetune_head(
     `update_count` and `label_counts` are those of the head's training so far. Both continue, so a
     class that `dataset` lacks is still predicted.
     """
-    task = description.task
-    loss = (
-        MultilabelLoss(task.balance_labels)
-        if description.is_multilabel
-        else CrossEntropyLoss(task.class_count, task.balance_labels)
-    )
+    loss = description.create_loss()
     loader = DataLoader(dataset, batch_size=description.default_batch_size, shuffle=True)
     for _, labels in loader:
         label_counts = loss.add_label_counts(label_counts, labels)

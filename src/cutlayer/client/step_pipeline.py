@@ -28,8 +28,8 @@ class StepPipeline:
 
     def run_steps(
         self, batches: Iterable[tuple[Tensor, Tensor]], first_step_id: int
-    ) -> Generator[tuple[Tensor, StepResult]]:
-        """Yield the activations and the result of each acknowledged step.
+    ) -> Generator[tuple[Tensor, Tensor, StepResult]]:
+        """Yield the activations, the labels and the result of each acknowledged step.
 
         Nothing is sent after a conflict or a duplicate, since the ledger may have moved.
         """
@@ -54,7 +54,7 @@ class StepPipeline:
                     return
                 self.wait_seconds += time.monotonic() - started_at
                 future = start_step(next_batch) if next_batch and not result.duplicate else None
-                yield batch[0], result
+                yield *batch, result
                 batch = None if result.duplicate else next_batch or next(inputs, None)
         finally:
             if future:

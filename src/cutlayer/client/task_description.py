@@ -5,6 +5,7 @@ import msgspec
 from cutlayer.protocol.api import SessionReply
 from cutlayer.protocol.errors import ConfigurationError
 from cutlayer.protocol.task import ClinicSettings, TaskSettings
+from cutlayer.tail.losses import CrossEntropyLoss, Loss, MultilabelLoss
 
 
 class TaskDescription(msgspec.Struct, frozen=True):
@@ -27,11 +28,21 @@ class TaskDescription(msgspec.Struct, frozen=True):
         return min(self.clinic.batch_size, self.task.max_batch_size)
 
     @property
+    def has_custom_loss(self) -> bool:
+        return self.task.loss not in ("cross_entropy", "multilabel")
+
+    @property
     def is_multilabel(self) -> bool:
         """Raises ConfigurationError for a custom loss, whose labels could mean anything."""
-        if self.task.loss not in ("cross_entropy", "multilabel"):
+        if self.has_custom_loss:
             raise ConfigurationError(
                 f"the task has the custom loss {self.task.loss!r}, so the meaning of its labels "
                 "and outputs is unknown; use Trainer.train and Client.predict from Python"
             )
         return self.task.loss == "multilabel"
+
+    def create_loss(self) -> Loss:
+        """Return the built-in loss. Raises ConfigurationError for a custom one."""
+        if self.is_multilabel:
+            return MultilabelLoss(self.task.balance_labels)
+        return CrossEntropyLoss(self.task.class_count, self.task.balance_labels)

@@ -101,7 +101,8 @@ class Trainer:
                     if summary.trained_steps > step_count:
                         confirmed = schedule
             finally:
-                if summary.trained_steps:
+                lacks_counts = self._label_counts and not self._checkpoint.label_counts
+                if summary.trained_steps or (self._checkpoint.update_count and lacks_counts):
                     self._save_checkpoint()
 
     def predict(self, images: Tensor) -> Tensor:
@@ -161,7 +162,8 @@ class Trainer:
             tqdm(loader, f"epoch {title}", unit="batch", disable=None) as progress,
             contextlib.closing(pipeline.run_steps(progress, summary.last_step_id + 1)) as steps,
         ):
-            for activations, result in steps:
+            for activations, labels, result in steps:
+                self._count_labels(labels)
                 torch.autograd.backward(activations, result.gradient)
                 self._update_head(result.step_id)
                 loss_sum += result.loss * len(activations)
@@ -178,6 +180,11 @@ class Trainer:
                 *(title, summary.loss, row_count, row_count / seconds),
                 100 * pipeline.wait_seconds / seconds,
             )
+
+    def _count_labels(self, labels: Tensor) -> None:
+        if not self._description.has_custom_loss:
+            loss = self._description.create_loss()
+            self._label_counts = loss.add_label_counts(self._label_counts, labels.long())
 
     def _update_head(self, step_id: int) -> None:
         update_count = self._checkpoint.update_count + 1

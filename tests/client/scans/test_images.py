@@ -84,7 +84,9 @@ def test_pixels_above_bits_stored_are_never_wrapped(path, syntax, bit_count):
 
 
 @pytest.mark.parametrize("dtype", ["u2", "i2"])
-@pytest.mark.parametrize("unused_bits", [0, 15, np.eye(SIZE), np.arange(SIZE) * 7 % 16])
+@pytest.mark.parametrize(
+    "unused_bits", [0, 15, np.eye(SIZE), 8 * (RAMP.T < 0.1), np.arange(SIZE) * 7 % 16]
+)
 def test_overlays_and_garbage_above_bits_stored_are_ignored(path, dtype, unused_bits):
     pixels = quantize(12, dtype) - (2048 if dtype == "i2" else 0)
     dataset = create_dicom(pixels)
@@ -128,6 +130,8 @@ def test_negative_start_of_a_voi_lut_in_implicit_vr(path):
 
 
 def test_descending_presentation_lut_inverts(path):
+    write_dicom(path, quantize(12), PresentationLUTSequence=[pydicom.Dataset()])
+    assert_decodes_to(path, RAMP)
     lut = create_lut(np.arange(4095, -1, -1, dtype="<u2"), 0, 12)
     assert_decodes_to(write_dicom(path, quantize(12), PresentationLUTSequence=lut), 1 - RAMP)
 

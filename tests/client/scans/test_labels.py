@@ -148,12 +148,15 @@ def test_second_header_must_have_the_same_columns(read):
     content = "image,Edema,Épanchement\na,1,0\n"
     assert list_labels(read(content * 2, is_multilabel=True)) == [(1, -1, 0)] * 2
     with pytest.raises(ConfigurationError, match="row 3 is a second header"):
-        read(content + "image,Épanchement,Edema\nb,1,0\n", is_multilabel=True)
+        read(content + "file,Épanchement,Edema\nb,1,0\n", is_multilabel=True)
     assert list_problems(read(content + "b,Edema,image\n", True)) == [(3, "invalid_label")]
 
 
 def test_note_of_several_lines_is_one_cell(read):
-    assert list_labels(read('image,label,note\na,0,"left,\nlower"\nb,1,\n')) == [0, 1]
+    assert list_labels(read('image,label,note\na,0,"left.\nlines, tubes, drains"\nb,1,\n')) == [
+        0,
+        1,
+    ]
 
 
 def test_sheet_with_a_distant_stray_cell_is_refused(read, monkeypatch):
@@ -211,7 +214,7 @@ def test_flags_name_the_columns(read):
         (PLAIN, {"patient_column": "mrn"}, "'mrn'"),
         ("image,label,Label\na,0,1\n", {}, "two columns"),
         ('image,label,note\na,0,"5 cm\nb,1,\nc,1,\n', {}, "line 2 has an unmatched quote"),
-        ('image,label,note\na,0,"\nb,1,\nc,1,"\n', {}, "line 2 .* 2 lines that look like rows"),
+        ('image,label,note\na,0,"\nb,1,\nc,1,"\n', {}, "line 2 .* holds the following rows"),
         (b"PK\x03\x04 truncated", {}, "unreadable"),
         (PLAIN.encode("cp1252"), {}, "row 3.*--encoding"),
         (PLAIN, {"encoding": "nonsense"}, "unknown encoding"),

@@ -112,6 +112,7 @@ def test_copies_of_an_image_are_pointed_out(tmp_path, cache):
     [
         ([("7", "H1"), ("", "H1"), ("", "H2")], ["7", "7", "H2"]),
         ([("N/A", "H1"), ("-", "ANON"), ("", "Anonymized")], ["H1", "patient1", "patient2"]),
+        ([("7", "H1"), ("8", "H1"), ("", "H1"), ("", "H2")], ["7", "8", "patient2", "H2"]),
         ([("", "H1"), ("", "H1"), ("", "H2")], ["H1", "H1", "H2"]),
         ([("", "X17")] + [("", "123")] * 101, ["X17"] + [f"patient{i + 1}" for i in range(101)]),
     ],
@@ -164,6 +165,21 @@ def test_cache_decodes_a_file_again_only_after_it_changed(tmp_path, cache, decod
     assert path.stat().st_size == status.st_size
     assert cache.update([path]) != first
     np.testing.assert_array_equal(cache.read_pixels(path), decode_image(path, 8).pixels)
+
+
+def test_new_decoder_renews_the_pixels_and_keeps_the_digest(tmp_path, cache, monkeypatch):
+    path = write_png(tmp_path / "a.png")
+    first = cache.update([path])
+    new_image = decode_image(write_png(tmp_path / "b.png", seed=1), 8)
+    monkeypatch.setattr(image_cache, "DECODER_REVISION", 99)
+    monkeypatch.setattr(image_cache, "decode_images", lambda paths, _: [new_image] * len(paths))
+    assert cache.update([path]) == first
+    np.testing.assert_array_equal(cache.read_pixels(path), new_image.pixels)
+
+
+def test_patient_id_of_several_patients_excludes_nobody():
+    stated_ids = [PatientIds(str(index), f"XRAY{index % 2}") for index in range(4)]
+    assert {ids.header_id for ids in assign_patients("abcd", stated_ids)} == {""}
 
 
 def test_cache_is_private_and_erases_deleted_files(tmp_path, cache):

@@ -20,7 +20,7 @@ def compute_brightness(
         if not dataset.get(keyword):  # Blank, absent, or a slope of 0.
             setattr(dataset, keyword, default)
     values = apply_modality_lut(stored_values, dataset)
-    if dataset.get("VOILUTSequence") and dataset.VOILUTSequence[0].get("LUTData"):
+    if _has_table(dataset, "VOILUTSequence"):
         values = _apply_voi_table(values, dataset)
         black, white = 0, max(values.max(), 1)
     elif _has_window(dataset):
@@ -36,17 +36,21 @@ def compute_brightness(
     )
     if is_inverted or _has_descending_presentation_table(dataset):
         brightness = 1 - brightness
-    if not (dataset.get("VOILUTSequence") or _has_window(dataset)):
+    if not (_has_table(dataset, "VOILUTSequence") or _has_window(dataset)):
         # White padding around a film of low contrast would hide it after normalization.
         brightness[stored_values == dataset.get("PixelPaddingValue")] = 0
     return brightness
 
 
 def _has_descending_presentation_table(dataset: pydicom.Dataset) -> bool:
-    if not dataset.get("PresentationLUTSequence"):
+    if not _has_table(dataset, "PresentationLUTSequence"):
         return False
     entries = _read_table_entries(dataset.PresentationLUTSequence[0], dataset)
     return bool(entries[0] > entries[-1])
+
+
+def _has_table(dataset: pydicom.Dataset, keyword: str) -> bool:
+    return bool(dataset.get(keyword) and dataset[keyword][0].get("LUTData"))
 
 
 def _has_window(dataset: pydicom.Dataset) -> bool:

@@ -29,7 +29,7 @@ PRAGMA user_version = {FORMAT_VERSION};
 
 @dataclass(frozen=True)
 class CachedImage:
-    """The digest of an image's decoded pixels, and its DICOM PatientID or ""."""
+    """The digest of an image's pixels as first decoded, and its DICOM PatientID or ""."""
 
     digest: str
     patient: str
@@ -59,22 +59,26 @@ class ImageCache:
     def update(self, paths: Sequence[Path]) -> dict[Path, CachedImage | DecodeFailure]:
         """Decode the files that are new or have changed. Failures are not cached."""
         results: dict[Path, CachedImage | DecodeFailure] = {}
-        stale_signatures = {}
+        stale_signatures, known_digests = {}, {}
         with self._translate_errors():
             for path in paths:
                 try:
-                    signature = self._read_signature(path)
+                    file_signature = self._read_signature(path)
                 except OSError as error:
                     results[path] = DecodeFailure("unreadable", str(error))
                     continue
+                signature = f"{file_signature}/{DECODER_REVISION}"
                 row = self._database.execute(
-                    "SELECT digest, patient FROM images WHERE path = ? AND signature = ?",
-                    (os.fsencode(path), signature),
+                    "SELECT signature, digest, patient FROM images WHERE path = ?",
+                    [os.fsencode(path)],
                 ).fetchone()
-                if row:
-                    results[path] = CachedImage(*row)
-                else:
-                    stale_signatures[path] = signature
+                if row and row[0] == signature:
+                    results[path] = CachedImage(*row[1:])
+                    continue
+                stale_signatures[path] = signature
+                # The digest identifies a sample, which a new decoder must not make untrained.
+                if row and row[0].partition("/")[0] == file_signature:
+                    known_digests[path] = row[1]
             images = decode_images(list(stale_signatures), self._image_size)
             for (path, signature), image in zip(stale_signatures.items(), images, strict=True):
                 if isinstance(image, DecodeFailure):
@@ -82,7 +86,7 @@ class ImageCache:
                     results[path] = image
                     continue
                 pixels = image.pixels.astype("<u2").tobytes()
-                digest = xxhash.xxh3_64_hexdigest(pixels)
+                digest = known_digests.get(path) or xxhash.xxh3_64_hexdigest(pixels)
                 self._database.execute(
                     "REPLACE INTO images VALUES (?, ?, ?, ?, ?)",
                     (os.fsencode(path), signature, digest, image.patient, pixels),
@@ -112,8 +116,7 @@ class ImageCache:
     def _read_signature(self, path: Path) -> str:
         # The change time reveals a replacement that preserved the size and modification time.
         status = path.stat()
-        times = f"{status.st_mtime_ns} {status.st_ctime_ns}"
-        return f"{DECODER_REVISION} {self._image_size} {status.st_size} {times}"
+        return f"{self._image_size} {status.st_size} {status.st_mtime_ns} {status.st_ctime_ns}"
 
     @contextlib.contextmanager
     def _translate_errors(self) -> Iterator[None]:

@@ -30,6 +30,7 @@ _LOW_BYTES_BY_RAW_MODE = {
     "LA;16B": ("RGBA", [1, 1, 1]),
 }
 _MAX_ROUGHNESS_RATIO = 4
+_MAX_OVERLAY_EDGE_FRACTION = 0.1
 _JPEG_END_MARKER = b"\xff\xd9"
 _TRANSFER_SYNTAX_BY_ENCODING = {
     (True, True): uid.ImplicitVRLittleEndian,
@@ -168,23 +169,29 @@ def _get_lowest_value(dataset: pydicom.Dataset) -> int:
 
 
 def _read_stored_values(dataset: pydicom.Dataset) -> NDArray[np.integer]:
-    """Return the pixels without the bits above BitsStored, which may hold overlays or garbage.
-
-    If the image is far smoother with those bits, they are part of it and BitsStored is wrong.
-    """
+    """Return the pixels without the bits above BitsStored, which may hold overlays or garbage."""
     words: NDArray[np.integer] = pixel_array(dataset, correct_unused_bits=False)
     lowest, value_count = _get_lowest_value(dataset), 1 << dataset.BitsStored
     if lowest <= int(words.min()) and int(words.max()) < lowest + value_count:
         return words
     values = (words.astype(np.int32) - lowest) % value_count + lowest
-    if _measure_roughness(values) > _MAX_ROUGHNESS_RATIO * _measure_roughness(words):
+    if _is_wrapped(values, words):
         raise _SkippedFileError(
             "damaged", f"BitsStored is {dataset.BitsStored}, but its pixels reach {words.max()}"
         )
     return dataset.pixel_array
 
 
-def _measure_roughness(pixels: NDArray[np.integer]) -> float:
-    """Return the mean squared difference of horizontal neighbours, relative to the variance."""
-    rows = pixels[:: max(1, len(pixels) // 64)].astype(np.float32)
-    return float(np.square(np.diff(rows, axis=1)).mean() / rows.var())
+def _is_wrapped(values: NDArray[np.integer], words: NDArray[np.integer]) -> bool:
+    """Return whether the image is far smoother with the bits of `words` that `values` lacks."""
+    row_step = max(1, len(words) // 64)
+    masked, whole = (pixels[::row_step].astype(np.float32) for pixels in (values, words))
+    masked_steps, whole_steps = (np.square(np.diff(rows, axis=1)) for rows in (masked, whole))
+    # An overlay's edge is a step in the whole words only, and a wrap in the masked ones only.
+    is_edge = np.diff(whole - masked, axis=1) != 0
+    is_overlay = (
+        is_edge.mean() < _MAX_OVERLAY_EDGE_FRACTION
+        and whole_steps[is_edge].sum() >= masked_steps[is_edge].sum()
+    )
+    roughness_ratio = (masked_steps.mean() / masked.var()) / (whole_steps.mean() / whole.var())
+    return not is_overlay and bool(roughness_ratio > _MAX_ROUGHNESS_RATIO)

@@ -1,6 +1,5 @@
 """The label file: which columns mean what, and each row's label in the task's terms."""
 
-import itertools
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -152,12 +151,14 @@ class _RowParser:
 
     def refuse_other_header(self, number: int, cells: Cells) -> None:
         """The rows below a header with other columns would be read in the wrong order."""
-        keys, header_keys = (
-            list(map(normalize_text, cells)),
-            list(map(normalize_text, self._header)),
+        keys = list(map(normalize_text, cells))
+        known_headers = map(normalize_text, (*self._header, *_DEFAULT_HEADERS["image"]))
+        is_data = normalize_text(self.get_cell(cells, "image")) not in known_headers
+        is_repeated = all(
+            keys[column : column + 1] == [normalize_text(self._header[column])]
+            for column in (*self._finding_columns, *self._columns.values())
+            if column is not None
         )
-        is_data = normalize_text(self.get_cell(cells, "image")) not in header_keys
-        is_repeated = all(a == b for a, b in itertools.zip_longest(keys, header_keys, fillvalue=""))
         if not (is_data or is_repeated) and self.is_header(cells):
             raise ConfigurationError(
                 f"row {number} is a second header with other columns; give the table one header"

@@ -25,27 +25,23 @@ def normalize_patient_id(patient_id: str) -> str:
 
 def assign_patients(names: Sequence[str], stated_ids: Sequence[PatientIds]) -> list[PatientIds]:
     """Drop the IDs that identify nobody, and fill in the patients that the label file lacks."""
-    shared_id = _find_shared_id([ids.header_id for ids in stated_ids if ids.header_id])
     valid_ids = [
-        PatientIds(
-            "" if _PLACEHOLDER.fullmatch(patient) else patient,
-            "" if _PLACEHOLDER.fullmatch(header_id) or header_id == shared_id else header_id,
-        )
-        for patient, header_id in stated_ids
+        PatientIds(*("" if _PLACEHOLDER.fullmatch(text) else text for text in ids))
+        for ids in stated_ids
     ]
-    patients_by_header_id = defaultdict(list)
+    patients_by_header_id: dict[str, dict[str, str]] = defaultdict(dict)
     for patient, header_id in valid_ids:
         if patient and header_id:
-            patients_by_header_id[header_id].append(patient)
-    return [
-        PatientIds(
-            patient
-            or min(patients_by_header_id[header_id], default=header_id)
-            or "".join(_PATIENT_DIRECTORY.findall(name)[:1]),
-            header_id,
-        )
-        for name, (patient, header_id) in zip(names, valid_ids, strict=True)
-    ]
+            patients_by_header_id[header_id][normalize_patient_id(patient)] = patient
+    shared_id = _find_shared_id([ids.header_id for ids in stated_ids if ids.header_id])
+    assigned_ids = []
+    for name, (patient, header_id) in zip(names, valid_ids, strict=True):
+        if header_id == shared_id or len(patients_by_header_id[header_id]) > 1:
+            header_id = ""
+        patient = patient or min(patients_by_header_id[header_id].values(), default=header_id)
+        patient = patient or "".join(_PATIENT_DIRECTORY.findall(name)[:1])
+        assigned_ids.append(PatientIds(patient, header_id))
+    return assigned_ids
 
 
 def _find_shared_id(header_ids: Sequence[str]) -> str | None:

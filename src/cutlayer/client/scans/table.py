@@ -132,7 +132,7 @@ def _parse_rows(text: str, delimiter: str) -> Iterator[Cells]:
                 # A quote that is never closed would silently absorb the rows below it.
                 record = lines[first_line : reader.line_num]
                 next(csv.reader(record, delimiter=delimiter, skipinitialspace=True, strict=True))
-                _check_stray_quotes(record, delimiter, len(cells))
+                _check_ditto_marks(cells, delimiter)
             first_line = reader.line_num
             yield cells
     except csv.Error as error:
@@ -142,11 +142,12 @@ def _parse_rows(text: str, delimiter: str) -> Iterator[Cells]:
             ) from error
 
 
-def _check_stray_quotes(record: list[str], delimiter: str, cell_count: int) -> None:
-    """Refuse a quoted cell whose lines are each a whole row, as between two ditto marks."""
-    delimiter_counts = {line.count(delimiter) for line in record}
-    if cell_count > 2 and delimiter_counts == {cell_count - 1}:
-        raise csv.Error(f"a cell holds {len(record) - 1} lines that look like rows")
+def _check_ditto_marks(cells: Cells, delimiter: str) -> None:
+    """Two cells that hold only a quote read as one cell, which has the rows between them."""
+    for cell in cells:
+        is_enclosed = cell.startswith((delimiter, "\r", "\n")) and cell.endswith(delimiter)
+        if is_enclosed and len(cell.splitlines()) > 1:
+            raise csv.Error("a cell holds the following rows")
 
 
 def _format_cell(cell: object) -> str:
