@@ -270,7 +270,7 @@ A second tester reviewed these fixes against the previous release, and found tha
 | Images that decode differently got new sample IDs: after the upgrade 600 were scored instead of 67, and 160 trained twice. | The cache keeps an unchanged file's first digest. |
 | A device that writes one PatientID for everybody excluded every held-out patient. | An ID that the column gives to several patients is dropped. |
 | Label counts reached the checkpoint only at an epoch's end, and never in a clinic that had finished. | They are counted per step, and a `train` without steps adds them. |
-| The test for ditto marks counted commas per line, and refused a valid note of two lines. | It looks at the cell's first and last character. |
+| The test for ditto marks counted commas per line, and refused a valid note of two lines. | Its first and last line must have equally many cells, one of them a lone quote. (Testing the cell's first and last character, tried in between, missed marks in the first column.) |
 
 The NIH and CheXpert tables give the same labels in both releases, in the same time. Old and new
 clinics and servers worked in all four pairings, and through six rolling changes of three servers.

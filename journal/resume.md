@@ -59,6 +59,11 @@ reference promised otherwise.
 | Compare the ledger's digest | Exact, but needs a new session field and a durable write between encoding and sending. Not built. |
 | **The new order begins with the old order's next `max_batch_size` samples** | Chosen. Whichever step wins, it trained the first samples of both orders, for any number of crashes. |
 
+A model check of `Trainer.train` with random crashes, late steps and batch sizes then found no violation
+in 10,000 seeds with added or reordered rows, against 278 in 1,000 before. With removed rows it found
+one more fault, in 13 seeds: a late step that completed the last epoch left the unconfirmed schedule
+on the disk. The confirmed one is now written back.
+
 ## The head
 
 The head and its optimizer are saved every 2 seconds, but at most 1 MiB a second on average, and on any
@@ -110,6 +115,6 @@ cannot work for an expired certificate whose key was replaced; a full disk's err
 - A late step that holds samples which were then removed, followed by a second crash before the first
   reply, skips as many other samples for that epoch. The removed ones repeat if they return within it.
 - If a decoder's upgrade changes pixels, the image cache keeps the old digest and so the ID. If the
-  cache is then deleted, those images get new IDs. They can repeat within the current epoch, and
+  cache is then deleted, or the file moved or touched, those images get new IDs. They can repeat within the current epoch, and
   `evaluate` knows them only by their patients.
 - Steps sent by other code under the same identity skip images. They never repeat any.

@@ -139,6 +139,12 @@ def test_changed_dataset_finishes_the_epoch_with_untrained_samples(ledger, fault
     assert len(CheckpointStore(ledger.state_directory).read_trained_ids()) == 70
 
 
+def test_late_step_that_ends_the_last_epoch_keeps_its_schedule(ledger):
+    crash(ledger, 1, "in flight", samples=range(8), epochs=1, batch_size=8)
+    assert train(ledger, range(4), epochs=1).trained_samples == 0
+    assert train(ledger, range(4), epochs=2).trained_samples == 4
+
+
 @pytest.mark.parametrize("second_fault", ["before commit", "in flight"])
 @pytest.mark.parametrize("batch_size", [3, 16])
 @pytest.mark.parametrize("first_sample", [0, 10], ids=["added", "also_removed"])

@@ -94,6 +94,9 @@ class Trainer:
                     step_count = summary.trained_steps
                     schedule, batches = self._plan_epoch(confirmed, sample_ids, batch_size, summary)
                     if summary.completed_epochs >= epochs:
+                        # A late step may have ended the run while another schedule was stored.
+                        if self._store.read_schedule() not in (None, confirmed):
+                            self._store.save_schedule(confirmed)
                         return summary
                     self._store.save_schedule(schedule)
                     loader = DataLoader(dataset, batch_sampler=batches, num_workers=worker_count)

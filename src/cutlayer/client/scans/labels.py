@@ -1,5 +1,6 @@
 """The label file: which columns mean what, and each row's label in the task's terms."""
 
+import itertools
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -151,13 +152,12 @@ class _RowParser:
 
     def refuse_other_header(self, number: int, cells: Cells) -> None:
         """The rows below a header with other columns would be read in the wrong order."""
-        keys = list(map(normalize_text, cells))
         known_headers = map(normalize_text, (*self._header, *_DEFAULT_HEADERS["image"]))
         is_data = normalize_text(self.get_cell(cells, "image")) not in known_headers
         is_repeated = all(
-            keys[column : column + 1] == [normalize_text(self._header[column])]
-            for column in (*self._finding_columns, *self._columns.values())
-            if column is not None
+            normalize_text(cell) == normalize_text(name)
+            for cell, name in itertools.zip_longest(cells, self._header, fillvalue="")
+            if cell
         )
         if not (is_data or is_repeated) and self.is_header(cells):
             raise ConfigurationError(

@@ -132,7 +132,7 @@ def _parse_rows(text: str, delimiter: str) -> Iterator[Cells]:
                 # A quote that is never closed would silently absorb the rows below it.
                 record = lines[first_line : reader.line_num]
                 next(csv.reader(record, delimiter=delimiter, skipinitialspace=True, strict=True))
-                _check_ditto_marks(cells, delimiter)
+                _check_ditto_marks(record, delimiter)
             first_line = reader.line_num
             yield cells
     except csv.Error as error:
@@ -142,12 +142,11 @@ def _parse_rows(text: str, delimiter: str) -> Iterator[Cells]:
             ) from error
 
 
-def _check_ditto_marks(cells: Cells, delimiter: str) -> None:
+def _check_ditto_marks(record: list[str], delimiter: str) -> None:
     """Two cells that hold only a quote read as one cell, which has the rows between them."""
-    for cell in cells:
-        is_enclosed = cell.startswith((delimiter, "\r", "\n")) and cell.endswith(delimiter)
-        if is_enclosed and len(cell.splitlines()) > 1:
-            raise csv.Error("a cell holds the following rows")
+    first, last = ([cell.strip() for cell in record[i].split(delimiter)] for i in (0, -1))
+    if len(first) == len(last) > 1 and '"' in first and '"' in last:
+        raise csv.Error("a cell holds the following rows")
 
 
 def _format_cell(cell: object) -> str:
