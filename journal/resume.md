@@ -113,7 +113,10 @@ cannot work for an expired certificate whose key was replaced; a full disk's err
 - A directory restored from before a change of the set no longer knows when the change happened. No
   step ID is reused, but the position in the current epoch is approximate.
 - A late step that holds samples which were then removed, followed by a second crash before the first
-  reply, skips as many other samples for that epoch. The removed ones repeat if they return within it.
+  reply, skips as many other samples for that epoch. The removed ones first repeated if they returned
+  within it (59 of 3,000 seeds). They now count as trained until the first reply proves otherwise, so
+  they can miss that epoch instead. The first version took any reply as that proof, and left 19
+  repeats in 30,000 seeds; it must be the reply to the schedule's first step. Then none remained.
 - If a decoder's upgrade changes pixels, the image cache keeps the old digest and so the ID. If the
   cache is then deleted, or the file moved or touched, those images get new IDs. They can repeat within the current epoch, and
   `evaluate` knows them only by their patients.

@@ -139,6 +139,22 @@ def test_changed_dataset_finishes_the_epoch_with_untrained_samples(ledger, fault
     assert len(CheckpointStore(ledger.state_directory).read_trained_ids()) == 70
 
 
+@pytest.mark.parametrize("commit_time", ["last run", "before it", "before another run"])
+def test_rows_restored_after_two_crashes_are_not_trained_again(ledger, commit_time):
+    crash(ledger, 3, "in flight", epochs=1)
+    late_step, ledger.in_flight = ledger.in_flight, None
+    other_samples = sorted(set(range(30)) - set(late_step))
+    crash(ledger, 3, "before commit", epochs=1, samples=other_samples)
+    if commit_time == "last run":
+        ledger.in_flight = late_step
+    else:
+        ledger.batches.append(late_step)
+    if commit_time == "before another run":
+        crash(ledger, 5, "before commit", epochs=1, samples=other_samples)
+    train(ledger, epochs=1)
+    assert set(Counter(ledger.list_samples()).values()) == {1}
+
+
 def test_late_step_that_ends_the_last_epoch_keeps_its_schedule(ledger):
     crash(ledger, 1, "in flight", samples=range(8), epochs=1, batch_size=8)
     assert train(ledger, range(4), epochs=1).trained_samples == 0

@@ -23,6 +23,7 @@ class Schedule(msgspec.Struct, frozen=True):
 
     `skipped_ids` were trained in `first_epoch` under an earlier schedule. `retired_ids` were in
     an earlier schedule and are not in this one. `leading_ids` come first in `first_epoch`.
+    `uncertain_ids` were removed, but a crashed run's step may yet train them in `first_epoch`.
     """
 
     sample_ids: frozenset[int]
@@ -31,6 +32,7 @@ class Schedule(msgspec.Struct, frozen=True):
     skipped_ids: frozenset[int] = frozenset()
     retired_ids: frozenset[int] = frozenset()
     leading_ids: tuple[int, ...] = ()
+    uncertain_ids: frozenset[int] = frozenset()
 
     def locate(self, sample_count: int) -> Position:
         """Return the position when the ledger has counted `sample_count` samples."""
@@ -52,13 +54,17 @@ class Schedule(msgspec.Struct, frozen=True):
     def continue_with(
         self, sample_ids: frozenset[int], sample_count: int, max_batch_size: int
     ) -> "Schedule":
-        """Return the schedule for `sample_ids` from `sample_count` on; itself if it still fits.
+        """Return the schedule for `sample_ids` from `sample_count` on.
 
         The current epoch goes on with the samples that it has not trained, new ones included.
         A crashed run's step may still commit, so both schedules begin with the same samples.
         """
-        if sample_ids == self.sample_ids and sample_count >= self.first_sample_count:
+        if sample_ids == self.sample_ids and sample_count == self.first_sample_count:
             return self
+        if sample_ids == self.sample_ids and sample_count > self.first_sample_count:
+            # The first step is past, so no acknowledgement can tell whose it was.
+            skipped_ids = self._get_skipped_ids(self.first_epoch)
+            return msgspec.structs.replace(self.confirm(), skipped_ids=skipped_ids)
         position = self.locate(sample_count)
         order = self.compute_order(position.epoch)
         next_ids = order[position.offset : position.offset + max_batch_size]
@@ -69,10 +75,15 @@ class Schedule(msgspec.Struct, frozen=True):
             self._get_skipped_ids(position.epoch).union(order[: position.offset]),
             (self.retired_ids | self.sample_ids) - sample_ids,
             tuple(sample_id for sample_id in next_ids if sample_id in sample_ids),
+            frozenset(next_ids) - sample_ids,
         )
 
+    def confirm(self) -> "Schedule":
+        """Return the schedule after its first acknowledged step, which no other can precede."""
+        return msgspec.structs.replace(self, uncertain_ids=frozenset())
+
     def _get_skipped_ids(self, epoch: int) -> frozenset[int]:
-        return self.skipped_ids if epoch == self.first_epoch else frozenset()
+        return self.skipped_ids | self.uncertain_ids if epoch == self.first_epoch else frozenset()
 
 
 def compute_sample_id(key: str, occurrence: int = 0) -> int:

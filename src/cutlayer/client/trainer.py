@@ -100,9 +100,10 @@ class Trainer:
                         return summary
                     self._store.save_schedule(schedule)
                     loader = DataLoader(dataset, batch_sampler=batches, num_workers=worker_count)
-                    self._train_epoch(loader, f"{summary.completed_epochs + 1}/{epochs}", summary)
+                    title = f"{summary.completed_epochs + 1}/{epochs}"
+                    self._train_epoch(schedule, loader, title, summary)
                     if summary.trained_steps > step_count:
-                        confirmed = schedule
+                        confirmed = schedule.confirm()
             finally:
                 lacks_counts = self._label_counts and not self._checkpoint.label_counts
                 if summary.trained_steps or (self._checkpoint.update_count and lacks_counts):
@@ -155,7 +156,9 @@ class Trainer:
         indices = [index_by_id[sample_id] for sample_id in remaining_ids]
         return schedule, split_into_batches(indices, batch_size)
 
-    def _train_epoch(self, loader: DataLoader[Any], title: str, summary: TrainingSummary) -> None:
+    def _train_epoch(
+        self, schedule: Schedule, loader: DataLoader[Any], title: str, summary: TrainingSummary
+    ) -> None:
         """Train `loader`'s batches. Return early if the ledger may have moved in another way."""
         self.head.train().zero_grad()
         loss_sum, row_count = 0.0, 0
@@ -166,6 +169,8 @@ class Trainer:
             contextlib.closing(pipeline.run_steps(progress, summary.last_step_id + 1)) as steps,
         ):
             for activations, labels, result in steps:
+                if schedule.uncertain_ids and not row_count:
+                    self._store.save_schedule(schedule.confirm())
                 self._count_labels(labels)
                 torch.autograd.backward(activations, result.gradient)
                 self._update_head(result.step_id)
