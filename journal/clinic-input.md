@@ -280,6 +280,11 @@ patient and no patient column is not recognized as trained. Pixels overwritten b
 marker, both decode. `--head` cannot name a file with a second dot.
 `Trainer` passes on torch's own errors for samples that are not tensors.
 
+The fixes cost no measurable time. On an idle 32-vCPU machine, three alternating runs over 15,000 files
+trained 387-427 samples/s before (81b227f) and 364-456 after (7f51c64), and a later `--check` took 3.4-3.6
+and 3.6-4.9 s. Single runs on the shared machine were slower than the reference's earlier ones, which
+they replace: 381 against 428 samples/s and 12 against 7 s for 80,000 files, and 160 against 171 for films.
+
 ## The GPU
 
 No GPU was available, so `--device cuda` is unchecked and has no throughput figure. What could be
