@@ -106,7 +106,12 @@ Time was emulated with libfaketime, so no real day passed:
 Besides the late step, it found: a failed early renewal silenced the next for an hour, even past expiry;
 `train` gave up after 600 s if the link fell between its first two requests; `doctor` gave advice that
 cannot work for an expired certificate whose key was replaced; a full disk's error named no file; and
-[download bursts](bandwidth-cap.md). All are fixed.
+[download bursts](bandwidth-cap.md). All are fixed, except that `doctor` cannot see the replaced key
+behind an expired certificate; its advice now covers both cases.
+
+The check was repeated at 7f51c64 with a new seed and a case of removed rows: 10,168 steps, 220 kills,
+and no image trained twice. 253 of its 254 assertions passed; the other expects `doctor` to name that key.
+One assertion was corrected first, by a second tester: its timer for the 30 s limit included the imports.
 
 ## What remains
 
