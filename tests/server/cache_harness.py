@@ -2,8 +2,6 @@
 
 import asyncio
 import os
-from types import SimpleNamespace
-from unittest.mock import Mock
 
 import msgspec
 from msgspec.structs import replace
@@ -15,6 +13,8 @@ from cutlayer.protocol.errors import UnavailableError
 from cutlayer.protocol.records import ClientRecord, Identity, ServerAddress
 from cutlayer.replay.admission import NewBlock
 from cutlayer.replay.quota import EMPTY_CACHE_ENTRY, QuotaPolicy
+from cutlayer.server.cache_erasure import ErasureApi
+from cutlayer.server.cache_host import compare_versions
 from cutlayer.server.cache_messages import CacheUpdate, NodeInstruction
 from cutlayer.server.cache_node import NodeCache
 from cutlayer.server.control_api import ControlApi
@@ -31,24 +31,27 @@ async def wait_until(condition):
 
 
 class FakeNode:
-    """It is also its own driver, chain, peer network and worker channel."""
+    """Implements `CacheHost`."""
 
     def __init__(self, cluster, index):
         self.cluster = cluster
         self.index = index
         self.data_directory = cluster.directory / str(index)
-        self.directory = SimpleNamespace(task=SimpleNamespace(replay=cluster.settings))
-        self.driver = self.peers = self.channel = self
-        self.machine = SimpleNamespace(election=SimpleNamespace(connected=range(9)), chain=self)
-        self.pool = SimpleNamespace(workers={0: self}, replace_workers=Mock())
+        self.connected_peers = range(9)
+        self.replacement_count = 0
         self.rows = RowFile(os.memfd_create("rows"))
         self.version = cluster.version
         self.is_connected = self.answers_peers = True
         self.start()
 
+    @property
+    def settings(self):
+        return self.cluster.settings
+
     def start(self):
-        self.api, self.gauges, self.version_listeners, self.worker_view = ControlApi(), {}, [], {}
-        self.cache = NodeCache(self)
+        self.api, self.gauges, self.worker_view = ControlApi(), {}, {}
+        ErasureApi(self.api, self)
+        NodeCache(self, self.data_directory / "cache")
         self.task = asyncio.create_task(self.cache.run())
 
     def restart(self):
@@ -58,14 +61,18 @@ class FakeNode:
     def publish(self):
         if self.is_connected:
             previous, self.version = self.version, self.cluster.version
-            for listener in self.version_listeners:
-                listener(previous, self.version)
+            self.cache.observe_version(self.version, compare_versions(previous, self.version))
 
-    def list_deltas(self, first_number, last_number):
-        """Only the latest is kept, so a node that was cut off compares whole versions."""
-        return [self.cluster.delta] if self.cluster.delta.number == last_number else []
+    def attach_listener(self, listener):
+        self.cache = listener
 
-    async def read(self):
+    def replace_workers(self):
+        self.replacement_count += 1
+
+    def update_gauges(self, gauges):
+        self.gauges.update(gauges)
+
+    async def read_version(self):
         self.cluster.read_count += 1
         self.catch_up()
 
@@ -74,29 +81,26 @@ class FakeNode:
             raise UnavailableError("no majority")
         self.publish()
 
-    async def submit(self, command):
+    async def submit_command(self, command):
         self.catch_up()
         self.cluster.commit(command)
 
-    def register(self, method, handler):
-        self.handler = handler
-
-    async def call(self, index, method, payload, timeout):
+    async def call_peer(self, index, payload, timeout):
         peer = self.cluster.nodes[index]
         if not (self.is_connected and peer.is_connected and peer.answers_peers):
             raise UnavailableError("unreachable")
         self.cluster.call_count += 1
-        return await peer.handler(self.index, payload)
+        return await peer.cache.answer_peer(self.index, payload)
 
-    def send(self, message):
-        instruction = msgspec.msgpack.decode(message.payload, type=NodeInstruction)
+    def send_to_workers(self, payload, serial=None):
+        instruction = msgspec.msgpack.decode(payload, type=NodeInstruction)
         if isinstance(instruction, CacheUpdate):
             self.worker_view |= instruction.clients
 
     def add_block(self, client, step_id=1, row_count=4):
         size = row_count * ROW_SIZE
         block = NewBlock(client, step_id, row_count, self.rows.append(bytes(size)), size)
-        self.on_cache_message(self, msgspec.msgpack.encode(block))
+        self.cache.handle_worker_report(msgspec.msgpack.encode(block), self.rows)
 
     def count_readable_blocks(self, client):
         view = self.worker_view.get(client)
@@ -123,7 +127,6 @@ class FakeCluster:
         servers = tuple(ServerAddress("host", port) for port in range(server_count))
         clients = {name: ClientRecord("active", "", 0.0) for name in client_names}
         self.version = Version(0, b"", {}, servers, clients=clients)
-        self.delta = SimpleNamespace(number=-1)
         self.nodes = [FakeNode(self, index) for index in range(server_count)]
 
     def commit(self, command):
@@ -135,9 +138,6 @@ class FakeCluster:
         changes = self.policy.update_cache(version.cache, clients, commands)
         cache = apply_changes(version.cache, changes)
         self.version = replace(version, number=version.number + 1, clients=clients, cache=cache)
-        self.delta = SimpleNamespace(
-            number=self.version.number, ledger={}, clients=registry.clients, cache=changes
-        )
         for node in self.nodes:
             node.publish()
 

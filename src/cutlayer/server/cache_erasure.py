@@ -11,6 +11,7 @@ from cutlayer.protocol.errors import InvalidRequestError, OutcomeUnknownError
 from cutlayer.protocol.records import Identity
 from cutlayer.replay.key_shares import get_threshold
 from cutlayer.replay.quota import EMPTY_CACHE_ENTRY
+from cutlayer.server.cache_host import CacheHost
 from cutlayer.server.cache_local import LocalCache
 from cutlayer.server.cache_peers import CachePeers
 from cutlayer.server.control_api import ControlApi
@@ -46,13 +47,10 @@ class Eraser:
     After a start that is every tombstone, so a restored disk is erased again.
     """
 
-    def __init__(self, api: ControlApi, peers: CachePeers, local: LocalCache) -> None:
+    def __init__(self, peers: CachePeers, local: LocalCache) -> None:
         self.pending_clients: set[str] = set()
         self._peers = peers
         self._local = local
-        api.add_route("POST", "/leave", "client", self._leave)
-        api.add_route("POST", "/admin/remove", "admin", self._remove_client, ErasureRequest)
-        api.add_route("POST", "/admin/audit", "admin", self._audit_client, ErasureRequest)
 
     async def erase_pending(self) -> None:
         """Destroy the pending clients' files, and commit this server's confirmations."""
@@ -72,23 +70,34 @@ class Eraser:
         await asyncio.gather(*map(self._peers.submit, commands))
         self.pending_clients -= clients
 
+
+class ErasureApi:
+    """The routes of a leave. They handle no key."""
+
+    def __init__(self, api: ControlApi, host: CacheHost) -> None:
+        self._host = host
+        api.add_route("POST", "/leave", "client", self._leave)
+        api.add_route("POST", "/admin/remove", "admin", self._remove_client, ErasureRequest)
+        api.add_route("POST", "/admin/audit", "admin", self._audit_client, ErasureRequest)
+
     async def _leave(self, identity: Identity, body: bytes) -> ErasureReport:
         """Accept the registered key in any state, so that a leave can be repeated."""
-        await self._peers.confirm_version()
-        authenticate_client(self._local.version, identity)
+        await self._host.read_version()
+        authenticate_client(self._host.version, identity)
         return await self._remove_client(identity, ErasureRequest(identity.name))
 
     async def _audit_client(self, identity: Identity, request: ErasureRequest) -> ErasureReport:
-        await self._peers.confirm_version()
-        return build_report(self._local.version, request.name)
+        await self._host.read_version()
+        return build_report(self._host.version, request.name)
 
     async def _remove_client(self, identity: Identity, request: ErasureRequest) -> ErasureReport:
         """Commit the tombstone, and return once too few shares remain to rebuild a key."""
         name = request.name
-        if not self._local.has_left(name):
-            await self._peers.submit(SetClientState(name, "left", time.time()))
+        record = self._host.version.clients.get(name)
+        if record is None or record.state != "left":
+            await self._host.submit_command(SetClientState(name, "left", time.time()))
         deadline = time.monotonic() + _CONFIRMATION_SECONDS
-        while (report := build_report(self._local.version, name)).unrecoverable_at is None:
+        while (report := build_report(self._host.version, name)).unrecoverable_at is None:
             if time.monotonic() > deadline:
                 raise OutcomeUnknownError(
                     f"client {name!r} has left, but a majority has not yet confirmed its erasure; "

@@ -3,8 +3,8 @@
 import asyncio
 import contextlib
 import logging
-from collections.abc import Awaitable, Callable, Iterable, Mapping
-from typing import Literal
+from collections.abc import Awaitable, Callable, Iterable
+from pathlib import Path
 
 import msgspec
 
@@ -15,6 +15,7 @@ from cutlayer.replay.admission import NewBlock
 from cutlayer.replay.quota import get_quota
 from cutlayer.replay.sampling import ReadableBlock, get_absence_batch_count
 from cutlayer.server.cache_erasure import Eraser
+from cutlayer.server.cache_host import CacheHost, ChangedClients, RowSource
 from cutlayer.server.cache_local import KEY_RETENTION_SECONDS, LocalCache
 from cutlayer.server.cache_messages import (
     CacheUpdate,
@@ -26,9 +27,6 @@ from cutlayer.server.cache_messages import (
 from cutlayer.server.cache_peers import CachePeers
 from cutlayer.server.cache_repair import Repairer
 from cutlayer.server.cache_replication import Replicator
-from cutlayer.server.node import Node
-from cutlayer.server.worker_messages import CacheMessage
-from cutlayer.server.worker_pool import WorkerHandle
 
 CONFIRMATION_INTERVAL_SECONDS = 5.0
 _RETRY_SECONDS = 0.1
@@ -38,25 +36,23 @@ logger = logging.getLogger(__name__)
 
 
 class NodeCache:
-    """Nothing here is on the commit path: a failed pass is simply repeated."""
+    """Implements `CacheListener`. Nothing here is on the commit path: a failed pass is repeated."""
 
-    def __init__(self, node: Node) -> None:
-        version = node.driver.version
-        self._node = node
-        self._settings = node.directory.task.replay
+    def __init__(self, host: CacheHost, cache_directory: Path) -> None:
+        version = host.version
+        self._host = host
+        self._settings = host.settings
         bytes_per_second = self._settings.max_replication_mib_per_second * 2**20
-        self._local = LocalCache(node.data_directory / "cache", node.index, version)
-        self._peers = CachePeers(node, self._local)
+        self._local = LocalCache(cache_directory, host.index, version)
+        self._peers = CachePeers(host, self._local)
         self._replicator = Replicator(self._peers, self._local, bytes_per_second)
         self._repairer = Repairer(self._peers, self._local, bytes_per_second)
-        self._eraser = Eraser(node.api, self._peers, self._local)
+        self._eraser = Eraser(self._peers, self._local)
         self._quota = get_quota(self._settings, version.clients)
         self._recent_clients: set[str] = set()
         self._trained_clients = set(version.ledger)
         self._observe_registry(version.clients)
-        node.driver.version_listeners.append(self._observe_version)
-        node.on_worker_start = self._start_worker
-        node.on_cache_message = self._handle_worker_report
+        host.attach_listener(self)
 
     async def run(self) -> None:
         """Run until cancelled."""
@@ -86,31 +82,23 @@ class NodeCache:
             except TimeoutError:
                 logger.warning("no majority for %d s; holding no cache key", KEY_RETENTION_SECONDS)
                 self._local.drop_keys()
-                self._send_instruction(DiscardRows(), self._node.pool.workers.values())
+                self._send_instruction(DiscardRows())
                 if has_majority:
-                    self._node.pool.replace_workers()
+                    self._host.replace_workers()
                 has_majority = False
             else:
                 has_majority = True
                 await asyncio.sleep(CONFIRMATION_INTERVAL_SECONDS)
 
-    def _observe_version(self, previous: Version, version: Version) -> None:
+    def observe_version(self, version: Version, changed: ChangedClients) -> None:
         local = self._local
-        local.version = version
-        deltas = self._node.driver.machine.chain.list_deltas(previous.number + 1, version.number)
-
-        def list_changed_clients(table: Literal["ledger", "cache", "clients"]) -> list[str]:
-            if len(deltas) == version.number - previous.number:
-                return list({client for delta in deltas for client in getattr(delta, table)})
-            # A snapshot has no deltas, and the largest deltas are not kept.
-            return _list_changed_keys(getattr(previous, table), getattr(version, table))
-
-        self._trained_clients.update(list_changed_clients("ledger"))
-        for client in list_changed_clients("cache"):
+        previous, local.version = local.version, version
+        self._trained_clients.update(changed.ledger)
+        for client in changed.cache:
             local.changed_clients.add(client)
             if entry := previous.cache.get(client):
                 local.free_evicted_rows(client, entry.blocks)
-        if clients := list_changed_clients("clients"):
+        if clients := changed.clients:
             self._quota = get_quota(self._settings, version.clients)
             self._observe_registry(clients)
             self._send_changes()
@@ -118,7 +106,7 @@ class NodeCache:
                 local.has_left(client) and version.clients[client] != previous.clients.get(client)
                 for client in clients
             ):
-                self._node.pool.replace_workers()
+                self._host.replace_workers()
 
     def _observe_registry(self, clients: Iterable[str]) -> None:
         for client in clients:
@@ -128,16 +116,19 @@ class NodeCache:
                 self._local.queue.remove_client(client)
                 self._eraser.pending_clients.add(client)
 
-    def _handle_worker_report(self, worker: WorkerHandle, payload: bytes) -> None:
+    async def answer_peer(self, sender: int, payload: bytes) -> bytes:
+        return await self._peers.answer_peer(payload)
+
+    def handle_worker_report(self, payload: bytes, rows: RowSource) -> None:
         report = _REPORT_DECODER.decode(payload)
         if isinstance(report, NewBlock):
-            with worker.rows.take(report.offset, report.byte_count) as plaintext:
+            with rows.take(report.offset, report.byte_count) as plaintext:
                 self._replicator.add_block(report, plaintext)
         else:
             self._repairer.suspect_clients |= report.clients
 
-    def _start_worker(self, worker: WorkerHandle) -> None:
-        self._send_instruction(self._build_update(self._local.version.clients), [worker])
+    def start_worker(self, serial: int) -> None:
+        self._send_instruction(self._build_update(self._local.version.clients), serial)
 
     async def _update_workers(self) -> None:
         local, version = self._local, self._local.version
@@ -148,20 +139,20 @@ class NodeCache:
         local.changed_clients |= recent ^ self._recent_clients
         self._recent_clients = recent
         self._send_changes()
-        self._node.gauges.update(
-            cache_bytes=local.byte_count,
-            cache_keys=local.key_count,
-            cache_queued_bytes=local.queue.byte_count,
+        self._host.update_gauges(
+            {
+                "cache_bytes": local.byte_count,
+                "cache_keys": local.key_count,
+                "cache_queued_bytes": local.queue.byte_count,
+            }
         )
 
     def _send_changes(self) -> None:
         if clients := self._local.review_changed_clients():
-            self._send_instruction(self._build_update(clients), self._node.pool.workers.values())
+            self._send_instruction(self._build_update(clients))
 
-    def _send_instruction(self, message: NodeInstruction, workers: Iterable[WorkerHandle]) -> None:
-        encoded = CacheMessage(msgspec.msgpack.encode(message))
-        for worker in workers:
-            worker.channel.send(encoded)
+    def _send_instruction(self, message: NodeInstruction, serial: int | None = None) -> None:
+        self._host.send_to_workers(msgspec.msgpack.encode(message), serial)
 
     def _build_update(self, clients: Iterable[str]) -> CacheUpdate:
         descriptions = {client: self._describe_client(client) for client in clients}
@@ -185,14 +176,6 @@ class NodeCache:
             label_counts=local.version.ledger.get(client, EMPTY_ENTRY).label_counts,
             is_absent=client not in self._recent_clients,
         )
-
-
-def _list_changed_keys(previous: Mapping[str, object], current: Mapping[str, object]) -> list[str]:
-    """Versions share their unchanged entries, so identity is the test."""
-    if previous is current:
-        return []
-    changed = [key for key, value in current.items() if previous.get(key) is not value]
-    return [*changed, *(previous.keys() - current.keys())]
 
 
 async def _try_pass(run_pass: Callable[[], Awaitable[None]]) -> bool:

@@ -7,6 +7,7 @@ import msgspec
 
 from cutlayer.commit.messages import Command
 from cutlayer.protocol.errors import CutlayerError
+from cutlayer.server.cache_host import CacheHost
 from cutlayer.server.cache_local import LocalCache
 from cutlayer.server.cache_messages import (
     FetchBlock,
@@ -15,7 +16,6 @@ from cutlayer.server.cache_messages import (
     PeerRequest,
     StoreBlock,
 )
-from cutlayer.server.node import Node
 
 logger = logging.getLogger(__name__)
 
@@ -25,23 +25,22 @@ _REQUEST_DECODER = msgspec.msgpack.Decoder(PeerRequest)
 
 
 class CachePeers:
-    def __init__(self, node: Node, local: LocalCache) -> None:
-        self.index = node.index
+    def __init__(self, host: CacheHost, local: LocalCache) -> None:
+        self.index = host.index
         self.server_count = len(local.version.servers)
         self._local = local
-        self._node = node
-        node.peers.register("cache", self._answer_peer)
+        self._host = host
 
     async def confirm_version(self) -> None:
         """Wait until the local version has every earlier commit, and so every tombstone."""
         started_at = time.monotonic()
-        await self._node.driver.read()
+        await self._host.read_version()
         self._local.mark_current(started_at)
 
     async def submit(self, command: Command) -> None:
         """Commit `command`, which also confirms the version."""
         started_at = time.monotonic()
-        await self._node.driver.submit(command)
+        await self._host.submit_command(command)
         self._local.mark_current(started_at)
 
     async def call(self, index: int, request: PeerRequest) -> PeerReply | None:
@@ -51,16 +50,16 @@ class CachePeers:
         try:
             if index == self.index:
                 return await self._answer_request(request)
-            if index not in self._node.driver.machine.election.connected:
+            if index not in self._host.connected_peers:
                 return None
             payload = msgspec.msgpack.encode(request)
-            reply = await self._node.peers.call(index, "cache", payload, timeout)
+            reply = await self._host.call_peer(index, payload, timeout)
             return msgspec.msgpack.decode(reply, type=PeerReply)
         except CutlayerError as error:
             logger.debug("%s failed on server %d: %r", type(request).__name__, index, error)
             return None
 
-    async def _answer_peer(self, sender: int, request: bytes) -> bytes:
+    async def answer_peer(self, request: bytes) -> bytes:
         return msgspec.msgpack.encode(await self._answer_request(_REQUEST_DECODER.decode(request)))
 
     async def _answer_request(self, request: PeerRequest) -> PeerReply:

@@ -15,6 +15,8 @@ from cutlayer.protocol.errors import CutlayerError
 from cutlayer.protocol.files import sync_directory
 from cutlayer.protocol.runtime import tune_process
 from cutlayer.server.administration import Administration
+from cutlayer.server.cache_adapter import NodeCacheHost
+from cutlayer.server.cache_erasure import ErasureApi
 from cutlayer.server.cache_node import NodeCache
 from cutlayer.server.disk_identity import lock_data_directory
 from cutlayer.server.enrollment import Enrollment
@@ -85,7 +87,9 @@ async def _serve(
     Enrollment(node)
     Inspection(node)
     Administration(node)
-    cache = NodeCache(node)
+    cache_host = NodeCacheHost(node)
+    ErasureApi(node.api, cache_host)
+    cache = NodeCache(cache_host, data_directory / "cache")
     gc.freeze()
     logger.info("serving %s with %d workers", node.servers[node.index], len(workers))
     async with asyncio.TaskGroup() as tasks:
