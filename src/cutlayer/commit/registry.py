@@ -57,9 +57,10 @@ class SetServerAddress(_Command, frozen=True):
 
 
 class RestoreTail(_Command, frozen=True):
-    """Replace the weights and the optimizer state."""
+    """Replace the weights and the optimizer state with those of version `backup_number`."""
 
     tensors: Tensors
+    backup_number: int
     seen_version: int
 
 
@@ -82,6 +83,7 @@ class RegistryChanges:
         self.invitations: dict[str, InvitationRecord | None] = {}
         self.servers: tuple[ServerAddress, ...] | None = None
         self.tensors: Tensors | None = None
+        self.backup_number: int | None = None
         self._version = version
         self._all_clients = ChainMap(self.clients, version.clients)
 
@@ -105,11 +107,12 @@ class RegistryChanges:
             case SetClientState():
                 self._set_client_state(command)
             case SetServerAddress() if self._version.servers_revision <= command.seen_version:
-                servers = list(self.servers or self._version.servers)
+                servers = list(self._version.servers)
                 servers[command.index] = command.address
-                self.servers = tuple(servers)
+                # A round applies only the first: the others were not checked against its address.
+                self.servers = self.servers or tuple(servers)
             case RestoreTail() if self._version.restored_number <= command.seen_version:
-                self.tensors = command.tensors
+                self.tensors, self.backup_number = command.tensors, command.backup_number
 
     def _set_client_state(self, command: SetClientState) -> None:
         record = self._all_clients.get(command.name)

@@ -37,6 +37,8 @@ class NewBlock(msgspec.Struct, frozen=True, tag=True):
     row_count: int
     offset: int
     byte_count: int
+    teacher_version: int = 0
+    replaced_block_id: str = ""
 
 
 @dataclass

@@ -119,11 +119,7 @@ class Administration:
         backup = await asyncio.to_thread(Backup.decode, request.backup, directory.config.cluster_id)
         version, number = await self._driver.read(), backup.version.number
         backup.check_task(directory.task, version.tensors)
-        if number > version.number or (backup.version.clients and not version.clients):
-            raise InvalidRequestError(
-                f"the backup is of version {number}, which this cluster (at version "
-                f"{version.number}) has lost; rebuild the cluster with `cutlayer recover`"
-            )
-        command = registry.RestoreTail(backup.version.tensors, request.seen_version)
+        backup.check_history(version)
+        command = registry.RestoreTail(backup.version.tensors, number, request.seen_version)
         version = await self._submit(command, backup_version=number)
         return operations.RestoreReply(number, version.restored_number)

@@ -7,6 +7,7 @@ import msgspec
 from blake3 import blake3
 from msgspec.structs import replace
 
+from cutlayer.commit.ledger import EMPTY_ENTRY
 from cutlayer.commit.version import Tensors, Version
 from cutlayer.protocol.deployment import ServerDirectory
 from cutlayer.protocol.errors import FormatVersionError, InvalidRequestError
@@ -68,6 +69,25 @@ class Backup(msgspec.Struct, frozen=True):
             raise InvalidRequestError(
                 f"the backup is of the task ({self.task_summary}); this server runs ({summary})"
             )
+
+    def check_history(self, latest: Version) -> None:
+        """Raise InvalidRequestError unless the ledger of `latest` has every step of the backup.
+
+        Its client would send a missing step again, and the restored tail would include it twice.
+        Step IDs only grow, so the result holds for all versions after `latest`.
+        """
+        hint = "to continue from this backup, rebuild the cluster with `cutlayer recover`"
+        if self.version.number > latest.number or (self.version.clients and not latest.clients):
+            raise InvalidRequestError(
+                f"the backup is of version {self.version.number}, which this cluster (at version "
+                f"{latest.number}) has lost; {hint}"
+            )
+        for name, entry in self.version.ledger.items():
+            if entry.step_id > (step_id := latest.ledger.get(name, EMPTY_ENTRY).step_id):
+                raise InvalidRequestError(
+                    f"the backup includes step {entry.step_id} of client {name!r}, and this "
+                    f"cluster's ledger ends at step {step_id}, so steps would apply twice; {hint}"
+                )
 
     def prepare_recovery(self, servers: tuple[ServerAddress, ...]) -> "Backup":
         """Renumber the version above every version that the lost cluster can have committed.
