@@ -52,7 +52,14 @@ BUGS = {
         ],
     ),
     "skip-conflict-check": Bug(
-        ["conflict"], [Edit("commit/ledger.py", "digest != entry.digest", "False")]
+        ["conflict"],
+        [
+            Edit(
+                "commit/ledger.py",
+                "applied_digest not in (None, digest[:SHORT_DIGEST_SIZE])",
+                "False",
+            )
+        ],
     ),
     "acknowledge-before-commit": Bug(
         ["resend"],

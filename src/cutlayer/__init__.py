@@ -14,6 +14,7 @@ from cutlayer.protocol.errors import (
     InvalidRequestError,
     OutcomeUnknownError,
     StepConflictError,
+    StepExpiredError,
     StepGapError,
     UnavailableError,
 )
@@ -39,13 +40,14 @@ __all__ = [
     "InvalidRequestError",
     "OutcomeUnknownError",
     "StepConflictError",
+    "StepExpiredError",
     "StepGapError",
     "StepResult",
     "Trainer",
     "UnavailableError",
 ]
 
-# Imported on first use, so that the admin commands and the node start without torch.
+# Imported on first use, so that the admin commands start without torch.
 _MODULES_BY_NAME = {
     "Admin": "admin",
     "AsyncAdmin": "admin",

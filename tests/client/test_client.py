@@ -41,11 +41,11 @@ def test_prediction_uses_the_exported_tail(cluster, client, make_batch):
 @pytest.mark.parametrize("wire_format", ["bfloat16", "int8"])
 def test_compact_wire_formats_approximate_the_gradient(client, make_batch, wire_format):
     batch = make_batch()
-    for _ in range(2):
-        client.train_step(*make_batch())
-    expected = client.train_step(*batch, step_id=1).gradient
+    client.train_step(*batch)
     with Client(client.state_directory, wire_format=wire_format) as compact_client:
-        gradient = compact_client.train_step(*batch, step_id=1).gradient
+        compact_client.train_step(*batch)
+        gradient = compact_client.train_step(*batch, step_id=2).gradient
+    expected = client.train_step(*batch, step_id=1).gradient
     assert torch.cosine_similarity(gradient.flatten(), expected.flatten(), dim=0) > 0.95
 
 

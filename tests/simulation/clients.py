@@ -64,13 +64,13 @@ class Client:
         self._set_timer(RESEND_SECONDS)
         if self._step_id > MAX_STEP_COUNT - 4 * world.has_faults:
             return
-        digest = b"changed" if world.is_unlucky(0.05) else b"payload"
+        digest = b"modified" if world.is_unlucky(0.05) else b"original"
         self._send(self._server, self._step_id, digest)
         if world.is_unlucky(0.2):
             self._send(world.random.choice(world.servers), self._step_id, digest)
         if world.is_unlucky(0.1):  # A prediction (step 0), or an old step.
             step_id = world.random.randrange(self._step_id)
-            self._send(world.random.choice(world.servers), step_id, b"payload")
+            self._send(world.random.choice(world.servers), step_id, b"original")
         self._server = world.servers[(self._server.index + 1) % len(world.servers)]
 
     def _send(self, server, step_id, digest):

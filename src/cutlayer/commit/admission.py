@@ -28,6 +28,7 @@ class Request:
     step_id: int = 0
     digest: bytes = b""
     min_version: int = 0
+    was_acknowledged: bool = False
     deadline: float = 0.0
     needs_read: bool = False
     read_number: int | None = None
@@ -159,7 +160,9 @@ class Admission:
             return None
         require_active_client(self._chain.version, request.identity)
         entry = self._chain.version.ledger.get(request.identity.name, EMPTY_ENTRY)
-        is_new = request.step_id > 0 and is_new_step(entry, request.step_id, request.digest)
+        is_new = request.step_id > 0 and is_new_step(
+            entry, request.step_id, request.digest, request.was_acknowledged
+        )
         return request.identity.name if is_new else None
 
     def _admit_step(self, request: Request, client: str) -> bool:

@@ -3,13 +3,24 @@
 import msgspec
 
 from cutlayer.commit.version import Version
-from cutlayer.protocol.errors import AuthenticationError, StepConflictError, StepGapError
-from cutlayer.protocol.records import ClientRecord, Identity, LedgerEntry
+from cutlayer.protocol.errors import (
+    AuthenticationError,
+    StepConflictError,
+    StepExpiredError,
+    StepGapError,
+)
+from cutlayer.protocol.records import (
+    SHORT_DIGEST_SIZE,
+    ClientRecord,
+    Identity,
+    LedgerEntry,
+    find_short_digest,
+)
 
 EMPTY_ENTRY = LedgerEntry()
 
 
-class Step(msgspec.Struct, frozen=True):
+class Step(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """A trained batch, as a contribution lists it."""
 
     client: str
@@ -41,19 +52,31 @@ def require_active_client(version: Version, identity: Identity) -> None:
         raise AuthenticationError(f"client {identity.name!r} {problem}")
 
 
-def is_new_step(entry: LedgerEntry, step_id: int, digest: bytes) -> bool:
-    """Return True for the next step and False for a resent one. Raises on a conflict or a gap."""
-    if step_id > entry.step_id + 1:
-        raise StepGapError(f"step_id is {step_id}; the next step_id is {entry.step_id + 1}")
-    if step_id == entry.step_id and digest != entry.digest:
-        raise StepConflictError(
-            f"step_id {step_id} was applied with another payload; "
-            f"the next step_id is {entry.step_id + 1}"
+def is_new_step(entry: LedgerEntry, step_id: int, digest: bytes, was_acknowledged: bool) -> bool:
+    """Return True for the next step and False for a resent one. Raises on a conflict or a gap.
+
+    A step whose digest the ledger has dropped is a resend only if the client `was_acknowledged`.
+    """
+    next_step = f"the next step_id is {entry.step_id + 1}"
+    if step_id == entry.step_id + 1:
+        return True
+    if step_id > entry.step_id:
+        raise StepGapError(f"step_id is {step_id}; {next_step}")
+    applied_digest = find_short_digest(entry.get_short_digests(), entry.step_id, step_id)
+    if applied_digest is None and not was_acknowledged:
+        raise StepExpiredError(
+            f"step_id {step_id} was applied, but its payload is no longer known, so this batch may "
+            f"or may not have been trained; {next_step}"
         )
-    return step_id == entry.step_id + 1
+    if applied_digest not in (None, digest[:SHORT_DIGEST_SIZE]):
+        raise StepConflictError(f"step_id {step_id} was applied with another payload; {next_step}")
+    return False
 
 
-def record_step(entry: LedgerEntry, step: Step, batch_index: int) -> LedgerEntry:
+def record_step(
+    entry: LedgerEntry, step: Step, batch_index: int, round_digests: bytes = b""
+) -> LedgerEntry:
+    """Return the entry for a delta. `round_digests` are of the client's earlier steps in it."""
     return LedgerEntry(
         step_id=step.step_id,
         digest=step.digest,
@@ -63,4 +86,5 @@ def record_step(entry: LedgerEntry, step: Step, batch_index: int) -> LedgerEntry
         clipped_count=entry.clipped_count + step.clipped,
         loss=step.loss,
         seen_at=step.time,
+        recent_digests=round_digests + step.digest[:SHORT_DIGEST_SIZE],
     )

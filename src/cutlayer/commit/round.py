@@ -39,7 +39,8 @@ def merge_round(
             batch_count += 1
             sample_count += step.row_count
             entry = ledger.get(step.client) or version.ledger.get(step.client, EMPTY_ENTRY)
-            ledger[step.client] = record_step(entry, step, batch_count)
+            round_digests = ledger.get(step.client, EMPTY_ENTRY).recent_digests
+            ledger[step.client] = record_step(entry, step, batch_count, round_digests)
         for command in contribution.commands:
             if isinstance(command, CacheCommand):
                 cache_commands.append(command)

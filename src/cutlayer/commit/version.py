@@ -15,7 +15,14 @@ from blake3 import blake3
 from numpy.typing import NDArray
 
 from cutlayer.protocol.cache_records import CacheEntry
-from cutlayer.protocol.records import ClientRecord, InvitationRecord, LedgerEntry, ServerAddress
+from cutlayer.protocol.records import (
+    MAX_PENDING_STEPS,
+    SHORT_DIGEST_SIZE,
+    ClientRecord,
+    InvitationRecord,
+    LedgerEntry,
+    ServerAddress,
+)
 
 Tensors = dict[str, bytes]
 _Value = TypeVar("_Value")
@@ -139,6 +146,20 @@ def apply_changes(
     return result
 
 
+def _extend_ledger(
+    ledger: dict[str, LedgerEntry], changes: Mapping[str, LedgerEntry]
+) -> dict[str, LedgerEntry]:
+    """Apply `changes`, appending their digests to the earlier ones. A leave's entry has none."""
+    result = apply_changes(ledger, changes)
+    for client, entry in changes.items():
+        if entry.recent_digests and client in ledger:
+            digests = ledger[client].get_short_digests() + entry.recent_digests
+            result[client] = msgspec.structs.replace(
+                entry, recent_digests=digests[-MAX_PENDING_STEPS * SHORT_DIGEST_SIZE :]
+            )
+    return result
+
+
 def apply_delta(parent: Version, candidate: Candidate, rule: MergeRule) -> Version:
     """Return the version that `candidate` describes. Raises if the weights are not reproduced."""
     delta = candidate.delta
@@ -165,7 +186,7 @@ def build_version(parent: Version, candidate: Candidate, tensors: Tensors) -> Ve
         restored_number=delta.number if delta.tensors else parent.restored_number,
         batch_count=delta.batch_count,
         sample_count=delta.sample_count,
-        ledger=apply_changes(parent.ledger, delta.ledger),
+        ledger=_extend_ledger(parent.ledger, delta.ledger),
         clients=apply_changes(parent.clients, delta.clients),
         invitations=apply_changes(parent.invitations, delta.invitations),
         cache=apply_changes(parent.cache, delta.cache),

@@ -12,6 +12,7 @@ from cutlayer.protocol.task import ClinicSettings, TaskSettings
 
 API_PREFIX = "/v1"
 RECEIPT_HEADER = "Cutlayer-Receipt"
+ACKNOWLEDGED_HEADER = "Cutlayer-Acknowledged"
 RATE_HEADER = "Cutlayer-Max-Bytes-Per-Second"
 RESULT_HEADER = "Cutlayer-Result"
 STREAM_CONTENT_TYPE = "application/vnd.cutlayer.stream"

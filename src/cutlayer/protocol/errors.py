@@ -26,6 +26,13 @@ class OutcomeUnknownError(CutlayerError):
     http_status = 504
 
 
+class StepExpiredError(OutcomeUnknownError):
+    """The step ID was used so long ago that its payload is unknown. A resend cannot help."""
+
+    code = "step_expired"
+    http_status = 410
+
+
 class InvalidRequestError(CutlayerError):
     """The request is malformed or names something that does not exist. Nothing changed."""
 

@@ -11,6 +11,10 @@ ClientName = Annotated[str, msgspec.Meta(min_length=1, max_length=64)]
 ClientState = Literal["active", "suspended", "left"]
 Role = Literal["anonymous", "client", "admin"]
 
+MAX_PENDING_STEPS = 64
+"""How many of a client's latest steps the ledger can tell from another payload."""
+SHORT_DIGEST_SIZE = 8
+
 
 class Identity(msgspec.Struct, frozen=True):
     """Who sent a request, as its TLS certificate proves."""
@@ -20,7 +24,7 @@ class Identity(msgspec.Struct, frozen=True):
     key_fingerprint: str = ""
 
 
-class ClientRecord(msgspec.Struct, frozen=True, gc=False):
+class ClientRecord(msgspec.Struct, frozen=True, gc=False, forbid_unknown_fields=True):
     """A registry entry. The state "left" is the tombstone, and is final."""
 
     state: ClientState
@@ -39,10 +43,11 @@ class InvitationRecord(msgspec.Struct, frozen=True, gc=False):
     replaces_key: bool = False
 
 
-class LedgerEntry(msgspec.Struct, frozen=True, gc=False):
+class LedgerEntry(msgspec.Struct, frozen=True, gc=False, forbid_unknown_fields=True):
     """A client's last merged step, and totals over all its steps.
 
-    `batch_index` is the number of batches of all clients merged up to that step.
+    `batch_index` is the number of batches of all clients merged up to that step. `recent_digests`
+    joins the short digests of the latest steps, oldest first; in a delta, only of that round's.
     """
 
     step_id: int = 0
@@ -53,6 +58,19 @@ class LedgerEntry(msgspec.Struct, frozen=True, gc=False):
     clipped_count: int = 0
     loss: float = 0.0
     seen_at: float = 0.0
+    recent_digests: bytes = b""
+
+    def get_short_digests(self) -> bytes:
+        """An entry of stored format 1 has the last step's digest only."""
+        return self.recent_digests or self.digest[:SHORT_DIGEST_SIZE]
+
+
+def find_short_digest(short_digests: bytes, last_step_id: int, step_id: int) -> bytes | None:
+    """Return the digest of `step_id` among those that end at `last_step_id`, if it is one."""
+    start = len(short_digests) - (last_step_id - step_id + 1) * SHORT_DIGEST_SIZE
+    if start < 0 or step_id > last_step_id:
+        return None
+    return short_digests[start : start + SHORT_DIGEST_SIZE]
 
 
 class ServerAddress(msgspec.Struct, frozen=True):

@@ -99,6 +99,7 @@ class HttpApi:
                         digest=batch.digest,
                         receipt=_get_receipt(request),
                         byte_count=upload.byte_count,
+                        was_acknowledged=request.headers.get(api.ACKNOWLEDGED_HEADER) == "true",
                     )
                 )
                 result = await self._answer_batch(pending, identity.name, step_id, batch, reply)

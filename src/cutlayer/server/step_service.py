@@ -78,7 +78,12 @@ class StepService:
                 min_version = read_receipt(self._receipt_key, message.receipt)
                 machine.add_request(
                     Request(
-                        request_id, message.identity, message.step_id, message.digest, min_version
+                        request_id,
+                        message.identity,
+                        message.step_id,
+                        message.digest,
+                        min_version,
+                        message.was_acknowledged,
                     )
                 )
 

@@ -39,6 +39,7 @@ class AdmissionRequest(_Message, frozen=True):
     digest: bytes
     receipt: str
     byte_count: int
+    was_acknowledged: bool = False
 
 
 class Computed(_Message, frozen=True):
