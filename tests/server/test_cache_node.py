@@ -188,7 +188,7 @@ async def test_consecutive_blocks_need_no_read_of_the_commit_log(create_cluster)
 
 
 async def test_stale_server_sends_no_key_of_a_client_that_has_left(create_cluster, monkeypatch):
-    monkeypatch.setattr(cache_replication, "READ_TIMEOUT_SECONDS", 0)
+    monkeypatch.setattr(cache_replication, "MAX_PROOF_AGE_SECONDS", 0)
     cluster = await create_cluster()
     node = cluster.nodes[0]
     node.is_connected = False

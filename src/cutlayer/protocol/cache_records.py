@@ -1,14 +1,17 @@
 """What a version holds about the replay cache, and the command that changes it."""
 
 import msgspec
+from msgspec.structs import replace
 
 from cutlayer.protocol.records import ClientName
 
 
-class BlockRef(msgspec.Struct, frozen=True, array_like=True):
+class BlockRef(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fields=True):
     """The first `row_count` rows of a block that a majority of the servers has fsynced.
 
     `step_id` is the owner's step that supplied the newest row. It orders the owner's blocks.
+    `teacher_version` computed the stored outputs; it is 0 in a block of release 0.3.0. A block
+    with a `replaced_block_id` is listed in the position of that block, and without this field.
     """
 
     block_id: str
@@ -16,20 +19,29 @@ class BlockRef(msgspec.Struct, frozen=True, array_like=True):
     step_id: int
     row_count: int
     byte_count: int
+    teacher_version: int = 0
+    replaced_block_id: str = ""
 
     @property
     def row_size(self) -> int:
         return self.byte_count // self.row_count
 
+    def truncate_rows(self, row_count: int) -> "BlockRef":
+        """Return the reference to the first `row_count` rows at most."""
+        row_count = min(row_count, self.row_count)
+        return replace(self, row_count=row_count, byte_count=row_count * self.row_size)
 
-class Erasure(msgspec.Struct, frozen=True):
+
+class Erasure(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """A server's statement that it has destroyed a client's key shares and blocks."""
 
     server_index: int
     erased_at: float
 
 
-class CacheEntry(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
+class CacheEntry(
+    msgspec.Struct, frozen=True, omit_defaults=True, gc=False, forbid_unknown_fields=True
+):
     """One client's listed blocks, oldest first, with their totals.
 
     No block up to `evicted_step_id` is listed again. After a leave only `erasures` remains.
@@ -42,7 +54,7 @@ class CacheEntry(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     erasures: tuple[Erasure, ...] = ()
 
 
-class CacheCommand(msgspec.Struct, frozen=True, tag=True):
+class CacheCommand(msgspec.Struct, frozen=True, tag=True, forbid_unknown_fields=True):
     """A request to list a block, to unlist blocks that no server has, or to record an erasure."""
 
     client: str

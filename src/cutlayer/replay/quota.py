@@ -33,28 +33,31 @@ def get_quota(settings: ReplaySettings, clients: Mapping[str, ClientRecord]) -> 
 
 
 class QuotaPolicy:
-    """Scans all entries only for a new registry, since nothing else changes the quota."""
+    """Scans all entries only for a new registry or new settings: nothing else changes the quota."""
 
     def __init__(self, settings: ReplaySettings) -> None:
         self._settings = settings
         # One value, since a deposed round's merge can overlap the next in another thread.
-        self._enforced: tuple[Mapping[str, ClientRecord] | None, Quota] = (None, Quota(0, 0))
+        self._enforced: tuple[Mapping[str, ClientRecord] | None, ReplaySettings, Quota]
+        self._enforced = (None, settings, Quota(0, 0))
 
     def update_cache(
         self,
         cache: Mapping[str, CacheEntry],
         clients: Mapping[str, ClientRecord],
         commands: Sequence[CacheCommand],
+        settings: ReplaySettings | None = None,
     ) -> dict[str, CacheEntry | None]:
         """Apply `commands` and the current quota. Return the changed entries; None deletes one.
 
         `clients` is the registry of the new version, and is never modified. Applying a command
-        twice changes nothing.
+        twice changes nothing. `settings` defaults to the constructor's.
         """
         entries = {}
-        enforced_clients, quota = self._enforced
-        if clients is not enforced_clients:
-            quota = get_quota(self._settings, clients)
+        settings = settings or self._settings
+        enforced_clients, enforced_settings, quota = self._enforced
+        if clients is not enforced_clients or settings != enforced_settings:
+            quota = get_quota(settings, clients)
             entries = {
                 name: entry
                 for name, entry in cache.items()
@@ -63,7 +66,7 @@ class QuotaPolicy:
                 or (entry.blocks and clients[name].state == "left")
             }
             # This round may never commit, so only a scan that finds nothing is final.
-            self._enforced = (None if entries else clients, quota)
+            self._enforced = (None if entries else clients, settings, quota)
         for command in commands:
             if record := clients.get(command.client):
                 entry = entries.get(command.client) or cache.get(command.client, EMPTY_CACHE_ENTRY)
@@ -85,7 +88,11 @@ def _apply_command(entry: CacheEntry, record: ClientRecord, command: CacheComman
             return replace(entry, erasures=(*entry.erasures, command.erasure))
         return entry
     blocks = {block.block_id: block for block in entry.blocks}
-    if command.block and command.block.step_id > entry.evicted_step_id:
+    if command.block and command.block.replaced_block_id:
+        if replaced := blocks.get(command.block.replaced_block_id):
+            block = command.block.truncate_rows(replaced.row_count)
+            blocks[replaced.block_id] = replace(block, replaced_block_id="")
+    elif command.block and command.block.step_id > entry.evicted_step_id:
         blocks.setdefault(command.block.block_id, command.block)
     for block_id in command.lost_block_ids:
         blocks.pop(block_id, None)
@@ -103,7 +110,7 @@ def _evict_rows(entry: CacheEntry, quota: Quota) -> CacheEntry:
         if kept_rows == 0:
             evicted_step_id = max(evicted_step_id, block.step_id)
             continue
-        kept.append(replace(block, row_count=kept_rows, byte_count=kept_rows * block.row_size))
+        kept.append(block.truncate_rows(kept_rows))
         row_count += kept_rows
         byte_count += kept[-1].byte_count
     return CacheEntry(tuple(reversed(kept)), row_count, byte_count, evicted_step_id)

@@ -45,7 +45,7 @@ class NodeCache:
         bytes_per_second = self._settings.max_replication_mib_per_second * 2**20
         self._local = LocalCache(cache_directory, host.index, version)
         self._peers = CachePeers(host, self._local)
-        self._replicator = Replicator(self._peers, self._local, bytes_per_second)
+        self._replicator = Replicator(host, self._peers, self._local)
         self._repairer = Repairer(self._peers, self._local, bytes_per_second)
         self._eraser = Eraser(self._peers, self._local)
         self._quota = get_quota(self._settings, version.clients)
@@ -98,6 +98,10 @@ class NodeCache:
             local.changed_clients.add(client)
             if entry := previous.cache.get(client):
                 local.free_evicted_rows(client, entry.blocks)
+        if self._settings != self._host.settings:
+            self._settings = self._host.settings
+            self._quota = get_quota(self._settings, version.clients)
+            self._send_instruction(self._build_update(()))
         if clients := changed.clients:
             self._quota = get_quota(self._settings, version.clients)
             self._observe_registry(clients)

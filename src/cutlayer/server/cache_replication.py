@@ -5,6 +5,8 @@ import contextlib
 import logging
 import time
 
+from msgspec.structs import replace
+
 from cutlayer.protocol.cache_records import CacheCommand
 from cutlayer.protocol.errors import CutlayerError
 from cutlayer.replay.admission import NewBlock
@@ -12,11 +14,13 @@ from cutlayer.replay.block_queue import MAX_MEMORY_BYTE_COUNT, QueuedBlock
 from cutlayer.replay.block_store import encrypt_block, is_block_intact
 from cutlayer.replay.key_shares import SharedKey, create_key, get_threshold
 from cutlayer.replay.quota import EMPTY_CACHE_ENTRY
+from cutlayer.server.cache_host import CacheHost
 from cutlayer.server.cache_local import LocalCache
 from cutlayer.server.cache_messages import StoreBlock
 from cutlayer.server.cache_peers import CachePeers
-from cutlayer.server.commit_driver import READ_TIMEOUT_SECONDS
 
+MAX_PROOF_AGE_SECONDS = 2.0
+"""A key is sent only if this server knew every tombstone at most this long ago."""
 _RETRY_SECONDS = 0.5
 _MAX_SENDING_COUNT = 16
 
@@ -24,13 +28,13 @@ logger = logging.getLogger(__name__)
 
 
 class Replicator:
-    """Every server receives every block, so each may admit 1/N of `bytes_per_second`."""
+    """Every server receives every block, so each may admit 1/N of the replication rate."""
 
-    def __init__(self, peers: CachePeers, local: LocalCache, bytes_per_second: float) -> None:
+    def __init__(self, host: CacheHost, peers: CachePeers, local: LocalCache) -> None:
         self._queue = local.queue
         self._peers = peers
         self._local = local
-        self._bytes_per_second = bytes_per_second
+        self._host = host
         self._has_work = asyncio.Event()
         self._sending_slots = asyncio.Semaphore(_MAX_SENDING_COUNT)
 
@@ -44,6 +48,9 @@ class Replicator:
             return
         key = self._select_key(client)
         block, content = encrypt_block(key, new.step_id, plaintext, new.row_count)
+        block = replace(
+            block, teacher_version=new.teacher_version, replaced_block_id=new.replaced_block_id
+        )
         held_row_count = self._queue.count_rows(client)
         held_row_count += sum(listed.row_count for listed in local.get_blocks(client))
         self._queue.add_block(QueuedBlock(client, block, key, content, held_row_count))
@@ -69,7 +76,7 @@ class Replicator:
         while True:
             if queued := self._queue.find_next_block():
                 entry = self._local.version.cache.get(queued.client, EMPTY_CACHE_ENTRY)
-                if queued.block.step_id > entry.evicted_step_id:
+                if queued.block.step_id > entry.evicted_step_id or queued.block.replaced_block_id:
                     return queued
                 self._remove_block(queued)
             else:
@@ -77,7 +84,7 @@ class Replicator:
                 await self._has_work.wait()
 
     def _get_copy_seconds(self, queued: QueuedBlock) -> float:
-        return queued.block.byte_count / self._bytes_per_second
+        return queued.block.byte_count / 2**20 / self._host.settings.max_replication_mib_per_second
 
     def _remove_block(self, queued: QueuedBlock) -> None:
         self._queue.remove_block(queued)
@@ -133,12 +140,9 @@ class Replicator:
         return False
 
     async def _store_copy(self, index: int, request: StoreBlock, delay_seconds: float) -> bool:
-        """A key leaves this server only on a proof that is as recent as the result of a read.
-
-        Under load, the commit that listed the previous block is such a proof.
-        """
+        """Under load, the commit that listed the previous block is a recent enough proof."""
         await asyncio.sleep(delay_seconds)
-        if time.monotonic() > self._local.proven_at + READ_TIMEOUT_SECONDS:
+        if time.monotonic() > self._local.proven_at + MAX_PROOF_AGE_SECONDS:
             try:
                 await self._peers.confirm_version()
             except CutlayerError:
