@@ -8,12 +8,14 @@ Elementwise work goes span by span, so that its temporaries stay in the CPU's ca
 written into a BytesIO, whose `getvalue` returns them as bytes without a copy.
 """
 
+import copy
 import math
 from abc import ABC, abstractmethod
 from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from io import BytesIO
+from typing import Self
 
 import numpy as np
 
@@ -44,6 +46,12 @@ class MergeRule(ABC):
         self._settings = settings
         self._layout = layout
         self._format = VectorFormat(quantized_count, layout.parameter_count)
+
+    def with_settings(self, settings: MergeSettings) -> Self:
+        """Return this rule with other tunable settings, which `apply_update` must not read."""
+        rule = copy.copy(self)
+        rule._settings = settings
+        return rule
 
     def create_state(self, weights: FlatArray) -> Tensors:
         return {"weights": weights.tobytes()}

@@ -49,6 +49,10 @@ class Replica:
         self._parameters = self._local.flat[: self.layout.parameter_count]
         self._local_learning_rate = task.merge.local_learning_rate
 
+    def set_task(self, task: Task) -> None:
+        """Use other tunable settings. The local learning rate follows at the next `rebase`."""
+        self._task = task
+
     def rebase(
         self,
         training_weights: FlatArray,
