@@ -1,11 +1,13 @@
 """What the memory of a server's processes holds after a leave (P7)."""
 
 import contextlib
+import os
 import time
 from collections import Counter
 from pathlib import Path
 
 import numpy as np
+import pytest
 import torch
 
 from cutlayer import Client
@@ -14,6 +16,9 @@ from cutlayer.bench.processes import has_exited
 from cutlayer.protocol.tensors import encode_batch
 from tests.server.raw_http import open_connection, read_reply, start_upload
 
+pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="only root reads non-dumpable processes")
+
+UNPRIVILEGED_GROUP = ["setpriv", "--regid=65534", "--clear-groups", "--pdeathsig=keep"]
 # With 0 and 255 in each channel, int8 quantization stores these very bytes.
 MARKER = np.array([0, 255, *np.random.default_rng(0).integers(256, size=14)], np.uint8)
 NEEDLES = {"int8": MARKER.tobytes(), "float32": MARKER.astype(np.float32).tobytes()}
@@ -42,12 +47,18 @@ def count_markers(cluster):
     return counts
 
 
+def list_dumpable_processes(cluster):
+    """A process's files in /proc belong to its own group if it is dumpable, and else to root's."""
+    return [p for p in cluster.list_processes(0) if os.stat(f"/proc/{p.pid}/mem").st_gid != 0]
+
+
 def get_cached_samples(cluster):
     return {client.name: client.cached_samples for client in cluster.admin.get_status().clients}
 
 
 def test_no_activation_stays_in_memory_after_a_leave(tmp_path, make_batch):
-    with LocalCluster(tmp_path) as cluster, contextlib.ExitStack() as stack:
+    cluster = LocalCluster(tmp_path, command_prefixes={0: UNPRIVILEGED_GROUP})
+    with cluster, contextlib.ExitStack() as stack:
         directories = cluster.join_clients(["leaves", "stays", "slow"])
         leaving, staying = (stack.enter_context(Client(path)) for path in directories[:2])
         for _ in range(4):
@@ -57,6 +68,7 @@ def test_no_activation_stays_in_memory_after_a_leave(tmp_path, make_batch):
             staying.train_step(*make_batch(32))
         leaving.train_step(*create_marked_batch())
         assert set(count_markers(cluster)) == {(1, "int8"), (1, "float32")}
+        assert not list_dumpable_processes(cluster)
 
         body = encode_batch(*make_batch(5), "float32")
         slow = stack.enter_context(open_connection(cluster, directories[2]))
@@ -82,3 +94,4 @@ def test_no_activation_stays_in_memory_after_a_leave(tmp_path, make_batch):
         assert not count_markers(cluster)
         wait_until(lambda: get_cached_samples(cluster)["slow"] == 5)
         assert len(cluster.list_processes(0)) == 2
+        assert not list_dumpable_processes(cluster)

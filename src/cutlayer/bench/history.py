@@ -131,16 +131,19 @@ class GeneratorUsage(Record, frozen=True):
 
 
 class ServerUsage(Record, frozen=True):
-    """Totals over a local server's processes. CPU time and writes count from its start."""
+    """Totals over a local server's processes. CPU time and writes count from its start.
+
+    `written_bytes` and `descriptor_count` are None without root: the processes are not dumpable.
+    """
 
     index: int
     time: float
     uptime_seconds: float
     cpu_seconds: float
-    written_bytes: int
+    written_bytes: int | None
     memory_bytes: int
     disk_bytes: int
-    descriptor_count: int
+    descriptor_count: int | None
 
 
 class NetworkUsage(Record, frozen=True):

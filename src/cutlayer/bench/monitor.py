@@ -73,16 +73,20 @@ def measure_server_usage(
     """Return one sample; none if there are no `processes`, or if one exits meanwhile."""
     now = time.time()
     with contextlib.suppress(psutil.Error, OSError):
+        written_bytes = descriptor_count = None
+        with contextlib.suppress(psutil.AccessDenied):
+            written_bytes = sum(p.io_counters().write_bytes for p in processes)
+            descriptor_count = sum(p.num_fds() for p in processes)
         if processes:
             usage = ServerUsage(
                 index=index,
                 time=now,
                 uptime_seconds=now - processes[0].create_time(),
                 cpu_seconds=sum(sum(p.cpu_times()[:2]) for p in processes),
-                written_bytes=sum(p.io_counters().write_bytes for p in processes),
+                written_bytes=written_bytes,
                 memory_bytes=sum(p.memory_info().rss for p in processes),
                 disk_bytes=_measure_disk_bytes(data_directory),
-                descriptor_count=sum(p.num_fds() for p in processes),
+                descriptor_count=descriptor_count,
             )
             return [usage]
     return []

@@ -157,13 +157,14 @@ def _measure_cost(history: History, phase: Phase, rate: float) -> Figures:
     for old, new in itertools.pairwise(sorted(servers, key=lambda u: (u.index, u.time))):
         if old.index == new.index:
             cpu_seconds += max(0, new.cpu_seconds - old.cpu_seconds)
-            written_bytes += max(0, new.written_bytes - old.written_bytes)
+            written_bytes += max(0, (new.written_bytes or 0) - (old.written_bytes or 0))
+    has_written_bytes = all(usage.written_bytes is not None for usage in servers)
     sample_count = rate * duration
     return {
         "server_cores": cpu_seconds / duration,
         "server_cpu_ms_per_sample": 1000 * cpu_seconds / sample_count,
         "network_bytes_per_sample": (network[-1].sent_bytes - network[0].sent_bytes) / sample_count,
-        "disk_bytes_per_sample": written_bytes / sample_count,
+        "disk_bytes_per_sample": written_bytes / sample_count if has_written_bytes else None,
     }
 
 

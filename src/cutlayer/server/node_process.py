@@ -23,7 +23,7 @@ from cutlayer.server.enrollment import Enrollment
 from cutlayer.server.inspection import Inspection
 from cutlayer.server.logs import configure_logging
 from cutlayer.server.node import Node
-from cutlayer.server.processes import watch_stop_signals
+from cutlayer.server.processes import disable_core_dumps, watch_stop_signals
 from cutlayer.server.worker_process import WorkerProcess, fork_workers
 
 logger = logging.getLogger(__name__)
@@ -38,7 +38,8 @@ def run_node(
 ) -> None:
     """Serve until SIGINT or SIGTERM. Raises CutlayerError or OSError if the node cannot go on."""
     config = directory.config
-    # Workers inherit both limits. A core dump would put keys and activations on the disk.
+    disable_core_dumps()
+    # The children inherit both limits.
     resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
     _, descriptor_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (descriptor_limit, descriptor_limit))

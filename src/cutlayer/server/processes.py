@@ -1,4 +1,4 @@
-"""Stop signals, and child processes that never outlive their parent."""
+"""Stop signals, core dumps, and child processes that never outlive their parent."""
 
 import asyncio
 import contextlib
@@ -13,6 +13,7 @@ from collections.abc import Callable, Mapping, Sequence
 from pathlib import Path
 
 _PR_SET_PDEATHSIG = 1
+_PR_SET_DUMPABLE = 4
 _LIBC = ctypes.CDLL(None)
 
 
@@ -22,6 +23,22 @@ def watch_stop_signals() -> asyncio.Event:
     for number in (signal.SIGINT, signal.SIGTERM):
         asyncio.get_running_loop().add_signal_handler(number, stop_requested.set)
     return stop_requested
+
+
+def disable_core_dumps() -> None:
+    """Keep this process's memory out of core dumps, and from other processes of its user.
+
+    RLIMIT_CORE has no effect under a piped `core_pattern`. `exec` resets this flag.
+    """
+    _LIBC.prctl(_PR_SET_DUMPABLE, ctypes.c_ulong(0))
+
+
+def prepare_child() -> None:
+    """Call this first in a child process of the node."""
+    disable_core_dumps()
+    # Ctrl-C reaches the whole process group. The node drains first, and then ends its children.
+    signal.signal(signal.SIGINT, signal.SIG_IGN)
+    signal.signal(signal.SIGTERM, signal.SIG_IGN)
 
 
 async def start_child(

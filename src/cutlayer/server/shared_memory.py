@@ -1,6 +1,7 @@
 """Arrays that a node shares with its workers. They vanish with the last process that maps them."""
 
 import contextlib
+import ctypes
 import mmap
 import os
 from collections.abc import Callable, Iterator
@@ -13,11 +14,24 @@ from cutlayer.tail.model import FlatArray
 
 RING_LENGTH = 8
 SLOT_BYTES_PER_WORKER = 1 << 30
+_MFD_CLOEXEC = 1
+_LIBC = ctypes.CDLL(None, use_errno=True)
+
+
+def create_memory_file() -> int:
+    """Return the descriptor of an empty file in memory.
+
+    A Python that was built against an old C library, such as conda-forge's, lacks os.memfd_create.
+    """
+    descriptor: int = _LIBC.memfd_create(b"cutlayer", _MFD_CLOEXEC)
+    if descriptor < 0:
+        raise OSError(ctypes.get_errno(), os.strerror(ctypes.get_errno()), "memfd_create")
+    return descriptor
 
 
 def create_arrays(array_count: int, size: int) -> int:
     """Return the descriptor of `array_count` float32 arrays. Unused pages take no memory."""
-    descriptor = os.memfd_create("cutlayer")
+    descriptor = create_memory_file()
     os.ftruncate(descriptor, array_count * size * 4)
     return descriptor
 

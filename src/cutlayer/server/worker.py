@@ -4,7 +4,9 @@ import asyncio
 import contextlib
 import gc
 import logging
+import math
 import os
+import resource
 import socket
 import time
 from pathlib import Path
@@ -33,6 +35,7 @@ ALIVE_SECONDS = 0.2
 MIN_DRAIN_SECONDS = 2.0
 MAX_COMPUTE_SECONDS = 300.0
 CPU_WARM_UP_ROW_COUNT = 32
+DESCRIPTOR_ERROR_INTERVAL_SECONDS = 10.0
 
 logger = logging.getLogger("cutlayer.server.worker")
 
@@ -60,6 +63,7 @@ class Worker:
         self._api = HttpApi(directory, self._link, self._queue, self._cache)
         self._http_server = HttpServer(directory.create_client_port_context(), self._api.handle)
         self._connections = socket.socket(fileno=options.connections_descriptor)
+        self._descriptor_error_logged_at = -math.inf
         self._tasks = asyncio.TaskGroup()
 
     async def run(self) -> None:
@@ -97,9 +101,21 @@ class Worker:
             await asyncio.sleep(ALIVE_SECONDS)
 
     def _take_connection(self) -> None:
-        for descriptor in socket.recv_fds(self._connections, 1, 1)[1]:
+        _, descriptors, flags, _ = socket.recv_fds(self._connections, 1, 1)
+        if flags & socket.MSG_CTRUNC:
+            self._log_descriptor_error()
+        for descriptor in descriptors:
             connection = socket.socket(fileno=descriptor)
             self._tasks.create_task(self._http_server.add_connection(connection))
+
+    def _log_descriptor_error(self) -> None:
+        if time.monotonic() > self._descriptor_error_logged_at + DESCRIPTOR_ERROR_INTERVAL_SECONDS:
+            self._descriptor_error_logged_at = time.monotonic()
+            logger.error(
+                "dropping new connections: this worker is at its limit of %d file descriptors; "
+                "raise the hard RLIMIT_NOFILE (LimitNOFILE= in a systemd unit)",
+                resource.getrlimit(resource.RLIMIT_NOFILE)[0],
+            )
 
 
 def _warm_up(replica: Replica, task: TaskSettings, device: str) -> None:

@@ -177,7 +177,7 @@ class WorkerPool:
         channel, worker_channel = socket.socketpair()
         slot_count = shared_memory.get_slot_count(self._slot_size)
         slots_descriptor = shared_memory.create_arrays(slot_count, self._slot_size)
-        rows_descriptor = os.memfd_create("cutlayer")
+        rows_descriptor = shared_memory.create_memory_file()
         with worker_channel:
             process.send_options(
                 (*self._paths, self._device, serial << REQUEST_ID_BITS),

@@ -7,7 +7,6 @@ pages. A running node has threads and secrets, so a replacement is executed anew
 import asyncio
 import contextlib
 import functools
-import signal
 import socket
 import sys
 from dataclasses import dataclass
@@ -16,7 +15,7 @@ import msgspec
 import numpy as np
 import torch
 
-from cutlayer.server.processes import ForkedChild, start_child
+from cutlayer.server.processes import ForkedChild, prepare_child, start_child
 from cutlayer.server.worker import run_worker
 from cutlayer.server.worker_messages import WorkerOptions
 
@@ -68,9 +67,7 @@ def _run_forked_worker(connections: socket.socket, node_ends: list[socket.socket
 
 
 def _receive_options_and_run(connections: socket.socket) -> None:
-    # Ctrl-C reaches the whole process group. The node drains first, and then ends its workers.
-    signal.signal(signal.SIGINT, signal.SIG_IGN)
-    signal.signal(signal.SIGTERM, signal.SIG_IGN)
+    prepare_child()
     message, descriptors, _, _ = socket.recv_fds(connections, _MAX_MESSAGE_SIZE, 4)
     if message:
         settings = msgspec.json.decode(message, type=_Settings)
