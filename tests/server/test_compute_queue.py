@@ -1,3 +1,5 @@
+import asyncio
+import threading
 from functools import partial
 from pathlib import Path
 from unittest.mock import Mock
@@ -8,6 +10,7 @@ import torch
 
 from cutlayer.protocol.errors import InvalidBatchError, UnavailableError
 from cutlayer.protocol.task import load_task
+from cutlayer.server import compute_queue
 from cutlayer.server.compute_queue import ComputeQueue
 from cutlayer.server.stage_times import StageTimes
 from cutlayer.tail.bound_module import BoundModule
@@ -36,3 +39,54 @@ async def test_a_failed_rebase_is_repeated(make_batch):
         await queue.train(*arguments)
     await queue.train(*arguments)
     assert [call[0] for call in replica.method_calls] == ["rebase", "rebase", "train"]
+
+
+def start_step(queue, draw_replay_batch=lambda row_count: None):
+    batch = Mock(activations=torch.zeros(1, 1))
+    return asyncio.create_task(queue.train(Mock(), "clinic", 1, batch, (), draw_replay_batch))
+
+
+@pytest.fixture
+async def queue():
+    """A queue that expects short computations."""
+    queue = ComputeQueue(Mock(), Mock(stage_times=StageTimes()), Mock(), np.empty((8, 1)))
+    await start_step(queue)
+    return queue
+
+
+async def test_event_loop_runs_during_a_slow_computation_or_cache_read(queue):
+    def wait_for_event_loop(argument):
+        event = threading.Event()
+        loop.call_soon_threadsafe(event.set)
+        assert event.wait(10), "the event loop is blocked"
+
+    loop = asyncio.get_running_loop()
+    await queue.run_committed(1, wait_for_event_loop)
+    await start_step(queue, wait_for_event_loop)
+
+
+async def test_overdue_computation_completes_and_other_requests_fail_over(queue, monkeypatch):
+    monkeypatch.setattr(compute_queue, "MIN_OVERDUE_SECONDS", 0.01)
+    may_finish = threading.Event()
+    slow_step = start_step(queue, lambda row_count: may_finish.wait(10))
+    cache_block = asyncio.create_task(queue.run_committed(1, lambda replica: "sealed"))
+    for _ in ("queued before the timeout", "sent after it"):
+        with pytest.raises(UnavailableError, match="slow batch"):
+            await start_step(queue)
+    assert queue.is_overdue and queue.busy_since
+    may_finish.set()
+    await asyncio.gather(slow_step, cache_block)
+    assert cache_block.result()[0] == "sealed" and not queue.is_overdue
+    await start_step(queue)
+
+
+@pytest.mark.parametrize("iteration_count", range(compute_queue.IO_ITERATIONS_PER_TURN + 3))
+async def test_cancelled_waiter_does_not_block_the_queue(queue, iteration_count):
+    """One of the cancellations falls between the grant of the turn and its use."""
+    await queue.run_committed(1, id)
+    waiter = asyncio.create_task(queue.run_committed(1, id))
+    for _ in range(iteration_count):
+        await asyncio.sleep(0)
+    waiter.cancel()
+    result, _ = await asyncio.wait_for(queue.run_committed(1, lambda replica: "computed"), 10)
+    assert result == "computed"

@@ -9,7 +9,7 @@ import time
 from collections.abc import AsyncIterator, Callable
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
-from typing import TypeVar
+from typing import NamedTuple, TypeVar
 
 import torch
 
@@ -24,19 +24,33 @@ from cutlayer.tail.model import FlatArray
 from cutlayer.tail.replay_loss import ReplayBatch
 from cutlayer.tail.replica import Replica, StepOutput
 
-MAX_INLINE_SECONDS = 0.1
+MAX_BLOCKING_SECONDS = 0.1
+MIN_OVERDUE_SECONDS = 1.0
+FIRST_OVERDUE_SECONDS = 10.0
+OVERDUE_FACTOR = 4
 IO_ITERATIONS_PER_TURN = 6
 
 ResultT = TypeVar("ResultT")
 
 logger = logging.getLogger(__name__)
 
+_OVERDUE_MESSAGE = "not applied: this worker is computing an unexpectedly slow batch"
+
+
+class _Waiter(NamedTuple):
+    due_at: float
+    arrival_index: int
+    turn: asyncio.Future[bool]
+    is_retryable: bool
+
 
 class ComputeQueue:
     """Turns go by arrival time plus expected cost, so small batches pass large ones briefly.
 
-    Short computations run on the event loop, which is fastest. Long ones run in a thread, so
-    that the worker keeps sending progress frames.
+    Every computation runs in one thread. The event loop blocks for up to MAX_BLOCKING_SECONDS on
+    a short one, so that they do not compete for the GIL, and then resumes its progress frames.
+    A computation `is_overdue` after OVERDUE_FACTOR times its expected duration. It continues, and
+    other requests are refused, so that they fail over (journal/slow-batches.md).
 
     After a device-side assertion every CUDA call of a process fails. The batch that met the error
     is rejected, later ones are sent elsewhere, and `device_error` tells the worker to exit.
@@ -46,6 +60,7 @@ class ComputeQueue:
         self, replica: Replica, link: NodeLink, weights: WeightsRing, slots: FlatArray
     ) -> None:
         self.busy_since: float | None = None
+        self.is_overdue = False
         self.device_error: Exception | None = None
         self._replica = replica
         self._link = link
@@ -56,11 +71,11 @@ class ComputeQueue:
         self._unmerged_slots: dict[int, int] = {}
         self._base: NewVersion | None = None
         self._committed: WeightsRef | None = None
-        self._waiting: list[tuple[float, int, asyncio.Future[None]]] = []
+        self._waiting: list[_Waiter] = []
         self._arrivals = itertools.count()
         self._is_taken = False
         self._seconds_per_row: float | None = None
-        self._thread = ThreadPoolExecutor(1, "compute")
+        self._thread = ThreadPoolExecutor(1, "compute", initializer=torch.init_num_threads)
         link.on_step_end = self._release_slot
 
     async def train(
@@ -74,7 +89,11 @@ class ComputeQueue:
     ) -> tuple[StepOutput, Step]:
         """Take the local step, and hand its gradient to the node."""
         row_count = len(batch.activations)
-        async with self._take_turn(row_count):
+
+        def train(slot: FlatArray) -> StepOutput:
+            return self._replica.train(batch, label_counts, slot, draw_replay_batch(row_count))
+
+        async with self._take_turn(row_count, is_retryable=True):
             while not self._free_slots:
                 self._slot_freed.clear()
                 await self._slot_freed.wait()
@@ -82,10 +101,9 @@ class ComputeQueue:
             request.raise_if_failed()
             slot_index = self._free_slots.pop()
             try:
-                slot, replay = self._slots[slot_index], draw_replay_batch(row_count)
-                train = partial(self._replica.train, batch, label_counts, slot, replay)
+                compute = partial(train, self._slots[slot_index])
                 with self._link.stage_times.measure("compute"):
-                    output = await self._run(row_count, train, is_training=True)
+                    output = await self._run(row_count, compute, is_training=True)
                 request.raise_if_failed()
             except BaseException:
                 self._free_slots.append(slot_index)
@@ -106,13 +124,17 @@ class ComputeQueue:
             return output, step
 
     async def run_committed(
-        self, row_count: int, compute: Callable[[Replica], ResultT]
+        self, row_count: int, compute: Callable[[Replica], ResultT], *, is_retryable: bool = False
     ) -> tuple[ResultT, NewVersion]:
-        """Call `compute` with the latest committed weights loaded, and return their version."""
-        async with self._take_turn(row_count):
+        """Call `compute` with the latest committed weights loaded, and return their version.
+
+        With `is_retryable`, raises UnavailableError instead of waiting for an overdue computation.
+        """
+        async with self._take_turn(row_count, is_retryable):
             while (version := self._link.version).weights != self._committed:
                 self._committed = None
-                if self._weights.read(version.weights, self._replica.load_committed):
+                read = partial(self._weights.read, version.weights, self._replica.load_committed)
+                if await self._run(row_count, read):
                     self._committed = version.weights
                 else:
                     await self._link.wait_for_version_after(version)
@@ -150,10 +172,7 @@ class ComputeQueue:
         started_at = self.busy_since = time.monotonic()
         estimate = self._seconds_per_row
         try:
-            if estimate is not None and estimate * row_count < MAX_INLINE_SECONDS:
-                result = compute()
-            else:
-                result = await asyncio.get_running_loop().run_in_executor(self._thread, compute)
+            result = await self._run_in_thread(compute, estimate and estimate * row_count)
         except torch.OutOfMemoryError as error:
             logger.error("%d rows did not fit the device; lower --workers: %s", row_count, error)
             raise UnavailableError("not applied: this worker's device is out of memory") from None
@@ -164,28 +183,68 @@ class ComputeQueue:
             self.busy_since = None
         if is_training:
             observed = (time.monotonic() - started_at) / row_count
-            self._seconds_per_row = observed if estimate is None else (3 * estimate + observed) / 4
+            if estimate is not None:
+                # One outlier must not raise the limit by which the next one is overdue.
+                observed = (3 * estimate + min(observed, OVERDUE_FACTOR * estimate)) / 4
+            self._seconds_per_row = observed
         return result
 
+    async def _run_in_thread(
+        self, compute: Callable[[], ResultT], expected_seconds: float | None
+    ) -> ResultT:
+        future = self._thread.submit(compute)
+        overdue_seconds = FIRST_OVERDUE_SECONDS
+        if expected_seconds is not None:
+            overdue_seconds = max(MIN_OVERDUE_SECONDS, OVERDUE_FACTOR * expected_seconds)
+            if expected_seconds < MAX_BLOCKING_SECONDS:
+                with contextlib.suppress(TimeoutError):
+                    return future.result(MAX_BLOCKING_SECONDS)
+        timer = asyncio.get_running_loop().call_later(overdue_seconds, self._refuse_waiters)
+        try:
+            return await asyncio.wrap_future(future)
+        finally:
+            timer.cancel()
+            self.is_overdue = False
+
+    def _refuse_waiters(self) -> None:
+        logger.warning("a computation is overdue; refusing other batches until it ends")
+        self.is_overdue = True
+        for waiter in self._waiting:
+            if waiter.is_retryable and not waiter.turn.done():
+                waiter.turn.set_result(False)
+
     @contextlib.asynccontextmanager
-    async def _take_turn(self, row_count: int) -> AsyncIterator[None]:
+    async def _take_turn(self, row_count: int, is_retryable: bool) -> AsyncIterator[None]:
+        if self.is_overdue and is_retryable:
+            raise UnavailableError(_OVERDUE_MESSAGE)
         with self._link.stage_times.measure("queue"):
-            if self._is_taken:
-                turn = asyncio.get_running_loop().create_future()
-                due_at = time.monotonic() + row_count * (self._seconds_per_row or 0.0)
-                heapq.heappush(self._waiting, (due_at, next(self._arrivals), turn))
-                await turn
+            if self._is_taken and not await self._wait_for_turn(row_count, is_retryable):
+                raise UnavailableError(_OVERDUE_MESSAGE)
         self._is_taken = True
         try:
             yield
         finally:
             self._pass_turn(IO_ITERATIONS_PER_TURN)
 
+    async def _wait_for_turn(self, row_count: int, is_retryable: bool) -> bool:
+        """Return False if the turn is refused."""
+        turn: asyncio.Future[bool] = asyncio.get_running_loop().create_future()
+        due_at = time.monotonic() + row_count * (self._seconds_per_row or 0.0)
+        heapq.heappush(self._waiting, _Waiter(due_at, next(self._arrivals), turn, is_retryable))
+        try:
+            return await turn
+        except asyncio.CancelledError:
+            if not turn.cancelled() and turn.result():
+                self._pass_turn(0)
+            raise
+
     def _pass_turn(self, iteration_count: int) -> None:
         """Let the event loop run first: replies and uploads each need several iterations."""
         if iteration_count:
             asyncio.get_running_loop().call_soon(self._pass_turn, iteration_count - 1)
-        elif self._waiting:
-            heapq.heappop(self._waiting)[2].set_result(None)
-        else:
-            self._is_taken = False
+            return
+        while self._waiting:
+            if not (turn := heapq.heappop(self._waiting).turn).done():
+                turn.set_result(True)
+                return
+        self._is_taken = False
