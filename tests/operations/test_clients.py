@@ -169,8 +169,8 @@ def test_unusable_backups_are_refused(cluster, tmp_path, monkeypatch):
         "is of the task": replace(backup, task_summary="other").encode(),
         "cutlayer recover": replace(backup, version=replace(backup.version, number=10**9)).encode(),
     }
-    monkeypatch.setattr(backup_module, "FORMAT_VERSION", 2)
-    contents_by_message["format version 2"] = backup.encode()
+    monkeypatch.setattr(backup_module, "FORMAT_VERSION", 99)
+    contents_by_message["format version 99"] = backup.encode()
     for message, content in contents_by_message.items():
         path.write_bytes(content)
         assert message in run_command(cluster, "restore", path, exit_code=1)

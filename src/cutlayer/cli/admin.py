@@ -12,6 +12,7 @@ import msgspec
 
 from cutlayer.cli.options import admin_option, json_option
 from cutlayer.client.admin import EXPORT_TIMEOUT_SECONDS, Admin
+from cutlayer.client.blocking import run_blocking
 from cutlayer.protocol.api import ServerStatus, StatusReply
 from cutlayer.protocol.errors import ConfigurationError, InvalidRequestError, UnavailableError
 from cutlayer.protocol.files import write_atomically
@@ -182,6 +183,8 @@ def status_command(admin_directory: Path, as_json: bool) -> None:
     with Admin(admin_directory) as admin:
         try:
             status = admin.get_status()
+            if status.can_commit:
+                run_blocking(admin.async_admin.store_membership())
         except UnavailableError as error:
             status = admin.async_admin.create_failed_status(str(error))
     click.echo(msgspec.json.encode(status) if as_json else format_status(status))

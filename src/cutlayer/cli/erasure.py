@@ -58,11 +58,11 @@ def _confirm_erasure(name: str, is_confirmed: bool) -> None:
 
 
 def _print_report(
-    channel: Channel, request: Callable[[Channel], Awaitable[ErasureReport]], as_json: bool
+    channel: Channel, request: Callable[[], Awaitable[ErasureReport]], as_json: bool
 ) -> None:
     async def send_request() -> ErasureReport:
         try:
-            return await request(channel)
+            return await request()
         finally:
             await channel.close()
 
@@ -82,7 +82,9 @@ def leave_command(
     """Leave for good, and print the receipt of the erasure. Repeating this is safe."""
     session = Session(StateDirectory(state_directory), LinkOptions(False, proxy), {})
     _confirm_erasure(session.config.name, is_confirmed)
-    _print_report(session.channel, partial(request_leave, timeout=timeout), as_json)
+    _print_report(
+        session.channel, partial(request_leave, session.channel, timeout=timeout), as_json
+    )
 
 
 @click.command()
@@ -97,7 +99,7 @@ def remove_command(
     """Make the client NAME leave, and print the receipt of the erasure."""
     admin = AsyncAdmin(admin_directory)
     _confirm_erasure(name, is_confirmed)
-    _print_report(admin, partial(remove_client, name=name, timeout=timeout), as_json)
+    _print_report(admin, partial(remove_client, admin, name=name, timeout=timeout), as_json)
 
 
 @click.command()
@@ -106,5 +108,5 @@ def remove_command(
 @json_option
 def audit_command(name: str, admin_directory: Path, as_json: bool) -> None:
     """Show when NAME's keys became unrecoverable, and which servers still hold its blocks."""
-    request = partial(audit_client, name=name, timeout=_AUDIT_TIMEOUT_SECONDS)
-    _print_report(AsyncAdmin(admin_directory), request, as_json)
+    admin = AsyncAdmin(admin_directory)
+    _print_report(admin, partial(audit_client, admin, name, _AUDIT_TIMEOUT_SECONDS), as_json)

@@ -65,12 +65,8 @@ def invitations_command(admin_directory: Path, as_json: bool) -> None:
 def revoke_command(name: str, admin_directory: Path) -> None:
     """Revoke every open invitation for NAME."""
     with Admin(admin_directory) as admin:
-        invitations = run_blocking(operations.list_invitations(admin.async_admin))
         has_joined = run_blocking(operations.revoke_invitations(admin.async_admin, name))
-    hint = " It has joined; use `cutlayer suspend` to refuse its batches." if has_joined else ""
-    if not any(each.name == name for each in invitations):
-        raise click.ClickException(f"{name!r} has no open invitation.{hint}")
-    click.echo(f"Revoked the invitations for {name}.{hint}")
+    click.echo(f"Revoked the invitations for {name}.{operations.JOINED_HINT * has_joined}")
 
 
 @click.command()
@@ -104,8 +100,21 @@ def restore_command(file: Path, admin_directory: Path, timeout: float) -> None:
 @click.argument("directory", type=click.Path(file_okay=False, path_type=Path))
 @admin_option
 @click.option("--servers", metavar="HOST:PORT,...", help="Default: the last known addresses.")
+@click.option(
+    "--evidence",
+    "evidence_paths",
+    multiple=True,
+    type=click.Path(exists=True, path_type=Path),
+    help="A surviving server, data or admin directory, or another backup, whose leaves, "
+    "suspensions and new keys are kept. Repeat it for each. The admin's directory and the server "
+    "directories beside it are always read.",
+)
 def recover_command(
-    file: Path, directory: Path, admin_directory: Path, servers: str | None
+    file: Path,
+    directory: Path,
+    admin_directory: Path,
+    servers: str | None,
+    evidence_paths: tuple[Path, ...],
 ) -> None:
     """After a majority of the disks is lost, rebuild the cluster from the backup FILE.
 
@@ -114,12 +123,16 @@ def recover_command(
     from cutlayer.server.recovery import create_recovery_directory
 
     addresses = [parse_address(text) for text in servers.split(",")] if servers else None
-    backup = create_recovery_directory(
-        directory, AdminDirectory(admin_directory), file.read_bytes(), addresses
+    admin = AdminDirectory(admin_directory)
+    evidence_paths += tuple(path.parent for path in admin.path.parent.glob("server-*/server.json"))
+    backup, changes = create_recovery_directory(
+        directory, admin, file.read_bytes(), addresses, evidence_paths
     )
+    for change in changes:
+        click.echo(f"Since the backup: {change}.")
     click.echo(
-        f"Steps, joins, leaves, suspensions and key replacements after "
-        f"{time.ctime(backup.created_at)} are lost; repeat the last four."
+        f"Steps and joins after {time.ctime(backup.created_at)} are lost. Repeat every later "
+        "removal, suspension and key replacement that is not listed above."
     )
     for index, address in enumerate(backup.version.servers):
         click.echo(f"{directory / f'server-{index}'}: run it at {address} with no old data")

@@ -6,9 +6,11 @@ import math
 from collections.abc import Iterable
 from pathlib import Path
 
+import filelock
 from msgspec.structs import replace
 
 from cutlayer.client.blocking import BlockingWrapper, run_blocking
+from cutlayer.client.call import logger
 from cutlayer.client.channel import Channel, create_caller_context
 from cutlayer.client.connection import LinkOptions
 from cutlayer.client.router import Router
@@ -18,14 +20,20 @@ from cutlayer.protocol.certificates import (
     list_expiry_warnings,
     load_certificate,
 )
-from cutlayer.protocol.deployment import AdminDirectory, parse_address, store_addresses
-from cutlayer.protocol.errors import InvalidRequestError
+from cutlayer.protocol.deployment import (
+    AdminDirectory,
+    parse_address,
+    store_addresses,
+    write_config,
+)
+from cutlayer.protocol.errors import CutlayerError, InvalidRequestError
 from cutlayer.protocol.invitation import (
     Invitation,
     check_client_name,
     digest_secret,
     generate_secret,
 )
+from cutlayer.protocol.membership import Membership, get_membership_file, read_membership
 
 DEFAULT_INVITATION_SECONDS = 7 * 86400.0
 MAX_INVITATION_COUNT = 10_000
@@ -62,6 +70,8 @@ class AsyncAdmin(Channel):
         digests = {name: digest_secret(secret) for name, secret in secrets.items()}
         request = InviteRequest(digests, lifetime_seconds, replaces_key)
         reply = await self.call("POST", "/admin/invite", request, InviteReply, timeout)
+        if replaces_key:
+            await self.store_membership()
         fingerprint = get_certificate_fingerprint(load_certificate(self.directory.server_ca_file))
         return {
             name: Invitation(name, reply.servers, fingerprint, secret).encode()
@@ -77,6 +87,21 @@ class AsyncAdmin(Channel):
             self._store_addresses(status)
         warnings = list_expiry_warnings("the admin", self.directory.read_expiry_time())
         return replace(status, warnings=(*status.warnings, *warnings))
+
+    async def store_membership(self) -> None:
+        """Copy the registry to the admin's directory, where `cutlayer recover` finds it.
+
+        A failure is logged, because the command that preceded this call has succeeded.
+        """
+        path = get_membership_file(self.directory)
+        try:
+            latest = await self.call(
+                "GET", "/admin/membership", None, Membership, STATUS_TIMEOUT_SECONDS
+            )
+            with filelock.FileLock(path.with_suffix(".lock"), STATUS_TIMEOUT_SECONDS, mode=0o600):
+                write_config(path, read_membership(self.directory).merge(latest))
+        except (CutlayerError, OSError) as error:
+            logger.warning("cannot update %s, which `cutlayer recover` reads: %s", path, error)
 
     def create_failed_status(self, problem: str) -> StatusReply:
         """Return the status of a cluster of which no server answers."""

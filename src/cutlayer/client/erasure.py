@@ -1,5 +1,6 @@
 """Leaving, and the admin's removal and audit. This module imports no tensor library."""
 
+from cutlayer.client.admin import AsyncAdmin
 from cutlayer.client.channel import Channel
 from cutlayer.protocol.cache_records import ErasureReport, ErasureRequest
 from cutlayer.protocol.invitation import check_client_name
@@ -13,13 +14,20 @@ async def request_leave(channel: Channel, timeout: float | None) -> ErasureRepor
     return await channel.call("POST", "/leave", None, ErasureReport, timeout)
 
 
-async def remove_client(admin: Channel, name: str, timeout: float | None) -> ErasureReport:
+async def remove_client(admin: AsyncAdmin, name: str, timeout: float | None) -> ErasureReport:
     """Do as if the client `name` had called `request_leave`."""
-    check_client_name(name)
-    return await admin.call("POST", "/admin/remove", ErasureRequest(name), ErasureReport, timeout)
+    return await _request_report(admin, "/admin/remove", name, timeout)
 
 
-async def audit_client(admin: Channel, name: str, timeout: float | None) -> ErasureReport:
+async def audit_client(admin: AsyncAdmin, name: str, timeout: float | None) -> ErasureReport:
     """Return the state of a client's erasure, and change nothing."""
+    return await _request_report(admin, "/admin/audit", name, timeout)
+
+
+async def _request_report(
+    admin: AsyncAdmin, path: str, name: str, timeout: float | None
+) -> ErasureReport:
     check_client_name(name)
-    return await admin.call("POST", "/admin/audit", ErasureRequest(name), ErasureReport, timeout)
+    report = await admin.call("POST", path, ErasureRequest(name), ErasureReport, timeout)
+    await admin.store_membership()
+    return report

@@ -6,11 +6,12 @@ from typing import Literal
 
 from cutlayer.client.admin import EXPORT_TIMEOUT_SECONDS, AsyncAdmin
 from cutlayer.protocol import operations
-from cutlayer.protocol.errors import UnavailableError
+from cutlayer.protocol.errors import InvalidRequestError, UnavailableError
 from cutlayer.protocol.invitation import check_client_name
 from cutlayer.protocol.records import InvitationRecord, ServerAddress
 
 TIMEOUT_SECONDS = 15.0
+JOINED_HINT = " It has joined; use `cutlayer suspend` to refuse its batches."
 
 
 async def set_client_state(
@@ -19,7 +20,9 @@ async def set_client_state(
     """Return a version in which the client `name` has `state`."""
     check_client_name(name)
     request = operations.ClientStateRequest(name, state, await _read_version(admin))
-    return await admin.call("POST", "/admin/client-state", request, int, TIMEOUT_SECONDS)
+    version = await admin.call("POST", "/admin/client-state", request, int, TIMEOUT_SECONDS)
+    await admin.store_membership()
+    return version
 
 
 async def list_invitations(admin: AsyncAdmin) -> list[InvitationRecord]:
@@ -31,10 +34,18 @@ async def list_invitations(admin: AsyncAdmin) -> list[InvitationRecord]:
 
 
 async def revoke_invitations(admin: AsyncAdmin, name: str) -> bool:
-    """Revoke every invitation for `name`. Return whether a client of that name has joined."""
+    """Revoke every invitation for `name`. Return whether a client of that name has joined.
+
+    Raises InvalidRequestError if none is open, or if one is redeemed before the revocation.
+    """
     check_client_name(name)
-    request = operations.RevokeRequest(name)
-    return await admin.call("POST", "/admin/revoke", request, bool, TIMEOUT_SECONDS)
+    request = operations.RevokeRequest(name, await _read_version(admin))
+    is_invited = any(invitation.name == name for invitation in await list_invitations(admin))
+    has_joined = await admin.call("POST", "/admin/revoke", request, bool, TIMEOUT_SECONDS)
+    await admin.store_membership()
+    if not is_invited:
+        raise InvalidRequestError(f"{name!r} has no open invitation.{JOINED_HINT * has_joined}")
+    return has_joined
 
 
 async def set_server_address(admin: AsyncAdmin, index: int, address: ServerAddress) -> None:
@@ -45,7 +56,9 @@ async def set_server_address(admin: AsyncAdmin, index: int, address: ServerAddre
 
 
 async def create_backup(admin: AsyncAdmin, timeout: float = EXPORT_TIMEOUT_SECONDS) -> bytes:
-    return await admin.call("GET", "/admin/backup", None, bytes, timeout)
+    backup = await admin.call("GET", "/admin/backup", None, bytes, timeout)
+    await admin.store_membership()
+    return backup
 
 
 async def restore_backup(

@@ -30,9 +30,10 @@ class InvitationsReply(msgspec.Struct, frozen=True):
 
 
 class RevokeRequest(msgspec.Struct, frozen=True):
-    """Body of POST /v1/admin/revoke."""
+    """Body of POST /v1/admin/revoke. It fails if the client changed after `seen_version`."""
 
     name: ClientName
+    seen_version: VersionNumber | None = None
 
 
 class ServerAddressRequest(msgspec.Struct, frozen=True):

@@ -9,8 +9,9 @@ from cutlayer.commit.version import Version
 from cutlayer.protocol import operations
 from cutlayer.protocol.deployment import check_addresses, parse_address, store_addresses
 from cutlayer.protocol.errors import InvalidRequestError
+from cutlayer.protocol.membership import Membership
 from cutlayer.protocol.records import Identity
-from cutlayer.server.backup import Backup
+from cutlayer.server.backup import Backup, describe_membership
 from cutlayer.server.node import Node
 
 logger = logging.getLogger(__name__)
@@ -22,6 +23,7 @@ class Administration:
         self._driver = node.driver
         node.driver.version_listeners.append(self._store_addresses)
         node.api.add_route("GET", "/admin/invitations", "admin", self._list_invitations)
+        node.api.add_route("GET", "/admin/membership", "admin", self._get_membership)
         node.api.add_route("GET", "/admin/backup", "admin", self._create_backup)
         for path, handler, request_type in (
             ("/admin/client-state", self._set_client_state, operations.ClientStateRequest),
@@ -60,6 +62,9 @@ class Administration:
             raise InvalidRequestError(f"another request changed client {name!r}; try again")
         return version.number
 
+    async def _get_membership(self, identity: Identity, body: bytes) -> Membership:
+        return describe_membership(await self._driver.read())
+
     async def _list_invitations(
         self, identity: Identity, body: bytes
     ) -> operations.InvitationsReply:
@@ -73,7 +78,13 @@ class Administration:
     ) -> bool:
         """Return whether a client of that name has joined."""
         version = await self._submit(registry.RevokeInvitations(request.name), client=request.name)
-        return request.name in version.clients
+        record, seen_version = version.clients.get(request.name), request.seen_version
+        if record and seen_version is not None and record.changed_version > seen_version:
+            raise InvalidRequestError(
+                f"client {request.name!r} joined or changed in version {record.changed_version}, "
+                "before the revocation; use `cutlayer suspend` to refuse its batches"
+            )
+        return record is not None
 
     async def _set_server_address(
         self, identity: Identity, request: operations.ServerAddressRequest

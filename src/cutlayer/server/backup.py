@@ -8,13 +8,15 @@ from blake3 import blake3
 from msgspec.structs import replace
 
 from cutlayer.commit.ledger import EMPTY_ENTRY
+from cutlayer.commit.log import CommitRecord
 from cutlayer.commit.version import Tensors, Version
 from cutlayer.protocol.deployment import ServerDirectory
 from cutlayer.protocol.errors import FormatVersionError, InvalidRequestError
+from cutlayer.protocol.membership import Membership
 from cutlayer.protocol.records import ServerAddress
 from cutlayer.protocol.task import Task
 
-FORMAT_VERSION = 1
+FORMAT_VERSION = 2
 _MAGIC = b"cutlayer backup\n"
 _HEADER = struct.Struct(f">{len(_MAGIC)}sI32s")
 """Magic, format version, and the BLAKE3 digest of the content."""
@@ -24,18 +26,31 @@ _MAX_VERSIONS_PER_SECOND = 100_000
 
 
 class Backup(msgspec.Struct, frozen=True):
-    """`version` lists no cache blocks and no invitations."""
+    """`version` lists no cache blocks and no invitations. `retiring_keys` is as in Membership.
+
+    A server's recovery file has this format too. Once RecoveryFileEraser has put a later, complete
+    version in it, `first_record` names the version from which the cluster started.
+    """
 
     cluster_id: str
     created_at: float
     task_summary: str
     version: Version
+    retiring_keys: frozenset[str] = frozenset()
+    first_record: CommitRecord | None = None
+
+    @property
+    def membership(self) -> Membership:
+        return replace(describe_membership(self.version), retiring_keys=self.retiring_keys)
+
+    def get_first_record(self) -> CommitRecord:
+        return self.first_record or create_first_record(self.version)
 
     @classmethod
     def from_version(cls, directory: ServerDirectory, version: Version) -> "Backup":
         summary = _summarize_task(directory.task, version.tensors)
-        version = replace(version, cache={}, invitations={}, cursors={})
-        return cls(directory.config.cluster_id, time.time(), summary, version)
+        keys = describe_membership(version).retiring_keys
+        return cls(directory.config.cluster_id, time.time(), summary, _strip_version(version), keys)
 
     @classmethod
     def decode(cls, encoded: bytes, cluster_id: str) -> "Backup":
@@ -43,15 +58,20 @@ class Backup(msgspec.Struct, frozen=True):
         magic, format_version, digest = _HEADER.unpack_from(encoded.ljust(_HEADER.size))
         if magic != _MAGIC:
             raise InvalidRequestError("the file is not a backup; pass one from `cutlayer backup`")
-        if format_version != FORMAT_VERSION:
+        if not 1 <= format_version <= FORMAT_VERSION:
             raise FormatVersionError(
                 f"the backup has format version {format_version}; "
-                f"this release reads {FORMAT_VERSION}"
+                f"this release reads 1 to {FORMAT_VERSION}"
             )
         content = memoryview(encoded)[_HEADER.size :]
         if blake3(content).digest() != digest:
             raise InvalidRequestError("the backup is truncated or damaged; use another copy")
-        backup = msgspec.msgpack.decode(content, type=cls)
+        try:
+            backup = msgspec.msgpack.decode(content, type=cls)
+        except msgspec.DecodeError as error:
+            raise FormatVersionError(
+                f"the backup does not match format version {format_version}: {error}"
+            ) from error
         if backup.cluster_id != cluster_id:
             raise InvalidRequestError(
                 f"the backup is of cluster {backup.cluster_id}, and this is cluster {cluster_id}; "
@@ -104,9 +124,13 @@ class Backup(msgspec.Struct, frozen=True):
             )
         digest = blake3(self.version.digest + str(number).encode()).digest()
         version = replace(
-            self.version, number=number, digest=digest, servers=servers, servers_revision=number
+            _strip_version(self.version),
+            number=number,
+            digest=digest,
+            servers=servers,
+            servers_revision=number,
         )
-        return replace(self, version=version)
+        return replace(self, version=version, first_record=None)
 
 
 def read_recovered_version(directory: ServerDirectory, tensors: Tensors) -> Version | None:
@@ -116,6 +140,28 @@ def read_recovered_version(directory: ServerDirectory, tensors: Tensors) -> Vers
     backup = Backup.decode(directory.recovery_file.read_bytes(), directory.config.cluster_id)
     backup.check_task(directory.task, tensors)
     return backup.version
+
+
+def create_first_record(version: Version) -> CommitRecord:
+    """The epoch of a recovered cluster, like its number, is above any of the lost one."""
+    return CommitRecord(version.number, version.number, version.digest, coordinator=-1)
+
+
+def describe_membership(version: Version) -> Membership:
+    """An invitation that had expired by the latest step can no longer replace a key."""
+    latest_time = max((entry.seen_at for entry in version.ledger.values()), default=0.0)
+    retiring_keys = frozenset(
+        version.clients[invitation.name].key_fingerprint
+        for invitation in version.invitations.values()
+        if invitation.replaces_key
+        and invitation.name in version.clients
+        and invitation.expires_at > latest_time
+    )
+    return Membership(version=version.number, clients=version.clients, retiring_keys=retiring_keys)
+
+
+def _strip_version(version: Version) -> Version:
+    return replace(version, cache={}, invitations={}, cursors={})
 
 
 def _summarize_task(task: Task, tensors: Tensors) -> str:

@@ -4,6 +4,7 @@ import time
 
 from cutlayer.commit.ledger import EMPTY_ENTRY, authenticate_client
 from cutlayer.commit.registry import Enroll, Invite, RenewCertificate
+from cutlayer.commit.version import Version
 from cutlayer.protocol import api
 from cutlayer.protocol.certificates import get_request_fingerprint
 from cutlayer.protocol.errors import AuthenticationError, InvalidRequestError
@@ -27,7 +28,19 @@ class Enrollment:
         return self._node.directory.server_ca_file.read_bytes()
 
     async def _invite(self, identity: Identity, request: api.InviteRequest) -> api.InviteReply:
-        version = await self._node.driver.read()
+        self._check_invitees(await self._node.driver.read(), request)
+        now = time.time()
+        invitations = {
+            digest: InvitationRecord(name, now + request.lifetime_seconds, request.replaces_key)
+            for name, digest in request.secret_digests.items()
+        }
+        version = await self._node.driver.submit(Invite(invitations, now))
+        # A join or a leave that committed meanwhile makes an invitation unusable.
+        self._check_invitees(version, request)
+        return api.InviteReply(version.servers)
+
+    @staticmethod
+    def _check_invitees(version: Version, request: api.InviteRequest) -> None:
         for name in request.secret_digests:
             check_client_name(name)
             record = version.clients.get(name)
@@ -39,13 +52,6 @@ class Enrollment:
                 )
             if request.replaces_key and not record:
                 raise InvalidRequestError(f"client {name!r} has not joined; invite it instead")
-        now = time.time()
-        invitations = {
-            digest: InvitationRecord(name, now + request.lifetime_seconds, request.replaces_key)
-            for name, digest in request.secret_digests.items()
-        }
-        version = await self._node.driver.submit(Invite(invitations, now))
-        return api.InviteReply(version.servers)
 
     async def _join(self, identity: Identity, request: api.JoinRequest) -> api.CertificateReply:
         """Redeem an invitation. Repeating it with the same key gives a certificate again."""
