@@ -10,6 +10,7 @@ import msgspec
 from msgspec.structs import replace
 
 from cutlayer.commit.version import Tensors, Version
+from cutlayer.protocol.cache_records import EscrowKey
 from cutlayer.protocol.records import ClientRecord, ClientState, InvitationRecord, ServerAddress
 
 
@@ -64,6 +65,13 @@ class RestoreTail(_Command, frozen=True):
     seen_version: int
 
 
+class SetEscrowKey(_Command, frozen=True):
+    """Replace the escrow key of server `index`, if `key` is of the next generation."""
+
+    index: int
+    key: EscrowKey
+
+
 RegistryCommand = (
     Invite
     | RevokeInvitations
@@ -72,6 +80,7 @@ RegistryCommand = (
     | SetClientState
     | SetServerAddress
     | RestoreTail
+    | SetEscrowKey
 )
 
 
@@ -84,6 +93,7 @@ class RegistryChanges:
         self.servers: tuple[ServerAddress, ...] | None = None
         self.tensors: Tensors | None = None
         self.backup_number: int | None = None
+        self.escrow_keys: dict[int, EscrowKey] = {}
         self._version = version
         self._all_clients = ChainMap(self.clients, version.clients)
 
@@ -111,6 +121,10 @@ class RegistryChanges:
                 servers[command.index] = command.address
                 # A round applies only the first: the others were not checked against its address.
                 self.servers = self.servers or tuple(servers)
+            case SetEscrowKey():
+                current = self._version.escrow_keys.get(command.index, EscrowKey())
+                if command.key.generation == current.generation + 1:
+                    self.escrow_keys[command.index] = command.key
             case RestoreTail() if self._version.restored_number <= command.seen_version:
                 self.tensors, self.backup_number = command.tensors, command.backup_number
 

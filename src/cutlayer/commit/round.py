@@ -42,10 +42,10 @@ def merge_round(
             round_digests = ledger.get(step.client, EMPTY_ENTRY).recent_digests
             ledger[step.client] = record_step(entry, step, batch_count, round_digests)
         for command in contribution.commands:
-            if isinstance(command, CacheCommand):
-                cache_commands.append(command)
-            else:
+            if not isinstance(command, CacheCommand):
                 registry.apply(command)
+            elif command.escrow_revision in (None, version.escrow_revision):
+                cache_commands.append(command)
 
     for name, record in registry.clients.items():
         if record.state == "left":
@@ -84,6 +84,7 @@ def merge_round(
         cache=cache,
         servers=registry.servers,
         update=update,
+        escrow_keys=registry.escrow_keys,
         tensors=registry.tensors,
         checksum=None if update is None else compute_checksum(tensors),
     )

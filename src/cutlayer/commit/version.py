@@ -14,7 +14,7 @@ import xxhash
 from blake3 import blake3
 from numpy.typing import NDArray
 
-from cutlayer.protocol.cache_records import CacheEntry
+from cutlayer.protocol.cache_records import CacheEntry, EscrowKey
 from cutlayer.protocol.records import (
     MAX_PENDING_STEPS,
     SHORT_DIGEST_SIZE,
@@ -69,6 +69,12 @@ class Version(msgspec.Struct, frozen=True):
     invitations: dict[str, InvitationRecord] = {}
     cache: dict[str, CacheEntry] = {}
     cursors: dict[int, Cursor] = {}
+    escrow_keys: dict[int, EscrowKey] = {}
+
+    @property
+    def escrow_revision(self) -> int:
+        """A number that increases whenever a server replaces its escrow key."""
+        return sum(key.generation for key in self.escrow_keys.values())
 
     @property
     def tensor_byte_count(self) -> int:
@@ -96,6 +102,7 @@ class Delta(msgspec.Struct, frozen=True):
     update: Tensors | None
     tensors: Tensors | None
     checksum: int | None
+    escrow_keys: dict[int, EscrowKey] = {}
 
 
 @dataclass(frozen=True)
@@ -191,4 +198,5 @@ def build_version(parent: Version, candidate: Candidate, tensors: Tensors) -> Ve
         invitations=apply_changes(parent.invitations, delta.invitations),
         cache=apply_changes(parent.cache, delta.cache),
         cursors=parent.cursors | delta.cursors,
+        escrow_keys=apply_changes(parent.escrow_keys, delta.escrow_keys),
     )

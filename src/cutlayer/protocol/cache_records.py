@@ -39,6 +39,13 @@ class Erasure(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     erased_at: float
 
 
+class EscrowKey(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """A server's public key, to which its peers seal the key shares that it has not confirmed."""
+
+    generation: int = 0
+    public_key: bytes = b""
+
+
 class CacheEntry(
     msgspec.Struct, frozen=True, omit_defaults=True, gc=False, forbid_unknown_fields=True
 ):
@@ -55,12 +62,17 @@ class CacheEntry(
 
 
 class CacheCommand(msgspec.Struct, frozen=True, tag=True, forbid_unknown_fields=True):
-    """A request to list a block, to unlist blocks that no server has, or to record an erasure."""
+    """A request to list a block, to mark blocks as lost or found, or to record an erasure.
+
+    A command with an `escrow_revision` rests on replies from disks, which were requested at that
+    `Version.escrow_revision`. It changes nothing at another revision.
+    """
 
     client: str
     block: BlockRef | None = None
     lost_block_ids: tuple[str, ...] = ()
     erasure: Erasure | None = None
+    escrow_revision: int | None = None
 
 
 class ErasureRequest(msgspec.Struct, frozen=True):
