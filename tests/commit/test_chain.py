@@ -38,6 +38,7 @@ def test_a_proposal_that_overtakes_its_parent_is_acknowledged():
     parent, child = create_candidates(2)
     chain.accept_proposal(0, child)
     chain.accept_proposal(0, parent)
+    chain.finish_apply(context.actions.pop().compute())
     *writes, apply = context.actions
     assert writes == [WriteDelta(parent), WriteDelta(child)]
     for write in writes:

@@ -14,7 +14,7 @@ def test_the_oldest_contribution_survives_a_resend_after_void_proposals():
         context.actions.clear()
         contributor.add_command(epoch, RevokeInvitations("a"))
         contributor.resend_if_due(0, epoch)
-        contributor.cut_if_due(0)
+        contributor.flush_if_due(0)
         sequences = [action.message.sequence for action in context.actions]
         outbox = _Outbox("bulk")
         outbox.frames.extend(sequences)

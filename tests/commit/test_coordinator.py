@@ -2,7 +2,7 @@ import pytest
 
 from cutlayer.commit.actions import Context
 from cutlayer.commit.chain import Chain
-from cutlayer.commit.coordinator import MAX_GATHER_SECONDS, Coordinator
+from cutlayer.commit.coordinator import Coordinator
 from cutlayer.commit.log import CommitRecord
 from cutlayer.commit.messages import Contribution
 from cutlayer.commit.version import create_first_version
@@ -33,7 +33,7 @@ def test_next_round_waits_for_the_contributors_of_the_last():
     assert coordinator.is_idle
 
 
-@pytest.mark.parametrize(("merge_seconds", "timeout"), [(0.005, 0.01), (30, MAX_GATHER_SECONDS)])
+@pytest.mark.parametrize(("merge_seconds", "timeout"), [(0.005, 0.01), (30, 0.2)])
 def test_silent_contributor_delays_a_round_by_a_bounded_time(merge_seconds, timeout):
     coordinator, context = commit_first_round(merge_seconds)
     context.now += 0.99 * timeout

@@ -1,6 +1,5 @@
 import asyncio
 import sys
-import threading
 from unittest.mock import Mock
 
 import pytest
@@ -9,7 +8,6 @@ from cutlayer import Client
 from cutlayer.bench.cluster import LocalCluster, wait_until
 from cutlayer.commit.actions import Send
 from cutlayer.commit.messages import Synced
-from cutlayer.server import commit_driver
 from cutlayer.server.commit_driver import CommitDriver
 
 HANGING_SERVER_SCRIPT = """
@@ -23,7 +21,7 @@ def merge_or_hang(*arguments, merge_round=coordinator.merge_round, trigger=sys.a
     return merge_round(*arguments)
 
 coordinator.merge_round = merge_or_hang
-commit_driver.SMALL_STATE_BYTES, commit_driver.MAX_COMPUTATION_SECONDS = 0, 12
+commit_driver.SMALL_STATE_BYTES, commit_driver.HANG_TO_STALL_RATIO = 0, 8
 del sys.argv[: sys.argv.index("cutlayer")]
 runpy.run_module("cutlayer", run_name="__main__")
 """
@@ -32,7 +30,6 @@ runpy.run_module("cutlayer", run_name="__main__")
 def create_driver():
     machine = Mock()
     machine.chain.version.tensor_byte_count = 0
-    machine.context.max_write_bytes_per_second = 1.0
     machine.take_actions.return_value = []
     return CommitDriver(machine, Mock(), Mock(), Mock())
 
@@ -71,16 +68,3 @@ def test_a_coordinator_whose_merge_thread_hangs_is_replaced_and_exits(tmp_path, 
         assert cluster.is_running(hung)
         wait_until(lambda: not cluster.is_running(hung))
         assert "the merge thread hangs" in cluster.get_log_file(hung).read_text()
-
-
-async def test_a_merge_that_was_only_slow_doubles_the_timeout(monkeypatch):
-    monkeypatch.setattr(commit_driver, "FIRST_STALL_TIMEOUT_SECONDS", 0.01)
-    driver, may_finish = create_driver(), threading.Event()
-    driver.machine.election.may_lead = True
-    merging = asyncio.create_task(driver._run_in_thread(may_finish.wait))
-    while driver.machine.election.may_lead:
-        await asyncio.sleep(0.01)
-    may_finish.set()
-    assert await merging
-    assert driver.machine.election.may_lead
-    assert driver._stall_timeout == 0.02

@@ -108,7 +108,7 @@ PLANTED_BUGS = {
     "never-resend-a-proposal": PlantedBug(
         Coordinator,
         "advance",
-        "now - current.proposed_at > PROPOSAL_RETRY_SECONDS",
+        "now - current.proposed_at > self._context.timeouts.resend",
         "False",
         "training resumes",
     ),

@@ -5,6 +5,7 @@ from dataclasses import dataclass, field
 
 from cutlayer.commit.log import CommitRecord
 from cutlayer.commit.messages import Message
+from cutlayer.commit.timeouts import CommitTimeouts, create_timeouts
 from cutlayer.commit.version import Candidate, MergeRule, Version
 from cutlayer.protocol.cache_records import CacheCommand, CacheEntry
 from cutlayer.protocol.errors import CutlayerError
@@ -128,6 +129,7 @@ class Context:
     merge_rule: MergeRule
     update_cache: CachePolicy
     max_write_bytes_per_second: float
+    timeouts: CommitTimeouts = field(default_factory=create_timeouts)
     now: float = 0.0
     actions: list[Action] = field(default_factory=list)
     own_messages: list[Message] = field(default_factory=list)

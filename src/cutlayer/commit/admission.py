@@ -1,5 +1,6 @@
 """Decides for each request whether it trains, reads committed weights, waits or is refused."""
 
+import math
 from dataclasses import dataclass
 
 from cutlayer.commit.actions import AllowRead, AllowTraining, Context, Refuse
@@ -10,8 +11,6 @@ from cutlayer.commit.messages import ClaimGrant, ClaimRecall, ClaimRelease, Clai
 from cutlayer.protocol.errors import CutlayerError, UnavailableError
 from cutlayer.protocol.records import Identity
 
-MAX_WAIT_SECONDS = 10.0
-CLAIM_RETRY_SECONDS = 0.25
 READ_RETRY_SECONDS = 0.02
 
 
@@ -32,7 +31,7 @@ class Request:
     deadline: float = 0.0
     needs_read: bool = False
     read_number: int | None = None
-    claim_requested_at: float = -CLAIM_RETRY_SECONDS
+    claim_requested_at: float = -math.inf
 
 
 class Admission:
@@ -58,7 +57,7 @@ class Admission:
         return bool(self._clients_by_request)
 
     def add_request(self, request: Request) -> None:
-        request.deadline = self._context.now + MAX_WAIT_SECONDS
+        request.deadline = self._context.now + self._context.timeouts.admission
         if not self._decide(request):
             self._waiting.append(request)
             self._start_read()
@@ -86,7 +85,7 @@ class Admission:
             for client in self._clients_by_request.values():
                 self._context.send(ClaimRequest(epoch, incarnation, client), coordinator)
             for request in self._waiting:
-                request.claim_requested_at = -CLAIM_RETRY_SECONDS
+                request.claim_requested_at = -math.inf
 
     def accept_claim_message(self, sender: int, message: ClaimGrant | ClaimRecall) -> None:
         if self._session is None or self._session[1:] != (message.epoch, message.incarnation):
@@ -134,7 +133,9 @@ class Admission:
         """Return True once the request has its answer."""
         version = self._chain.version
         if self._context.now > request.deadline:
-            self._refuse_all([request.request_id], "this server could not admit the request")
+            cause = "the commit log" if request.needs_read else "this client's earlier step"
+            seconds = self._context.timeouts.admission
+            self._refuse_all([request.request_id], f"waited {seconds:g} s for {cause}")
             return True
         answer: AllowRead | Refuse = AllowRead(request.request_id, version)
         try:
@@ -169,7 +170,7 @@ class Admission:
         if client in self._training_clients or self._session is None:
             return False
         if client not in self._claims:
-            if self._context.now >= request.claim_requested_at + CLAIM_RETRY_SECONDS:
+            if self._context.now >= request.claim_requested_at + self._context.timeouts.claim_retry:
                 request.claim_requested_at = self._context.now
                 coordinator, epoch, incarnation = self._session
                 self._context.send(ClaimRequest(epoch, incarnation, client), coordinator)

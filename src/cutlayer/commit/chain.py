@@ -14,9 +14,6 @@ MAX_CANDIDATES = 32
 MAX_HISTORY_BYTES = 16 << 20
 MAX_HISTORY_LENGTH = 64
 DELTAS_PER_SNAPSHOT = 100
-FETCH_DELAY_SECONDS = 0.25
-FETCH_RETRY_SECONDS = 0.5
-MAX_APPLY_WAIT_SECONDS = 1.0
 
 
 class Chain:
@@ -50,6 +47,10 @@ class Chain:
         self._fetch_count = 0
         self._lag_target = (0, 0.0)
         for candidate in stored:
+            # Nothing else runs yet, so the parent that this proves committed is applied in place.
+            parent = self._candidates.get(candidate.delta.parent)
+            if parent and parent.delta.parent == self.version.digest:
+                self._results[parent.digest] = apply_delta(self.version, parent, context.merge_rule)
             self._add_candidate(candidate)
             self._advance()
 
@@ -138,7 +139,7 @@ class Chain:
         if not self._committed_digests or not peer_numbers:
             self._fetch_at = None
         elif self._fetch_at is None:
-            self._fetch_at = now + FETCH_DELAY_SECONDS
+            self._fetch_at = now + self._context.timeouts.fetch_delay
         elif now >= self._fetch_at:
             # The coordinator's link is the busiest, so it is asked last. After a restart of the
             # whole cluster no peer is ahead, and the version is a candidate on some of them.
@@ -151,7 +152,7 @@ class Chain:
             )
             self._context.send(fetch, sources[self._fetch_count % len(sources)])
             self._fetch_count += 1
-            self._fetch_at = now + FETCH_RETRY_SECONDS
+            self._fetch_at = now + self._context.timeouts.resend / 2
 
     def _learn_commit(self, number: int, digest: bytes) -> None:
         if number > self.version.number:
@@ -177,14 +178,16 @@ class Chain:
         while candidate := self._candidates.get(
             self._committed_digests.get(self.version.number + 1, b"")
         ):
-            if candidate.digest in self._applying and self.lag_seconds < MAX_APPLY_WAIT_SECONDS:
-                break
             self._write(candidate)
+            if candidate.digest not in self._results:
+                self._start_apply(candidate)
+                break
             self._has_gap_on_disk |= candidate.digest not in self._written
-            self._set_version(
-                self._results.get(candidate.digest)
-                or apply_delta(self.version, candidate, self._context.merge_rule)
-            )
+            self._set_version(self._results[candidate.digest])
+            if any(record.state == "left" for record in candidate.delta.clients.values()):
+                # The earlier snapshot and deltas hold the leaver's label counts.
+                self._deltas_until_snapshot = 0
+                self._history.clear()
             if candidate.digest in self._synced:
                 self.synced_number = self.version.number
             self._history.append(candidate)
@@ -195,6 +198,12 @@ class Chain:
             self._lag_target = (self.record.number, self._context.now)
         self._write_snapshot_if_due()
         self._acknowledge_proposal()
+
+    def _start_apply(self, candidate: Candidate) -> None:
+        if candidate.digest not in self._applying:
+            self._applying.add(candidate.digest)
+            compute = partial(apply_delta, self.version, candidate, self._context.merge_rule)
+            self._context.actions.append(ApplyDelta(compute))
 
     def _set_version(self, version: Version) -> None:
         self.version = version
@@ -208,9 +217,11 @@ class Chain:
 
     def _discard_candidates(self) -> None:
         for digest, candidate in list(self._candidates.items()):
+            # A transferred history is kept whole, since its deltas are applied one by one.
+            distance = candidate.delta.number - self.version.number - 1
             is_surplus = (
                 len(self._candidates) > MAX_CANDIDATES
-                and candidate.delta.number > self.version.number + 1
+                and distance > min(MAX_HISTORY_LENGTH, MAX_HISTORY_BYTES // len(candidate.encoded))
                 and candidate.delta.number < self.record.number
             )
             if is_surplus or self._is_ruled_out(candidate):
@@ -250,10 +261,7 @@ class Chain:
         self._write(candidate)
         if digest not in self._results:
             # The checksum is verified during the fsync, and before the acknowledgement.
-            if digest not in self._applying:
-                self._applying.add(digest)
-                compute = partial(apply_delta, self.version, candidate, self._context.merge_rule)
-                self._context.actions.append(ApplyDelta(compute))
+            self._start_apply(candidate)
         elif digest in self._synced:
             self._proposal = None
             self._context.send(Synced(digest), sender)

@@ -10,8 +10,6 @@ from typing import NamedTuple
 from cutlayer.commit.actions import Context
 from cutlayer.commit.messages import ClaimGrant, ClaimRecall
 
-RECALL_TIMEOUT_SECONDS = 5.0
-
 
 class Holder(NamedTuple):
     node: int
@@ -38,7 +36,7 @@ class ClaimTable:
             self._context.send(ClaimRecall(self._epoch, holder.incarnation, client), holder.node)
             _, recalled_at = self._recalls.get(client, (requester, self._context.now))
             self._recalls[client] = (requester, recalled_at)
-            is_overdue = self._context.now - recalled_at > RECALL_TIMEOUT_SECONDS
+            is_overdue = self._context.now - recalled_at > self._context.timeouts.recall
             if holder.node in live_nodes and not is_overdue:
                 return
         self._grant(client, requester)

@@ -1,4 +1,4 @@
-"""A node's contributions: it sums trained steps, submits them in order and learns their fate."""
+"""A node's contributions: it sums trained steps, and submits the sums in order."""
 
 from collections import deque
 from dataclasses import dataclass, field
@@ -9,13 +9,11 @@ from numpy.typing import NDArray
 from cutlayer.commit.actions import Context, Refuse
 from cutlayer.commit.ledger import Step
 from cutlayer.commit.messages import Command, Contribution
+from cutlayer.commit.schedule import MAX_SUBMITTED_COUNT as MAX_SUBMITTED_COUNT
+from cutlayer.commit.schedule import is_flush_due
 from cutlayer.commit.version import Cursor, Delta, Version
 from cutlayer.protocol.errors import OutcomeUnknownError, UnavailableError
 
-RESEND_SECONDS = 1.0
-MAX_SUBMITTED_COUNT = 4
-"""A resend must fit a connection's queue, which would drop the one that has to merge first."""
-MAX_COMMIT_SECONDS = 15.0
 NONCE_BITS = 24
 
 
@@ -41,7 +39,7 @@ class Contributor:
         self._submitted: deque[tuple[Contribution, list[int]]] = deque()
         self._sent_epoch = 0
         self._resend_at = 0.0
-        self._cut_at = 0.0
+        self._flush_at = 0.0
         self._has_new_proposal = False
         self._progress_at = 0.0
 
@@ -54,7 +52,8 @@ class Contributor:
         if not self.has_work:
             return False
         write_seconds = version.tensor_byte_count / self._context.max_write_bytes_per_second
-        return self._context.now - self._progress_at > MAX_COMMIT_SECONDS + 2 * write_seconds
+        timeout = self._context.timeouts.commit + 2 * write_seconds
+        return self._context.now > self._progress_at + timeout
 
     def add_step(
         self, request_id: int, step: Step, slot: NDArray[np.float32], replica: int
@@ -71,8 +70,8 @@ class Contributor:
         self._add_request(request_id)
         self._open.commands.append(command)
 
-    def observe_proposal(self, delta: Delta, cut_delay: float) -> None:
-        self._cut_at = self._context.now + cut_delay
+    def observe_proposal(self, delta: Delta, flush_delay: float) -> None:
+        self._flush_at = self._context.now + flush_delay
         self._has_new_proposal = True
         cursor = delta.cursors.get(self._context.index)
         if cursor and cursor.incarnation == self.incarnation:
@@ -90,7 +89,7 @@ class Contributor:
             request_ids += self._submitted.popleft()[1]
             self._proposed_sequence = max(self._proposed_sequence, cursor.sequence)
             self._progress_at = self._context.now
-            self._resend_at = self._context.now + RESEND_SECONDS
+            self._resend_at = self._context.now + self._context.timeouts.resend
         return request_ids
 
     def is_superseded(self, version: Version) -> bool:
@@ -117,34 +116,35 @@ class Contributor:
             for contribution, _ in self._submitted:
                 self._context.send(contribution, coordinator)
             self._sent_epoch = epoch
-            self._resend_at = now + RESEND_SECONDS
+            self._resend_at = now + self._context.timeouts.resend
 
-    def cut_if_due(self, coordinator: int) -> None:
-        """Submit one contribution a round, even if the previous one just missed its round."""
+    def flush_if_due(self, coordinator: int) -> None:
+        """Submit the open contribution if the round's schedule allows it."""
         now, unproposed_count = self._context.now, self._sequence - self._proposed_sequence
-        is_due = unproposed_count == 0 or (unproposed_count == 1 and self._has_new_proposal)
-        has_room = len(self._submitted) < MAX_SUBMITTED_COUNT
-        if is_due and has_room and now >= self._cut_at and self._open.request_ids:
+        is_due = is_flush_due(len(self._submitted), unproposed_count, self._has_new_proposal)
+        if is_due and now >= self._flush_at and self._open.request_ids:
             self._has_new_proposal = False
-            self._context.send(self._cut(), coordinator)
-            self._resend_at = now + RESEND_SECONDS
+            self._context.send(self._flush_contribution(), coordinator)
+            self._resend_at = now + self._context.timeouts.resend
 
     def _add_request(self, request_id: int) -> None:
         if not self.has_work:
             self._progress_at = self._context.now
         self._open.request_ids.append(request_id)
 
-    def _cut(self) -> Contribution:
-        cut, self._open = self._open, _Open()
+    def _flush_contribution(self) -> Contribution:
+        flushed, self._open = self._open, _Open()
         self._sequence += 1
         rule = self._context.merge_rule
         contribution = Contribution(
             incarnation=self.incarnation,
             sequence=self._sequence,
-            steps=tuple(cut.steps),
-            commands=tuple(cut.commands),
-            gradient_sum=b"" if cut.gradient_sum is None else rule.encode_sum(cut.gradient_sum),
-            replica_count=len(cut.replicas),
+            steps=tuple(flushed.steps),
+            commands=tuple(flushed.commands),
+            gradient_sum=b""
+            if flushed.gradient_sum is None
+            else rule.encode_sum(flushed.gradient_sum),
+            replica_count=len(flushed.replicas),
         )
-        self._submitted.append((contribution, cut.request_ids))
+        self._submitted.append((contribution, flushed.request_ids))
         return contribution

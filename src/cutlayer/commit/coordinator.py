@@ -21,14 +21,10 @@ from cutlayer.commit.messages import (
     Rejection,
 )
 from cutlayer.commit.round import merge_round
+from cutlayer.commit.schedule import RoundSchedule, schedule_round
 from cutlayer.commit.version import Candidate, Cursor
 
-PROPOSAL_RETRY_SECONDS = 1.0
 SWAP_RETRY_SECONDS = 0.02
-MAX_SWAP_SECONDS = 1.5
-WRITE_BURST_SECONDS = 1.0
-GATHER_TO_MERGE_RATIO = 2.0
-MAX_GATHER_SECONDS = 0.2
 
 
 @dataclass
@@ -54,29 +50,23 @@ class Coordinator:
         self._incarnations: dict[int, int] = defaultdict(int)
         self._queues: dict[int, dict[int, Contribution]] = defaultdict(dict)
         self._round: _Round | None = None
-        self._next_merge_at = 0.0
-        self._expected_nodes: set[int] = set()
-        self._gather_until = 0.0
+        self._schedule = RoundSchedule()
 
     @property
     def is_stalled(self) -> bool:
         """Whether the commit log has not answered for so long that another node should try."""
         started_at = self._round.first_swap_at if self._round else None
-        return started_at is not None and self._context.now - started_at > MAX_SWAP_SECONDS
+        return (
+            started_at is not None and self._context.now - started_at > self._context.timeouts.swap
+        )
 
     @property
     def is_idle(self) -> bool:
-        """Whether a round may start now.
-
-        A large tail's contributions are still in transit when the previous round commits. Waiting
-        for them is faster than merging them a round later (journal/merge-path.md).
-        """
-        if self._context.now < self._gather_until and not all(
-            self._queues[node] for node in self._expected_nodes
-        ):
+        """Whether a round may start now."""
+        if self._round is not None or not self._chain.is_current:
             return False
-        is_ready = self._round is None and self._chain.is_current
-        return is_ready and self._context.now >= self._next_merge_at
+        contributed_nodes = [node for node, queue in self._queues.items() if queue]
+        return self._schedule.is_due(self._context.now, contributed_nodes)
 
     def accept_contribution(self, node: int, contribution: Contribution) -> None:
         if self._observe_incarnation(node, contribution.incarnation):
@@ -127,7 +117,7 @@ class Coordinator:
         elif len(current.synced_nodes) >= self._context.majority:
             if current.next_swap_at is not None and now >= current.next_swap_at:
                 self._commit(current, current.candidate)
-        elif now - current.proposed_at > PROPOSAL_RETRY_SECONDS:
+        elif now - current.proposed_at > self._context.timeouts.resend:
             self._propose(current, current.candidate)
 
     def _get_claim_number(self, client: str) -> int:
@@ -194,22 +184,22 @@ class Coordinator:
             return
         candidate, version = result
         current.candidate = candidate
-        self._expected_nodes = set(candidate.delta.cursors) - {self._context.index}
-        gather_seconds = GATHER_TO_MERGE_RATIO * (self._context.now - current.started_at)
-        self._gather_until = self._context.now + min(gather_seconds, MAX_GATHER_SECONDS)
-        # A token bucket bounds the bytes written to each disk, whatever the tail's size.
-        self._next_merge_at = (
-            max(self._next_merge_at, self._context.now - WRITE_BURST_SECONDS)
-            + len(candidate.encoded) / self._context.max_write_bytes_per_second
+        self._schedule = schedule_round(
+            self._schedule,
+            self._context.now,
+            merge_seconds=self._context.now - current.started_at,
+            write_seconds=len(candidate.encoded) / self._context.max_write_bytes_per_second,
+            max_gather_seconds=self._context.timeouts.gather,
+            contributors=candidate.delta.cursors.keys() - {self._context.index},
         )
         self._propose(current, candidate)
         self._chain.accept_proposal(self._context.index, candidate, version)
 
     def _propose(self, current: _Round, candidate: Candidate) -> None:
         current.proposed_at = self._context.now
-        cut_delay = max(0.0, self._next_merge_at - self._context.now) / 2
+        flush_delay = self._schedule.get_flush_delay(self._context.now)
         recipients = [peer for peer in self._context.peers if peer not in current.synced_nodes]
-        self._context.send(Proposal(candidate.encoded, cut_delay), *recipients)
+        self._context.send(Proposal(candidate.encoded, flush_delay), *recipients)
 
     def _commit(self, current: _Round, candidate: Candidate) -> None:
         def finish(result: CommitRecord | None) -> None:

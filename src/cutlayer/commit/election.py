@@ -8,8 +8,6 @@ from cutlayer.commit.log import CommitRecord
 from cutlayer.commit.messages import Heartbeat
 
 HEARTBEAT_SECONDS = 0.1
-FAILURE_TIMEOUT_SECONDS = 0.6
-CAMPAIGN_STAGGER_SECONDS = 0.15
 SWAP_RETRY_SECONDS = 0.02
 
 
@@ -56,7 +54,7 @@ class Election:
         return record.coordinator if heartbeat and heartbeat.leading_epoch == record.epoch else None
 
     def list_heard(self) -> tuple[int, ...]:
-        threshold = self._context.now - FAILURE_TIMEOUT_SECONDS
+        threshold = self._context.now - self._context.timeouts.failure
         return tuple(peer for peer, time in self._heard_at.items() if time > threshold)
 
     def accept_heartbeat(self, sender: int, heartbeat: Heartbeat) -> None:
@@ -66,9 +64,12 @@ class Election:
         self._update_connected()
 
     def discount_stall(self, seconds: float) -> None:
-        """Do not hold against the peers a time in which this process did not run."""
-        for peer in self._heard_at:
-            self._heard_at[peer] += seconds
+        """Exclude from the peers' silence the `seconds` in which this process did not run.
+
+        A heartbeat that was read after the stall is already current.
+        """
+        for peer, heard_at in self._heard_at.items():
+            self._heard_at[peer] = min(self._context.now, heard_at + seconds)
 
     def retire(self) -> None:
         """Stop leading and voting for good, so that the peers need not wait for a timeout."""
@@ -123,7 +124,7 @@ class Election:
         if is_incumbent:
             return True
         rank = sum(peer < context.index for peer in voters) + 2 * (record.coordinator in voters)
-        return context.now >= self._vacancy[1] + rank * CAMPAIGN_STAGGER_SECONDS
+        return context.now >= self._vacancy[1] + rank * context.timeouts.campaign_stagger
 
     def _swap(self, new: CommitRecord) -> None:
         is_campaign = self.is_voting

@@ -28,12 +28,10 @@ from cutlayer.commit.coordinator import Coordinator
 from cutlayer.commit.election import HEARTBEAT_SECONDS, Election
 from cutlayer.commit.ledger import Step
 from cutlayer.commit.log import CommitRecord
+from cutlayer.commit.status import CommitStatus
 from cutlayer.commit.version import Candidate, Version
 from cutlayer.protocol.errors import UnavailableError
 
-FAILOVER_GRACE_SECONDS = 1.5
-EXCLUSION_GRACE_SECONDS = 0.3
-MAX_LAG_SECONDS = 3.0
 MAX_TICK_GAP_SECONDS = 0.2
 
 
@@ -68,8 +66,16 @@ class CommitMachine:
         self._announced: object = None
         self._is_admission_stale = False
 
-    def tick(self, is_log_ready: bool = True) -> None:
-        """`is_log_ready` is False while this machine's etcd member may not vote."""
+    def set_time(self, now: float) -> None:
+        """Pass the monotonic time in seconds before each event."""
+        self.context.now = now
+
+    def tick(self, is_log_ready: bool = True, may_lead: bool = True) -> None:
+        """`is_log_ready` is False while this machine's etcd member may not vote.
+
+        `may_lead` is False while a merge or an apply is overdue.
+        """
+        self.election.may_lead = may_lead
         gap, self._ticked_at = self.context.now - self._ticked_at, self.context.now
         if gap > MAX_TICK_GAP_SECONDS:
             self.election.discount_stall(gap - MAX_TICK_GAP_SECONDS)
@@ -153,6 +159,19 @@ class CommitMachine:
         if not self._refuse_if_unavailable(request_id):
             self._contributor.add_command(request_id, command)
 
+    def retire(self) -> None:
+        self.election.retire()
+
+    def get_status(self) -> CommitStatus:
+        return CommitStatus(
+            unavailable_reason=self.problem,
+            has_alarm=bool(self.chain.alarm),
+            coordinator=self.election.coordinator,
+            heartbeats=self.election.heartbeats | {self.context.index: self.create_heartbeat()},
+            live_peers=self.election.list_heard(),
+            connected_peers=tuple(self.election.connected),
+        )
+
     def take_actions(self) -> list[Action]:
         context = self.context
         self._advance()
@@ -200,9 +219,9 @@ class CommitMachine:
         if coordinator is not None and not self.problem:
             self._admission.set_session(coordinator, epoch, self._contributor.incarnation)
             self._contributor.resend_if_due(coordinator, epoch)
-            # The coordinator's own contribution does not travel, so it is cut last.
+            # The coordinator's own contribution does not travel, so it is flushed last.
             if self._coordinator is None or self._coordinator.is_idle:
-                self._contributor.cut_if_due(coordinator)
+                self._contributor.flush_if_due(coordinator)
         if self._coordinator and self._coordinator.is_idle and not self.context.own_messages:
             self._coordinator.start_round()
         if self._is_admission_stale:
@@ -237,7 +256,7 @@ class CommitMachine:
                 f"this server reaches fewer than the majority of {self.context.majority} "
                 f"of {self.context.server_count} servers"
             )
-        if self.chain.lag_seconds > MAX_LAG_SECONDS:
+        if self.chain.lag_seconds > self.context.timeouts.lag:
             return "this server is catching up"
         if coordinator is not None:
             self._coordinator_seen_at = self.context.now
@@ -246,9 +265,9 @@ class CommitMachine:
         peers = self.election.connected.values()
         if coordinator is not None or not any(peer.has_coordinator for peer in peers):
             self._included_at = self.context.now
-        elif self.context.now - self._included_at > EXCLUSION_GRACE_SECONDS:
+        elif self.context.now - self._included_at > self.context.timeouts.exclusion:
             return "this server does not reach the coordinator that its peers have"
-        if seen_at is None or self.context.now - seen_at > FAILOVER_GRACE_SECONDS:
+        if seen_at is None or self.context.now - seen_at > self.context.timeouts.failover:
             return "this server reaches no coordinator"
         return ""
 

@@ -15,19 +15,18 @@ from cutlayer.commit.admission import Request
 from cutlayer.commit.log import CommitLog
 from cutlayer.commit.machine import CommitMachine
 from cutlayer.commit.messages import Command, Message
+from cutlayer.commit.status import CommitStatus
 from cutlayer.commit.store import VersionStore
+from cutlayer.commit.timeouts import CommitTimeouts, create_timeouts
 from cutlayer.commit.version import Version
 from cutlayer.protocol.errors import CutlayerError, OutcomeUnknownError, UnavailableError
+from cutlayer.server.computation_watchdog import ComputationWatchdog
 from cutlayer.server.peers import PeerNetwork
 from cutlayer.server.stage_times import StageTimes
 
 TICK_SECONDS = 0.01
-READ_TIMEOUT_SECONDS = 2.0
-COMMAND_TIMEOUT_SECONDS = 15.0
 SMALL_STATE_BYTES = 8 << 20
-BYTES_PER_TIME_SCALE = 24 << 20
-FIRST_STALL_TIMEOUT_SECONDS = 1.5
-MAX_COMPUTATION_SECONDS = 60.0
+HANG_TO_STALL_RATIO = 40
 
 Answer = actions.Publish | actions.AllowTraining | actions.AllowRead | actions.Refuse
 ResultT = TypeVar("ResultT")
@@ -40,9 +39,6 @@ class CommitDriver:
 
     `on_answer` receives every Publish, and the answers to the workers' requests. Each listener
     in `version_listeners` is called with the previous and the new committed version.
-
-    Applying, sending and writing a version take time in proportion to its size. The machine's
-    clock therefore runs slower for a large tail, which stretches all its timeouts alike.
     """
 
     def __init__(
@@ -54,11 +50,9 @@ class CommitDriver:
         self.version_listeners: list[Callable[[Version, Version], None]] = []
         self.stage_times = StageTimes()
         self._proposed_at = 0.0
-        state_bytes = self.version.tensor_byte_count
-        self._is_state_small = state_bytes <= SMALL_STATE_BYTES
-        self._time_scale = max(1.0, state_bytes / BYTES_PER_TIME_SCALE)
+        self._is_state_small = self.version.tensor_byte_count <= SMALL_STATE_BYTES
         self._started_at = time.monotonic()
-        machine.context.max_write_bytes_per_second *= self._time_scale
+        machine.context.timeouts = create_timeouts(self.version.tensor_byte_count)
         self._store = store
         self._log = log
         self._peers = peers
@@ -67,12 +61,19 @@ class CommitDriver:
         self._disk_thread = ThreadPoolExecutor(1, "disk")
         # The second thread applies the next coordinator's deltas while a stalled merge runs on.
         self._merge_threads = ThreadPoolExecutor(2, "merge")
-        self._stall_timeout = FIRST_STALL_TIMEOUT_SECONDS * self._time_scale
+        self._watchdog = ComputationWatchdog()
         self._tasks = asyncio.TaskGroup()
         self._is_running = False
         self._is_flushing = False
         self._failure: Exception | None = None
         peers.on_message = self._receive
+
+    @property
+    def timeouts(self) -> CommitTimeouts:
+        return self.machine.context.timeouts
+
+    def get_status(self) -> CommitStatus:
+        return self.machine.get_status()
 
     async def run(self, is_log_ready: Callable[[], bool]) -> None:
         """Run until cancelled. A failed write ends it, so that nothing false is acknowledged."""
@@ -82,7 +83,8 @@ class CommitDriver:
             try:
                 while self._failure is None:
                     with self.update() as machine:
-                        machine.tick(is_log_ready())
+                        may_lead = not self._watchdog.is_overdue(self.timeouts.computation)
+                        machine.tick(is_log_ready(), may_lead)
                     if state != (state := (machine.problem, machine.election.coordinator)):
                         logger.log(
                             logging.ERROR if machine.chain.alarm else logging.INFO,
@@ -97,7 +99,7 @@ class CommitDriver:
     @contextlib.contextmanager
     def update(self) -> Iterator[CommitMachine]:
         """Pass events to the machine inside this block. Its actions are carried out at the end."""
-        self.machine.context.now = (time.monotonic() - self._started_at) / self._time_scale
+        self.machine.set_time(time.monotonic() - self._started_at)
         yield self.machine
         if self._is_flushing:
             return
@@ -123,7 +125,7 @@ class CommitDriver:
         return await self._wait_for_answer(
             request_id,
             lambda machine: machine.add_request(Request(request_id, min_version=min_version)),
-            READ_TIMEOUT_SECONDS,
+            self.timeouts.read,
             error,
         )
 
@@ -137,7 +139,7 @@ class CommitDriver:
         return await self._wait_for_answer(
             request_id,
             lambda machine: machine.add_command(request_id, command),
-            COMMAND_TIMEOUT_SECONDS,
+            self.timeouts.commit,
             error,
         )
 
@@ -244,23 +246,11 @@ class CommitDriver:
         return compute()
 
     async def _run_in_thread(self, compute: Callable[[], ResultT]) -> ResultT:
-        """Heartbeats go on while the thread hangs, so no peer would notice that it does.
-
-        A computation that was only slow doubles the timeout, so that any tail commits in the end.
-        """
+        """Heartbeats go on while the thread hangs, so no peer would notice that it does."""
         future = asyncio.wrap_future(self._merge_threads.submit(compute))
-        await asyncio.wait([future], timeout=self._stall_timeout)
-        if future.done():
-            return future.result()
-        logger.warning(
-            "a merge has run for %.1f s; this server will not coordinate until it ends",
-            self._stall_timeout,
-        )
-        self.machine.election.may_lead = False
-        await asyncio.wait([future], timeout=MAX_COMPUTATION_SECONDS * self._time_scale)
+        with self._watchdog.watch_computation():
+            await asyncio.wait([future], timeout=HANG_TO_STALL_RATIO * self.timeouts.computation)
         if not future.done():
             logger.error("the merge thread hangs; exiting")
             os._exit(1)  # A normal exit would wait for the thread.
-        self.machine.election.may_lead = True
-        self._stall_timeout *= 2
         return future.result()

@@ -1,0 +1,26 @@
+"""What the rest of a node may know of its commit machine."""
+
+from collections.abc import Mapping
+from dataclasses import dataclass
+
+from cutlayer.commit.messages import Heartbeat
+
+
+@dataclass(frozen=True)
+class CommitStatus:
+    """A snapshot of the machine.
+
+    Attributes:
+        unavailable_reason: why the node refuses requests; empty while it takes them.
+        coordinator: the live coordinator, which may be this node.
+        heartbeats: the latest heartbeat of every node that ever sent one, this node included.
+        live_peers: the peers whose heartbeats arrive.
+        connected_peers: the live peers that also receive this node's heartbeats.
+    """
+
+    unavailable_reason: str
+    has_alarm: bool
+    coordinator: int | None
+    heartbeats: Mapping[int, Heartbeat]
+    live_peers: tuple[int, ...]
+    connected_peers: tuple[int, ...]
