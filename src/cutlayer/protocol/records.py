@@ -73,6 +73,17 @@ def find_short_digest(short_digests: bytes, last_step_id: int, step_id: int) -> 
     return short_digests[start : start + SHORT_DIGEST_SIZE]
 
 
+class Restore(msgspec.Struct, frozen=True):
+    """Version `number` took the tail of version `backup_number`."""
+
+    backup_number: int
+    number: int
+
+    def has_rolled_back(self, version_number: int) -> bool:
+        """`version_number` 0 stands for an unknown version before this restore."""
+        return version_number < self.number and not 0 < version_number <= self.backup_number
+
+
 class ServerAddress(msgspec.Struct, frozen=True):
     """The advertised address of a server. It uses `port` to `port + 3`."""
 

@@ -12,7 +12,7 @@ LABEL_WEIGHT = 0.25
 
 @dataclass(frozen=True)
 class ReplayBatch:
-    """R cached rows. All tensors are float32.
+    """R cached rows. Tensors are float32 unless stated.
 
     Attributes:
         activations: (R, *activation_shape).
@@ -23,6 +23,8 @@ class ReplayBatch:
             them. A custom loss ignores them.
         weights: (R,), the final multiplier of each row's loss. They are on the scale of a live
             batch of `REFERENCE_BATCH_SIZE` rows, whose weights sum to 1.
+        is_teacher_stale: (R,) bool, true where a restore has rolled the teacher back. Such a row
+            trains on its labels alone.
     """
 
     activations: Tensor
@@ -30,6 +32,7 @@ class ReplayBatch:
     targets: Tensor
     owner_label_counts: Tensor
     weights: Tensor
+    is_teacher_stale: Tensor | None = None
 
 
 def compute_replay_loss(loss: Loss, outputs: Tensor, replay: ReplayBatch) -> Tensor:
@@ -39,4 +42,7 @@ def compute_replay_loss(loss: Loss, outputs: Tensor, replay: ReplayBatch) -> Ten
     label_loss = loss.compute_soft_label_loss(
         outputs, replay.targets.to(device), replay.owner_label_counts.to(device)
     )
-    return torch.dot(replay.weights.to(device), distillation + LABEL_WEIGHT * label_loss)
+    row_losses = distillation + LABEL_WEIGHT * label_loss
+    if replay.is_teacher_stale is not None:
+        row_losses = torch.where(replay.is_teacher_stale.to(device), label_loss, row_losses)
+    return torch.dot(replay.weights.to(device), row_losses)
