@@ -36,6 +36,12 @@ _FIXED_FLAGS = (
 # Nothing is inherited: ETCD_* variables conflict with flags, and HTTPS_PROXY reroutes peers.
 _ENVIRONMENT = {"GOMAXPROCS": "2", "ETCD_UNSUPPORTED_ARCH": "arm64"}
 
+# A log record, the Go runtime's message before its stack dump, or the one before the usage text.
+_FATAL_LINE_PATTERN = re.compile(
+    r'^(?:\{"level":"(?:fatal|panic)"|panic: |fatal error: |runtime/cgo: '
+    r"|flag provided but not defined|invalid value ).*",
+    re.MULTILINE,
+)
 _LOST_STATE_PATTERN = re.compile(
     r"tocommit\(\d+\) is out of range|permanently removed|already been bootstrapped"
 )
@@ -43,6 +49,7 @@ _ENVIRONMENT_PATTERN = re.compile(
     r"address already in use|cannot assign requested address|no space left|quota exceeded"
     r"|file too large|too many open files|permission denied|read-only file system|already locked"
     r"|out of memory|cannot allocate memory|flag provided but not defined|tls: |\.pem"
+    r"|pthread_create failed|newosproc|for flag -"
 )
 
 
@@ -54,6 +61,14 @@ class EtcdExit:
     output: str
 
     @property
+    def reason(self) -> str:
+        """The line that ended the process. Errors that it survived say nothing about the exit."""
+        if match := _FATAL_LINE_PATTERN.search(self.output):
+            return match.group()
+        last_line = self.output.rpartition("\n")[2]
+        return "" if last_line.startswith('{"level":') else last_line
+
+    @property
     def proves_lost_state(self) -> bool:
         """Whether the cluster knows more about this member than its disk does."""
         return _LOST_STATE_PATTERN.search(self.output) is not None
@@ -61,14 +76,14 @@ class EtcdExit:
     @property
     def suggests_damage(self) -> bool:
         """False for a signal, a port in use, a full disk and the like."""
-        return self.exit_code >= 0 and _ENVIRONMENT_PATTERN.search(self.output) is None
+        return self.exit_code >= 0 and _ENVIRONMENT_PATTERN.search(self.reason) is None
 
     def __str__(self) -> str:
-        return f"etcd exited with code {self.exit_code}: {self.output[:600] or 'no output'}"
+        return f"etcd exited with code {self.exit_code}: {self.reason[:600] or 'no fatal message'}"
 
 
 def find_etcd_command() -> list[str]:
-    """Return the etcd on PATH, with the one flag whose name depends on its version."""
+    """Return the etcd on PATH, with the flags that depend on its version."""
     binary = shutil.which("etcd")
     version: tuple[int, ...] = ()
     if binary:
@@ -76,16 +91,22 @@ def find_etcd_command() -> list[str]:
         if match := re.search(rb"etcd Version: (\d+)\.(\d+)\.(\d+)", output):
             version = tuple(map(int, match.groups()))
     # Earlier releases can lose writes or diverge after a crash, according to etcd's changelog.
-    if not binary or version < (3, 4, 22) or (3, 5) <= version < (3, 5, 6):
+    # 3.5.6 and 3.5.7 do not speak TLS 1.3.
+    if not binary or version < (3, 4, 22) or (3, 5) <= version < (3, 5, 8):
         found = f"{binary} has version {'.'.join(map(str, version)) or 'unknown'}"
         raise ConfigurationError(
             "a cluster of several servers needs the program `etcd` on PATH, in version 3.4.22, "
-            f"3.5.6 or later, but {found if binary else 'there is none'}; "
+            f"3.5.8 or later, but {found if binary else 'there is none'}; "
             "install it, for example with `apt-get install etcd-server`"
         )
     # The CA authenticates a peer. Its source address differs from its certificate behind NAT.
     prefix = "experimental-" if version < (3, 6) else ""
-    return [binary, f"--{prefix}peer-skip-client-san-verification"]
+    tls_flag = "--tls-min-version=TLS1.3"
+    if version < (3, 4, 25):
+        # That flag is missing. This list applies to TLS 1.2 alone, and no handshake can select its
+        # one suite, which needs an RSA certificate: the servers' certificates are ECDSA.
+        tls_flag = "--cipher-suites=TLS_ECDHE_RSA_WITH_AES_128_GCM_SHA256"
+    return [binary, f"--{prefix}peer-skip-client-san-verification", tls_flag]
 
 
 def build_flags(
