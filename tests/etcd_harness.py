@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import secrets
 import shutil
 import subprocess
 import time
@@ -9,6 +10,7 @@ import time
 import psutil
 
 from cutlayer.bench.ports import reserve_port_block
+from cutlayer.commit.etcd_contents import BARRIER_KEY, encode_record
 from cutlayer.commit.etcd_gateway import EtcdGateway
 from cutlayer.commit.etcd_log import EtcdLog
 from cutlayer.commit.log import CommitRecord
@@ -111,7 +113,10 @@ class EtcdHarness:
         return ServerAddress("127.0.0.1", self._stack.enter_context(reserve_port_block()))
 
     def open_log(self, index):
-        self._logs.append(EtcdLog(self.servers, index, self.ssl_context, INITIAL))
+        def is_verified():
+            return index in self.members and self.members[index].is_verified
+
+        self._logs.append(EtcdLog(self.servers, index, self.ssl_context, INITIAL, is_verified))
         return self._logs[-1]
 
     def start(self, *indexes):
@@ -179,6 +184,20 @@ class EtcdHarness:
         except TimeoutError:
             problems = {index: member.problem for index, member in self.members.items()}
             raise AssertionError(f"members are not healthy: {problems}") from None
+
+    def get_database_file(self, index):
+        return self.data_directories[index] / "etcd" / "member" / "snap" / "db"
+
+    async def wait_until_stored(self, index):
+        """Wait until a restart would read the last record from the database, not from the WAL.
+
+        bbolt writes a transaction's pages before it commits them, so only the pages of a later
+        transaction prove the commit.
+        """
+        database_file, nonce = self.get_database_file(index), secrets.token_bytes(16)
+        await wait_until(lambda: encode_record(self.record) in database_file.read_bytes())
+        await self.gateway.call(index, "kv/put", {"key": BARRIER_KEY, "value": nonce}, timeout=30)
+        await wait_until(lambda: nonce in database_file.read_bytes())
 
     async def commit(self, count=1):
         """Commit `count` records. Fails if the last acknowledged record was lost."""

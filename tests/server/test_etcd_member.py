@@ -10,6 +10,7 @@ import pytest
 from msgspec.structs import replace
 
 from cutlayer.commit import etcd_log
+from cutlayer.commit.etcd_contents import encode_record
 from cutlayer.commit.etcd_gateway import EtcdError
 from cutlayer.protocol.errors import ConfigurationError, OutcomeUnknownError
 from cutlayer.server import disk_identity, etcd_member, etcd_process
@@ -147,7 +148,7 @@ def flip_bit_in_wal(harness, member_directory):
 
 
 def change_value_in_database(harness, member_directory):
-    path, value = member_directory / "snap" / "db", etcd_log.encode_record(harness.record)
+    path, value = member_directory / "snap" / "db", encode_record(harness.record)
     assert value in path.read_bytes()
     path.write_bytes(path.read_bytes().replace(value, bytes(len(value))))
 
@@ -157,8 +158,7 @@ async def test_damaged_member_is_replaced(harness, damage):
     disk_id = harness.get_disk_id(0)
     await wait_for_marker_write(harness, 0)
     member_directory = harness.data_directories[0] / "etcd" / "member"
-    database = member_directory / "snap" / "db"
-    await wait_until(lambda: etcd_log.encode_record(harness.record) in database.read_bytes())
+    await harness.wait_until_stored(0)
     await harness.kill(0)
     damage(harness, member_directory)
     harness.start(0)

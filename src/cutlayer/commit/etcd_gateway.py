@@ -18,6 +18,10 @@ class EtcdError(Exception):
     """A call was refused, failed or timed out. It may still take effect."""
 
 
+class MissingRevisionError(EtcdError):
+    """The member has not reached the requested revision, or has compacted it."""
+
+
 class EtcdGateway:
     """Keeps mutual-TLS connections to the etcd members of `servers`."""
 
@@ -25,11 +29,19 @@ class EtcdGateway:
         self.servers = servers
         self._ssl_context = ssl_context
         self._session: aiohttp.ClientSession | None = None
+        self._is_closed = False
+
+    @property
+    def majority(self) -> int:
+        """Counted over the configured servers, whatever etcd's membership is."""
+        return len(self.servers) // 2 + 1
 
     async def call(
         self, index: int, method: str, request: Mapping[str, object], timeout: float = 2.0
     ) -> Reply:
         """Call `method`, such as "kv/txn", on server `index`. Raises EtcdError."""
+        if self._is_closed:
+            raise EtcdError(f"{method} on server {index}: the gateway is closed")
         if self._session is None:
             self._session = aiohttp.ClientSession(connector=aiohttp.TCPConnector(limit=0))
         server = self.servers[index]
@@ -46,15 +58,17 @@ class EtcdGateway:
             ):
                 body = await response.read()
             if response.status != 200:
-                raise EtcdError(f"{method} at {address}: {body.decode(errors='replace').strip()}")
+                message = f"{method} at {address}: {body.decode(errors='replace').strip()}"
+                is_missing = "mvcc: required revision" in message
+                raise MissingRevisionError(message) if is_missing else EtcdError(message)
             return msgspec.json.decode(body, type=Reply)
         except (aiohttp.ClientError, OSError, msgspec.DecodeError) as error:
             raise EtcdError(f"{method} at {address}: {str(error) or 'timeout'}") from error
 
     async def close(self) -> None:
+        self._is_closed = True
         if self._session is not None:
             await self._session.close()
-            self._session = None
 
 
 def cancel_calls(calls: Iterable[asyncio.Task[Any]]) -> None:

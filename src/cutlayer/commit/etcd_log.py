@@ -1,25 +1,26 @@
 """The commit log of a replicated cluster: one key in etcd. See journal/etcd.md."""
 
 import asyncio
-import base64
 import contextlib
 import itertools
 import ssl
 import statistics
 import time
 from collections import deque
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Sequence
 
-import msgspec
-
-from cutlayer.commit.checked_format import decode_checked, encode_checked
+from cutlayer.commit.etcd_contents import (
+    RECORD_KEY,
+    Operations,
+    encode_record,
+    run_confirmed_transaction,
+    run_transaction,
+)
 from cutlayer.commit.etcd_gateway import EtcdError, EtcdGateway, cancel_calls
 from cutlayer.commit.log import CommitRecord
 from cutlayer.protocol.errors import OutcomeUnknownError
 from cutlayer.protocol.records import ServerAddress
 
-FORMAT_VERSION = 1
-RECORD_KEY = b"cutlayer/record"
 SWAP_TIMEOUT_SECONDS = 1.5
 _MIN_RESEND_SECONDS = 0.1
 _MAX_RESEND_SECONDS = 0.4
@@ -34,6 +35,9 @@ class EtcdLog:
     again, to the same member and to the next one, and the first answer counts. Therefore a result
     other than `new` does not prove that the register never held `new`, and a caller must not
     swap an earlier record back in.
+
+    This server's member decides a swap alone while `is_own_member_verified` returns true. Every
+    other answer counts only when a majority confirms it, which takes one more round trip.
     """
 
     def __init__(
@@ -42,10 +46,12 @@ class EtcdLog:
         own_index: int,
         ssl_context: ssl.SSLContext,
         initial: CommitRecord,
+        is_own_member_verified: Callable[[], bool] = lambda: False,
     ) -> None:
         self._gateway = EtcdGateway(servers, ssl_context)
         self._own_index = own_index
         self._initial = initial
+        self._is_own_member_verified = is_own_member_verified
         self._preferred_index = own_index
         self._preference_expires_at = 0.0
         self._durations = deque([0.0] * _DURATION_COUNT, maxlen=_DURATION_COUNT)
@@ -58,7 +64,7 @@ class EtcdLog:
 
     async def compare_and_swap(self, expected: CommitRecord, new: CommitRecord) -> CommitRecord:
         """See CommitLog. With `expected == new` this is a linearizable read."""
-        request = self._build_transaction(expected, new)
+        operations = self._build_operations(expected, new)
         started_at = time.monotonic()
         is_preferred = started_at < self._preference_expires_at
         first_index = self._preferred_index if is_preferred else self._own_index
@@ -66,7 +72,7 @@ class EtcdLog:
         last_error = "no member answered"
 
         def start_attempt(index: int) -> None:
-            attempts[asyncio.create_task(self._send_transaction(index, request))] = index
+            attempts[asyncio.create_task(self._send_transaction(index, operations))] = index
 
         start_attempt(first_index)
         # On a congested network every swap is slow, and resends would only add connections.
@@ -126,7 +132,7 @@ class EtcdLog:
     async def close(self) -> None:
         await self._gateway.close()
 
-    def _build_transaction(self, expected: CommitRecord, new: CommitRecord) -> dict[str, object]:
+    def _build_operations(self, expected: CommitRecord, new: CommitRecord) -> Operations:
         """A transaction that contains a put goes through the Raft log, whichever branch it takes.
 
         Reads use ReadIndex instead, which returns stale values after a pause in etcd before
@@ -138,20 +144,13 @@ class EtcdLog:
         if expected == self._initial:
             is_absent = {"key": RECORD_KEY, "target": "VERSION", "version": 0}
             swap["failure"] = [{"request_txn": {"compare": [is_absent], "success": put}}]
-        return {"success": [{"request_txn": swap}, {"request_range": {"key": RECORD_KEY}}]}
+        return [{"request_txn": swap}]
 
-    async def _send_transaction(self, index: int, request: Mapping[str, object]) -> CommitRecord:
-        reply = await self._gateway.call(index, "kv/txn", request, SWAP_TIMEOUT_SECONDS)
-        entries = reply["responses"][-1]["response_range"].get("kvs")
-        if not entries:
-            return self._initial
-        encoded = base64.b64decode(entries[0].get("value", ""))
-        content = decode_checked(encoded, FORMAT_VERSION, "the commit record in etcd")
-        if content is None:
-            raise EtcdError(f"the commit record in the etcd member of server {index} is damaged")
-        return msgspec.msgpack.decode(content, type=CommitRecord)
-
-
-def encode_record(record: CommitRecord) -> bytes:
-    """Equal records have equal bytes, which is what etcd compares."""
-    return encode_checked(msgspec.msgpack.encode(record), FORMAT_VERSION)
+    async def _send_transaction(self, index: int, operations: Operations) -> CommitRecord:
+        if index == self._own_index and self._is_own_member_verified():
+            contents = await run_transaction(self._gateway, index, operations)
+            if not self._is_own_member_verified():
+                raise EtcdError(f"the etcd member of server {index} is no longer verified")
+        else:
+            contents = await run_confirmed_transaction(self._gateway, index, operations)
+        return contents.decode_record() or self._initial

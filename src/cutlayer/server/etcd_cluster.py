@@ -13,12 +13,17 @@ from urllib.parse import urlsplit
 
 import msgspec
 
-from cutlayer.commit.etcd_gateway import EtcdError, EtcdGateway, Reply, cancel_calls
+from cutlayer.commit.etcd_contents import BARRIER_KEY, read_contents, run_confirmed_transaction
+from cutlayer.commit.etcd_gateway import (
+    EtcdError,
+    EtcdGateway,
+    MissingRevisionError,
+    Reply,
+    cancel_calls,
+)
 from cutlayer.protocol.records import ServerAddress
 from cutlayer.server import etcd_process
 
-_BARRIER_KEY = b"cutlayer/barrier"
-_ALL_KEYS = {"key": b"\0", "range_end": b"\0"}
 _PEER_FETCH_TIMEOUT_SECONDS = 10.0
 _MAINTENANCE_TIMEOUT_SECONDS = 60.0
 
@@ -50,11 +55,11 @@ class EtcdCluster:
     @property
     def join_timeout(self) -> float:
         """A joining etcd asks the peers for the member list in turn, and waits for a paused one."""
-        return _PEER_FETCH_TIMEOUT_SECONDS * (self._get_majority() - 1)
+        return _PEER_FETCH_TIMEOUT_SECONDS * (self._gateway.majority - 1)
 
     async def commit_barrier(self, index: int) -> int:
         """Commit a write through server `index`, and return its revision."""
-        reply = await self._gateway.call(index, "kv/put", {"key": _BARRIER_KEY}, timeout=1.0)
+        reply = await self._gateway.call(index, "kv/put", {"key": BARRIER_KEY}, timeout=1.0)
         return int(reply["header"]["revision"])
 
     async def find_quorum_peer(self) -> int:
@@ -139,22 +144,24 @@ class EtcdCluster:
         return True
 
     async def has_diverged(self) -> bool:
-        """Return whether a majority of the servers agrees on other contents than this member.
+        """Return whether a majority of the servers holds other contents than this member.
 
-        etcd's database has no checksums, so a member can start from damaged keys or values.
+        Either answer needs a majority that agrees. Without one, this raises EtcdError.
         """
-        request = {**_ALL_KEYS, "serializable": True}
-        own_reply = await self._gateway.call(self._own_index, "kv/range", request)
-        request["revision"] = own_reply["header"]["revision"]
-        replies = await asyncio.gather(
-            *(self._gateway.call(index, "kv/range", request) for index in self._list_peers()),
-            return_exceptions=True,
-        )
-        contents = [reply.get("kvs") for reply in replies if isinstance(reply, dict)]
-        return any(
-            content != own_reply.get("kvs") and contents.count(content) >= self._get_majority()
-            for content in contents
-        )
+        try:
+            await run_confirmed_transaction(self._gateway, self._own_index)
+        except EtcdError:
+            # This member's own revision can be one that the peers lack, or have compacted.
+            expected = await run_confirmed_transaction(self._gateway, await self.find_quorum_peer())
+            await self.commit_barrier(self._own_index)
+            try:
+                contents = await read_contents(self._gateway, self._own_index, expected.revision)
+            except MissingRevisionError:
+                # Raises if the cause is a compaction that all members have applied meanwhile.
+                await read_contents(self._gateway, await self.find_quorum_peer(), expected.revision)
+                return True
+            return contents != expected
+        return False
 
     async def reclaim_space(self) -> None:
         """Compact, defragment and disarm if etcd has reached its quota, and so refuses writes."""
@@ -184,6 +191,3 @@ class EtcdCluster:
 
     def _list_peers(self) -> Sequence[int]:
         return [index for index in range(len(self._gateway.servers)) if index != self._own_index]
-
-    def _get_majority(self) -> int:
-        return len(self._gateway.servers) // 2 + 1

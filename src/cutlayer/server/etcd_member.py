@@ -34,7 +34,6 @@ _POLL_INTERVAL_SECONDS = 0.05
 _MARKER_INTERVAL_SECONDS = 0.25
 _MONITOR_INTERVAL_SECONDS = 1.0
 _PROBE_INTERVAL_SECONDS = 3.0
-_DIVERGENCE_CHECK_INTERVAL_SECONDS = 60.0
 _STABLE_RUN_SECONDS = 30.0
 _CRASH_LIMIT = 3
 _STALL_TIMEOUT_SECONDS = 20.0
@@ -55,6 +54,8 @@ class DiskReport(msgspec.Struct, frozen=True):
 class EtcdMember:
     """`is_ready` is true while this server's disk may count towards a majority.
 
+    `is_verified` is true while a majority has confirmed the latest probe of the running etcd
+    process. etcd builds its index from the database when it starts, so no process inherits it.
     `problem` tells an operator what the member is waiting for, and is otherwise empty.
     """
 
@@ -67,6 +68,7 @@ class EtcdMember:
         query_peers: Callable[[], Awaitable[Mapping[int, DiskReport]]],
     ) -> None:
         self.is_ready = False
+        self.is_verified = False
         self.problem = "starting"
         self._command = find_etcd_command()
         self._server_directory = server_directory
@@ -157,7 +159,7 @@ class EtcdMember:
         return await self._cluster.find_quorum_peer()
 
     async def _reaches_majority(self) -> bool:
-        return len(await self._collect_reports()) >= len(self._gateway.servers) // 2
+        return len(await self._collect_reports()) + 1 >= self._gateway.majority
 
     async def _discard_member(self) -> None:
         """Remove this server's member and its data, if the others can commit without it."""
@@ -220,6 +222,7 @@ class EtcdMember:
         try:
             done, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
         finally:
+            self.is_verified = False
             for task in tasks:
                 task.cancel()
             await asyncio.wait(tasks)
@@ -256,25 +259,25 @@ class EtcdMember:
         """Complete the founding or joining. Return if the member is stuck or has diverged."""
         join_timeout = self._cluster.join_timeout if self._marker.state == "joining" else 0.0
         deadline = time.monotonic() + _STALL_TIMEOUT_SECONDS + join_timeout
-        next_check_at = 0.0
         while True:
             try:
-                if self._marker.state == "joining":
-                    await self._cluster.promote_own_learner()
+                # An upgrade to etcd 3.6 can undo a promotion that a release before 3.5.20 stored.
+                await self._cluster.promote_own_learner()
                 # Only a voter accepts a write, and it has applied the whole log when it answers.
                 await self._cluster.commit_barrier(self._index)
                 deadline = time.monotonic() + _STALL_TIMEOUT_SECONDS
                 if self._marker.state != "member":
                     await self._update_marker(state="member")
-                self.is_ready, self.problem = not self._marker.fault, ""
-                if time.monotonic() >= next_check_at and await self._reaches_majority():
-                    if await self._cluster.has_diverged():
-                        await self._record_fault("its etcd database differs from the majority's")
-                        return
+                if await self._has_diverged():
+                    await self._record_fault("its etcd database differs from the majority's")
+                    return
+                if not self._marker.fault:
+                    self.is_ready, self.is_verified, self.problem = True, True, ""
+                if await self._reaches_majority():
                     await self._cluster.update_own_address(self._gateway.servers[self._index])
-                    next_check_at = time.monotonic() + _DIVERGENCE_CHECK_INTERVAL_SECONDS
                 await asyncio.sleep(_PROBE_INTERVAL_SECONDS)
             except EtcdError:
+                self.is_verified = False
                 if time.monotonic() > deadline:
                     self._set_problem("this server's etcd member commits nothing")
                     with contextlib.suppress(EtcdError):
@@ -282,6 +285,14 @@ class EtcdMember:
                         return
                     deadline = time.monotonic() + _STALL_TIMEOUT_SECONDS
                 await asyncio.sleep(_POLL_INTERVAL_SECONDS)
+
+    async def _has_diverged(self) -> bool:
+        try:
+            return await self._cluster.has_diverged()
+        except EtcdError:
+            if not self.is_verified:  # One failure is normal during an election.
+                self._set_problem("waiting for a majority to confirm this server's etcd database")
+            raise
 
     async def _watch_peers(self) -> None:
         """Remember the peers' stamps and do etcd's maintenance, until a fault is found."""
@@ -318,7 +329,7 @@ class EtcdMember:
         return reports
 
     async def _record_fault(self, fault: str) -> None:
-        self.is_ready = False
+        self.is_ready = self.is_verified = False
         self._set_problem(f"this server's disk cannot vote, because {fault}")
         await self._update_marker(fault=fault)
 

@@ -97,9 +97,11 @@ class Node:
             self._log = EmbeddedLog(data_directory / "log", initial)
         else:
             ssl_context = directory.create_peer_client_context()
-            self._log = log = EtcdLog(self.servers, self.index, ssl_context, initial)
             member = EtcdMember(
                 directory, data_directory, listen_host, self.servers, self._query_disk_reports
+            )
+            self._log = log = EtcdLog(
+                self.servers, self.index, ssl_context, initial, lambda: member.is_verified
             )
             self._etcd = (member, log)
             self.peers.register("disk_report", functools.partial(_answer_disk_report, member))

@@ -1,0 +1,126 @@
+"""Real etcd members that start without an error on a damaged database."""
+
+import asyncio
+import struct
+
+import pytest
+from msgspec.structs import replace
+
+from cutlayer.commit.etcd_contents import RECORD_KEY, encode_record
+from cutlayer.commit.etcd_gateway import EtcdError, EtcdGateway
+from cutlayer.protocol.errors import OutcomeUnknownError
+from tests.etcd_harness import INITIAL, EtcdHarness, make_record, swap_until_known, wait_until
+
+PAGE_HEADER = struct.Struct("<QHHI")  # bbolt: page ID, flags, element count, overflow page count
+LEAF_ELEMENT = struct.Struct("<IIII")  # flags, key offset, key size, value size
+DAMAGED_KEY = RECORD_KEY.replace(b"record", b"recorf")
+PREVIOUS, LATEST = make_record(19), make_record(20)
+
+
+def rename_key(content):
+    return content.replace(RECORD_KEY, DAMAGED_KEY)
+
+
+def rename_key_of_latest_revision(content):
+    *parts, rest = content.split(encode_record(LATEST))
+    parts = [DAMAGED_KEY.join(part.rsplit(RECORD_KEY, 1)) for part in parts]
+    return encode_record(LATEST).join([*parts, rest])
+
+
+def drop_latest_revisions(content):
+    """Leave a valid, shorter history, as a lost write of one page does."""
+    damaged, (page_size,) = bytearray(content), struct.unpack_from("<I", content, 24)
+    for page_offset in range(0, len(content), page_size):
+        page_id, flags, count, overflow = PAGE_HEADER.unpack_from(content, page_offset)
+        for index in reversed(range(count if flags == 2 else 0)):
+            offset = page_offset + PAGE_HEADER.size + index * LEAF_ELEMENT.size
+            _, key_offset, key_size, value_size = LEAF_ELEMENT.unpack_from(content, offset)
+            if encode_record(LATEST) in content[offset + key_offset + key_size :][:value_size]:
+                PAGE_HEADER.pack_into(damaged, page_offset, page_id, flags, index, overflow)
+    return bytes(damaged)
+
+
+@pytest.fixture
+async def harness(tmp_path):
+    """Three members that have committed LATEST. Member 0 is stopped."""
+    async with EtcdHarness(tmp_path, 3) as harness:
+        await harness.start_all()
+        await harness.commit(LATEST.number)
+        await harness.wait_until_stored(0)
+        await harness.kill(0)
+        yield harness
+
+
+def start_damaged_member(harness, damage):
+    database = harness.get_database_file(0)
+    database.write_bytes(damage(database.read_bytes()))
+    harness.start(0)
+    return harness.get_disk_id(0)
+
+
+async def wait_until_serving(harness):
+    async with asyncio.timeout(60):
+        while True:
+            try:
+                return await harness.gateway.call(0, "kv/range", {"key": RECORD_KEY})
+            except EtcdError:
+                await asyncio.sleep(0.05)
+
+
+@pytest.mark.parametrize(
+    ("damage", "stale_record"),
+    [
+        (rename_key, INITIAL),
+        (rename_key_of_latest_revision, PREVIOUS),
+        (drop_latest_revisions, PREVIOUS),
+    ],
+)
+async def test_damaged_member_decides_no_swap(harness, damage, stale_record):
+    await harness.kill(2)
+    disk_ids = [start_damaged_member(harness, damage), harness.get_disk_id(1)]
+    await wait_until_serving(harness)
+    rival = replace(LATEST, digest=b"rival")
+    for new in (stale_record, rival):
+        try:
+            result = await harness.log.compare_and_swap(stale_record, new)
+        except OutcomeUnknownError:
+            result = None
+        assert result in (None, LATEST)
+    # One member against another is no evidence of which one is damaged.
+    assert [harness.get_disk_id(index) for index in (0, 1)] == disk_ids
+    assert harness.members[0].problem
+
+    harness.start(2)
+    await wait_until(lambda: harness.get_disk_id(0) != disk_ids[0])
+    await harness.wait_until_healthy()
+    assert harness.get_disk_id(1) == disk_ids[1]
+    await harness.kill(1)
+    assert await swap_until_known(harness.log, stale_record, rival) == LATEST
+
+
+async def test_comparison_that_a_peer_did_not_answer_is_repeated(harness, monkeypatch):
+    call, failure_count = EtcdGateway.call, 0
+
+    async def fail_first_reads(gateway, index, method, *arguments, **options):
+        nonlocal failure_count
+        is_comparison = gateway is harness.members[0]._gateway and method == "kv/range"
+        if is_comparison and index != 0 and failure_count < 3:
+            failure_count += 1
+            raise EtcdError("timeout")
+        return await call(gateway, index, method, *arguments, **options)
+
+    monkeypatch.setattr(EtcdGateway, "call", fail_first_reads)
+    disk_id = start_damaged_member(harness, rename_key)
+    await harness.wait_until_healthy()
+    assert harness.get_disk_id(0) != disk_id
+    assert failure_count == 3
+
+
+async def test_member_is_replaced_after_its_revisions_were_compacted_on_the_peers(harness):
+    await harness.commit(100)
+    reply = await harness.gateway.call(1, "kv/range", {"key": RECORD_KEY}, timeout=30)
+    request = {"revision": reply["header"]["revision"]}
+    await harness.gateway.call(1, "kv/compaction", request, timeout=30)
+    disk_id = start_damaged_member(harness, drop_latest_revisions)
+    await harness.wait_until_healthy()
+    assert harness.get_disk_id(0) != disk_id
