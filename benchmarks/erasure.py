@@ -29,6 +29,8 @@ from cutlayer.bench.cluster import LocalCluster, wait_until
 from cutlayer.client.blocking import run_blocking
 from cutlayer.client.erasure import audit_client
 from cutlayer.protocol.cache_records import ErasureReport
+from cutlayer.replay.escrow import ESCROW_OWNER
+from cutlayer.replay.owned_files import get_owner_tag
 
 ROW_COUNT = 32
 SHARE_SIZE = 16
@@ -119,7 +121,9 @@ class Experiment:
         ]
 
     def count_cache_files(self, index: int) -> int:
-        return len(list(self.cluster.get_data_directory(index).glob("cache/*/*")))
+        """Count the blocks and shares of clients."""
+        paths = self.cluster.get_data_directory(index).glob("cache/*/*")
+        return sum(get_owner_tag(ESCROW_OWNER) not in path.name for path in paths)
 
     def audit(self) -> ErasureReport:
         return run_blocking(audit_client(self.cluster.admin.async_admin, "leaving", 60))

@@ -4,14 +4,16 @@ import asyncio
 import os
 
 import msgspec
-from msgspec.structs import replace
 
-from cutlayer.commit.registry import RegistryChanges
-from cutlayer.commit.version import Version, apply_changes
-from cutlayer.protocol.cache_records import CacheCommand, ErasureReport
+from cutlayer.commit.messages import Contribution
+from cutlayer.commit.round import merge_round
+from cutlayer.commit.version import Version
+from cutlayer.protocol.cache_records import CacheHealth, ErasureReport
 from cutlayer.protocol.errors import UnavailableError
 from cutlayer.protocol.records import ClientRecord, Identity, ServerAddress
 from cutlayer.replay.admission import NewBlock
+from cutlayer.replay.escrow import ESCROW_OWNER
+from cutlayer.replay.owned_files import get_owner_tag
 from cutlayer.replay.quota import EMPTY_CACHE_ENTRY, QuotaPolicy
 from cutlayer.server.cache_erasure import ErasureApi
 from cutlayer.server.cache_host import compare_versions
@@ -28,6 +30,12 @@ async def wait_until(condition):
     async with asyncio.timeout(30):
         while not condition():
             await asyncio.sleep(0.01)
+
+
+def commit_command(version, command, policy):
+    """Return the version after a round with only `command`."""
+    contribution = Contribution(0, 0, (), (command,), b"", 0)
+    return merge_round(version, 0, [(0, contribution)], None, policy.update_cache)[1]
 
 
 class FakeNode:
@@ -50,6 +58,7 @@ class FakeNode:
 
     def start(self):
         self.api, self.gauges, self.worker_view = ControlApi(), {}, {}
+        self.health = CacheHealth()
         ErasureApi(self.api, self)
         NodeCache(self, self.data_directory / "cache")
         self.task = asyncio.create_task(self.cache.run())
@@ -68,6 +77,9 @@ class FakeNode:
 
     def replace_workers(self):
         self.replacement_count += 1
+
+    def publish_health(self, health):
+        self.health = health
 
     def update_gauges(self, gauges):
         self.gauges.update(gauges)
@@ -107,7 +119,9 @@ class FakeNode:
         return len(view.readable_blocks) if view else 0
 
     def list_files(self, kind="*"):
-        return sorted(self.data_directory.glob(f"cache/{kind}/*"))
+        """Return the files of clients."""
+        paths = self.data_directory.glob(f"cache/{kind}/*")
+        return sorted(path for path in paths if get_owner_tag(ESCROW_OWNER) not in path.name)
 
     async def send_admin_request(self, operation, name):
         body = msgspec.json.encode({"name": name})
@@ -130,14 +144,7 @@ class FakeCluster:
         self.nodes = [FakeNode(self, index) for index in range(server_count)]
 
     def commit(self, command):
-        version, registry = self.version, RegistryChanges(self.version)
-        commands = [command] if isinstance(command, CacheCommand) else []
-        if not commands:
-            registry.apply(command)
-        clients = apply_changes(version.clients, registry.clients)
-        changes = self.policy.update_cache(version.cache, clients, commands)
-        cache = apply_changes(version.cache, changes)
-        self.version = replace(version, number=version.number + 1, clients=clients, cache=cache)
+        self.version = commit_command(self.version, command, self.policy)
         for node in self.nodes:
             node.publish()
 

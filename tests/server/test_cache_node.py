@@ -55,10 +55,10 @@ async def test_keys_created_at_once_are_both_valid_and_one_expires(create_cluste
     await wait_until(lambda: cluster.get_blocks("a")[0].step_id == 2)
     await wait_until(lambda: len(first.list_files("blocks")) == 2)
 
-    await first.cache._local.expire_unlisted()
+    await first.cache.expire_unlisted()
     assert len(first.list_files("shares")) == 2
     monkeypatch.setattr(cache_local, "UNLISTED_RETENTION_SECONDS", 0)
-    await first.cache._local.expire_unlisted()
+    await first.cache.expire_unlisted()
     assert (len(first.list_files("shares")), len(first.list_files("blocks"))) == (1, 2)
 
 
@@ -212,7 +212,7 @@ async def test_blocks_beyond_the_queues_memory_wait_on_the_disk(create_cluster, 
     for name in names:
         node.add_block(name)
     await wait_until(lambda: local.queue.memory_byte_count <= 10 * ROW_SIZE)
-    await local.expire_unlisted()
+    await node.cache.expire_unlisted()
     assert len(node.list_files("blocks")) >= 28
     for other in others:
         other.answers_peers = True

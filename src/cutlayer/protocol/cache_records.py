@@ -45,6 +45,18 @@ class EscrowKey(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     generation: int = 0
     public_key: bytes = b""
 
+    @property
+    def escrow_id(self) -> str:
+        return self.public_key[:8].hex()
+
+
+class SealedShare(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fields=True):
+    """A share of the key `key_id`, which only the private key of `escrow_id` decrypts."""
+
+    key_id: str
+    escrow_id: str
+    ciphertext: bytes
+
 
 class CacheEntry(
     msgspec.Struct, frozen=True, omit_defaults=True, gc=False, forbid_unknown_fields=True
@@ -52,6 +64,8 @@ class CacheEntry(
     """One client's listed blocks, oldest first, with their totals.
 
     No block up to `evicted_step_id` is listed again. After a leave only `erasures` remains.
+    No server can read `lost_blocks` at present, and they are not in the totals. `sealed_shares` are
+    for the servers that had not confirmed their share when a key's latest block was listed.
     """
 
     blocks: tuple[BlockRef, ...] = ()
@@ -59,6 +73,17 @@ class CacheEntry(
     byte_count: int = 0
     evicted_step_id: int = 0
     erasures: tuple[Erasure, ...] = ()
+    lost_blocks: tuple[BlockRef, ...] = ()
+    sealed_shares: tuple[SealedShare, ...] = ()
+
+    @property
+    def retained_blocks(self) -> tuple[BlockRef, ...]:
+        """The blocks whose files and shares the servers keep, in the order of eviction."""
+        return self.lost_blocks + self.blocks
+
+    @property
+    def lost_row_count(self) -> int:
+        return sum(block.row_count for block in self.lost_blocks)
 
 
 class CacheCommand(msgspec.Struct, frozen=True, tag=True, forbid_unknown_fields=True):
@@ -73,6 +98,16 @@ class CacheCommand(msgspec.Struct, frozen=True, tag=True, forbid_unknown_fields=
     lost_block_ids: tuple[str, ...] = ()
     erasure: Erasure | None = None
     escrow_revision: int | None = None
+    sealed_shares: tuple[SealedShare, ...] = ()
+    found_block_ids: tuple[str, ...] = ()
+
+
+class CacheHealth(msgspec.Struct, frozen=True):
+    """Whether a server holds every listed block and its shares, and else whose it lacks."""
+
+    is_complete: bool = False
+    missing_byte_count: int = 0
+    incomplete_clients: frozenset[str] = frozenset()
 
 
 class ErasureRequest(msgspec.Struct, frozen=True):

@@ -12,6 +12,7 @@ from Crypto.Protocol.SecretSharing import Shamir
 from cutlayer.replay.owned_files import OwnedFiles
 
 KEY_SIZE = 16
+_DIGEST_SIZE = 8
 
 
 class SharedKey(msgspec.Struct, frozen=True):
@@ -70,15 +71,17 @@ class ShareStore(OwnedFiles):
         self._server_index = server_index
 
     def write_share(self, client: str, key: SharedKey) -> None:
-        if self.read_share(client, key.key_id):
-            return
-        share = key.derive_share(self._server_index)
-        self.write_file(client, key.key_id, share + self._compute_checksum(key.key_id, share))
+        if not self.read_share(client, key.key_id):
+            self.write_secret(client, key.key_id, key.derive_share(self._server_index))
+
+    def write_secret(self, client: str, key_id: str, secret: bytes) -> None:
+        """Fsync a share or a private escrow key, which `read_share` then returns."""
+        self.write_file(client, key_id, secret + self._compute_checksum(key_id, secret))
 
     def read_share(self, client: str, key_id: str) -> bytes | None:
         """Return the share, or None if it is missing, damaged or another server's."""
         content = self.read_file(client, key_id)
-        share, checksum = content[:KEY_SIZE], content[KEY_SIZE:]
+        share, checksum = content[:-_DIGEST_SIZE], content[-_DIGEST_SIZE:]
         return share if checksum == self._compute_checksum(key_id, share) else None
 
     def delete_file(self, path: Path) -> None:
@@ -93,4 +96,4 @@ class ShareStore(OwnedFiles):
 
 
 def _compute_digest(content: bytes) -> bytes:
-    return hashlib.blake2b(content, digest_size=8).digest()
+    return hashlib.blake2b(content, digest_size=_DIGEST_SIZE).digest()

@@ -3,7 +3,7 @@
 from collections.abc import Mapping, Sequence
 from typing import NamedTuple
 
-from msgspec.structs import replace
+from msgspec.structs import astuple, replace
 
 from cutlayer.protocol.cache_records import BlockRef, CacheCommand, CacheEntry
 from cutlayer.protocol.records import ClientRecord
@@ -61,9 +61,7 @@ class QuotaPolicy:
             entries = {
                 name: entry
                 for name, entry in cache.items()
-                if entry.row_count > quota.row_count
-                or entry.byte_count > quota.byte_count
-                or (entry.blocks and clients[name].state == "left")
+                if _is_over_quota(entry, Quota(0, 0) if clients[name].state == "left" else quota)
             }
             # This round may never commit, so only a scan that finds nothing is final.
             self._enforced = (None if entries else clients, settings, quota)
@@ -81,36 +79,58 @@ class QuotaPolicy:
         return changes
 
 
+def _is_over_quota(entry: CacheEntry, quota: Quota) -> bool:
+    if entry.lost_blocks:
+        return _evict_rows(entry, quota) != entry
+    return entry.row_count > quota.row_count or entry.byte_count > quota.byte_count
+
+
 def _apply_command(entry: CacheEntry, record: ClientRecord, command: CacheCommand) -> CacheEntry:
     if record.state == "left":
         confirmed = {erasure.server_index for erasure in entry.erasures}
         if command.erasure and command.erasure.server_index not in confirmed:
             return replace(entry, erasures=(*entry.erasures, command.erasure))
         return entry
-    blocks = {block.block_id: block for block in entry.blocks}
-    if command.block and command.block.replaced_block_id:
-        if replaced := blocks.get(command.block.replaced_block_id):
-            block = command.block.truncate_rows(replaced.row_count)
-            blocks[replaced.block_id] = replace(block, replaced_block_id="")
-    elif command.block and command.block.step_id > entry.evicted_step_id:
-        blocks.setdefault(command.block.block_id, command.block)
-    for block_id in command.lost_block_ids:
-        blocks.pop(block_id, None)
-    return replace(entry, blocks=tuple(sorted(blocks.values(), key=lambda block: block.step_id)))
+    blocks = {block.block_id: block for block in entry.retained_blocks}
+    sealed_shares = entry.sealed_shares
+    if new := command.block:
+        if replaced := blocks.get(new.replaced_block_id):
+            successor = new.truncate_rows(replaced.row_count)
+            blocks[replaced.block_id] = replace(successor, replaced_block_id="")
+        elif not new.replaced_block_id and new.step_id > entry.evicted_step_id:
+            blocks.setdefault(new.block_id, new)
+        other_shares = [sealed for sealed in sealed_shares if sealed.key_id != new.key_id]
+        sealed_shares = tuple(sorted((*other_shares, *command.sealed_shares), key=astuple))
+    lost_ids = {block.block_id for block in entry.lost_blocks}.union(command.lost_block_ids)
+    lost_ids.difference_update(command.found_block_ids)
+    ordered = sorted(blocks.values(), key=lambda block: block.step_id)
+    return replace(
+        entry,
+        blocks=tuple(block for block in ordered if block.block_id not in lost_ids),
+        lost_blocks=tuple(block for block in ordered if block.block_id in lost_ids),
+        sealed_shares=sealed_shares,
+    )
 
 
 def _evict_rows(entry: CacheEntry, quota: Quota) -> CacheEntry:
-    """Keep the newest rows that fit. The oldest block that remains may lose its last rows."""
-    kept: list[BlockRef] = []
-    row_count = byte_count = 0
+    """Keep the newest rows that fit, and then lost ones. A block may lose its last rows."""
+    blocks: list[BlockRef] = []
+    lost_blocks: list[BlockRef] = []
     evicted_step_id = entry.evicted_step_id
-    for block in reversed(entry.blocks):
-        remaining = Quota(quota.row_count - row_count, quota.byte_count - byte_count)
-        kept_rows = min(block.row_count, remaining.get_row_limit(block.row_size))
-        if kept_rows == 0:
-            evicted_step_id = max(evicted_step_id, block.step_id)
-            continue
-        kept.append(block.truncate_rows(kept_rows))
-        row_count += kept_rows
-        byte_count += kept[-1].byte_count
-    return CacheEntry(tuple(reversed(kept)), row_count, byte_count, evicted_step_id)
+    for candidates, kept in ((entry.blocks, blocks), (entry.lost_blocks, lost_blocks)):
+        for candidate in reversed(candidates):
+            block = candidate.truncate_rows(quota.get_row_limit(candidate.row_size))
+            if block.row_count == 0:
+                evicted_step_id = max(evicted_step_id, block.step_id)
+                continue
+            kept.insert(0, block)
+            quota = Quota(quota.row_count - block.row_count, quota.byte_count - block.byte_count)
+    key_ids = {block.key_id for block in blocks + lost_blocks}
+    return CacheEntry(
+        blocks=tuple(blocks),
+        row_count=sum(block.row_count for block in blocks),
+        byte_count=sum(block.byte_count for block in blocks),
+        evicted_step_id=evicted_step_id,
+        lost_blocks=tuple(lost_blocks),
+        sealed_shares=tuple(sealed for sealed in entry.sealed_shares if sealed.key_id in key_ids),
+    )

@@ -5,6 +5,7 @@ from collections.abc import Collection, Mapping
 
 from cutlayer.commit.messages import Command
 from cutlayer.commit.version import Version
+from cutlayer.protocol.cache_records import CacheHealth
 from cutlayer.protocol.task import ReplaySettings
 from cutlayer.server.cache_host import CacheListener, ChangedClients, compare_versions
 from cutlayer.server.node import Node
@@ -16,6 +17,7 @@ class NodeCacheHost:
 
     def __init__(self, node: Node) -> None:
         self.index = node.index
+        self.health = CacheHealth()
         self._node = node
 
     @property
@@ -55,6 +57,9 @@ class NodeCacheHost:
 
     def replace_workers(self) -> None:
         self._node.pool.replace_workers()
+
+    def publish_health(self, health: CacheHealth) -> None:
+        self.health = health
 
     def update_gauges(self, gauges: Mapping[str, float]) -> None:
         self._node.gauges.update(gauges)

@@ -11,6 +11,7 @@ from cutlayer.protocol.errors import InvalidRequestError, OutcomeUnknownError
 from cutlayer.protocol.records import Identity
 from cutlayer.replay.key_shares import get_threshold
 from cutlayer.replay.quota import EMPTY_CACHE_ENTRY
+from cutlayer.server.cache_escrow import EscrowManager
 from cutlayer.server.cache_host import CacheHost
 from cutlayer.server.cache_local import LocalCache
 from cutlayer.server.cache_peers import CachePeers
@@ -47,10 +48,11 @@ class Eraser:
     After a start that is every tombstone, so a restored disk is erased again.
     """
 
-    def __init__(self, peers: CachePeers, local: LocalCache) -> None:
+    def __init__(self, peers: CachePeers, local: LocalCache, escrow: EscrowManager) -> None:
         self.pending_clients: set[str] = set()
         self._peers = peers
         self._local = local
+        self._escrow = escrow
 
     async def erase_pending(self) -> None:
         """Destroy the pending clients' files, and commit this server's confirmations."""
@@ -58,15 +60,19 @@ class Eraser:
         if not clients:
             return
         await self._local.erase_clients(clients)
-        erasure = Erasure(self._peers.index, time.time())
-        commands = [
-            CacheCommand(client, erasure=erasure)
-            for client in clients
+        unconfirmed = [
+            client
+            for client in sorted(clients)
             if not any(
                 confirmed.server_index == self._peers.index
-                for confirmed in self._local.version.cache.get(client, EMPTY_CACHE_ENTRY).erasures
+                for confirmed in self._local.get_entry(client).erasures
             )
         ]
+        if unconfirmed:
+            # Old versions on the other disks may hold shares that are sealed to this server.
+            await self._escrow.rotate_key()
+        erasure = Erasure(self._peers.index, time.time())
+        commands = [CacheCommand(client, erasure=erasure) for client in unconfirmed]
         await asyncio.gather(*map(self._peers.submit, commands))
         self.pending_clients -= clients
 

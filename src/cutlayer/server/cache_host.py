@@ -8,6 +8,7 @@ import msgspec
 
 from cutlayer.commit.messages import Command
 from cutlayer.commit.version import Version
+from cutlayer.protocol.cache_records import CacheHealth
 from cutlayer.protocol.task import ReplaySettings
 
 
@@ -70,6 +71,8 @@ class CacheHost(Protocol):
         """Send `payload` to worker `serial`, or to every worker if `serial` is None."""
 
     def replace_workers(self) -> None: ...
+
+    def publish_health(self, health: CacheHealth) -> None: ...
 
     def update_gauges(self, gauges: Mapping[str, float]) -> None: ...
 

@@ -5,18 +5,19 @@ import logging
 import math
 import time
 from collections import defaultdict
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Awaitable, Callable, Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import TypeVar
 
 from cutlayer.commit.version import Version
-from cutlayer.protocol.cache_records import BlockRef
+from cutlayer.protocol.cache_records import BlockRef, CacheEntry, EscrowKey, SealedShare
 from cutlayer.protocol.errors import UnavailableError
 from cutlayer.protocol.files import sync_directory
-from cutlayer.replay.block_queue import BlockQueue
+from cutlayer.replay.block_queue import BlockQueue, QueuedBlock
 from cutlayer.replay.block_store import BlockStore, is_block_intact
+from cutlayer.replay.escrow import ESCROW_OWNER, open_share
 from cutlayer.replay.key_shares import SharedKey, ShareStore
 from cutlayer.replay.owned_files import get_owner_tag
 from cutlayer.replay.quota import EMPTY_CACHE_ENTRY
@@ -24,6 +25,7 @@ from cutlayer.replay.quota import EMPTY_CACHE_ENTRY
 KEY_RETENTION_SECONDS = 45.0
 """Keys stay in memory this long after the last proof that this server knew every tombstone."""
 UNLISTED_RETENTION_SECONDS = 120.0
+_ESCROW_TAG = get_owner_tag(ESCROW_OWNER)
 
 ResultT = TypeVar("ResultT")
 
@@ -38,6 +40,19 @@ class Holding:
     stored_ids: set[str] = field(default_factory=set)
 
 
+@dataclass
+class LocalState:
+    """What one process hands to its successor on the same machine. It contains keys."""
+
+    holdings: dict[str, Holding]
+    queued_blocks: list[QueuedBlock]
+    proven_at: float
+    has_escrow_key: bool
+    unlisted_since: dict[str, float]
+    unverified_clients: set[str]
+    initial_block_ids: set[str]
+
+
 class LocalCache:
     """Every write and deletion runs on one thread, in the order in which it was decided.
 
@@ -46,6 +61,7 @@ class LocalCache:
     a disk error raise UnavailableError.
 
     `byte_count` and `key_count` are the totals as of each client's last review.
+    `has_escrow_key` is set once the committed escrow key is known to be this disk's.
     """
 
     def __init__(self, directory: Path, server_index: int, version: Version) -> None:
@@ -58,6 +74,8 @@ class LocalCache:
         self.byte_count = 0
         self.key_count = 0
         self.proven_at = -math.inf
+        self.has_escrow_key = False
+        self.unverified_clients: set[str] = set()
         self._counts: dict[str, tuple[int, int]] = {}
         self._server_index = server_index
         self._incomplete_clients: set[str] = set()
@@ -72,15 +90,53 @@ class LocalCache:
     def is_current(self) -> bool:
         return time.monotonic() < self.proven_at + KEY_RETENTION_SECONDS
 
+    @property
+    def escrow_key(self) -> EscrowKey:
+        return self.version.escrow_keys.get(self._server_index, EscrowKey())
+
     def mark_current(self, proven_at: float) -> None:
         """Record that `version` includes every commit made before `proven_at`."""
         self.proven_at = max(self.proven_at, proven_at)
         if self._initial_block_ids:
-            for client, block in self.list_blocks():
-                if block.block_id in self._initial_block_ids:
+            for client, block in self.list_retained_blocks():
+                if block.block_id in self._initial_block_ids and block in self.get_blocks(client):
                     self.holdings[client].stored_ids.add(block.block_id)
                     self.changed_clients.add(client)
+                    self.unverified_clients.add(client)
             self._initial_block_ids.clear()
+
+    def export_state(self) -> LocalState:
+        """Return the state without the keys that this server may no longer hold."""
+        clients = [client for client in self.version.clients if self.may_hold(client)]
+        return LocalState(
+            holdings={
+                client: Holding(holding.keys if self.is_current else {}, holding.stored_ids)
+                for client, holding in self.holdings.items()
+                if not self.has_left(client)
+            },
+            queued_blocks=[each for client in clients for each in self.queue.get_blocks(client)],
+            proven_at=self.proven_at,
+            has_escrow_key=self.has_escrow_key,
+            unlisted_since=self._unlisted_since,
+            unverified_clients=self.unverified_clients,
+            initial_block_ids=self._initial_block_ids,
+        )
+
+    def import_state(self, state: LocalState) -> None:
+        for client, holding in state.holdings.items():
+            if not self.has_left(client):
+                self.holdings[client] = holding
+        for queued in state.queued_blocks:
+            if not self.has_left(queued.client):
+                queued.is_sending = False
+                self.queue.add_block(queued)
+        self.proven_at, self.has_escrow_key = state.proven_at, state.has_escrow_key
+        self._unlisted_since, self._initial_block_ids = (
+            state.unlisted_since,
+            state.initial_block_ids,
+        )
+        self.unverified_clients = state.unverified_clients
+        self.changed_clients.update(self.version.clients)
 
     def has_left(self, client: str) -> bool:
         record = self.version.clients.get(client)
@@ -89,13 +145,19 @@ class LocalCache:
     def may_hold(self, client: str) -> bool:
         return self.is_current and not self.has_left(client)
 
-    def get_blocks(self, client: str) -> tuple[BlockRef, ...]:
-        return self.version.cache.get(client, EMPTY_CACHE_ENTRY).blocks
+    def get_entry(self, client: str) -> CacheEntry:
+        return self.version.cache.get(client, EMPTY_CACHE_ENTRY)
 
-    def list_blocks(self) -> Iterator[tuple[str, BlockRef]]:
+    def get_blocks(self, client: str) -> tuple[BlockRef, ...]:
+        return self.get_entry(client).blocks
+
+    def list_retained_blocks(self) -> Iterator[tuple[str, BlockRef]]:
         for client, entry in self.version.cache.items():
-            for block in entry.blocks:
+            for block in entry.retained_blocks:
                 yield client, block
+
+    def has_all_keys(self, client: str) -> bool:
+        return all(self.get_key(client, block.key_id) for block in self.get_blocks(client))
 
     def get_key(self, client: str, key_id: str) -> SharedKey | None:
         return self.holdings[client].keys.get(key_id)
@@ -105,7 +167,7 @@ class LocalCache:
 
     def list_incomplete_blocks(self) -> list[tuple[str, BlockRef]]:
         """Return the blocks of the clients that lacked a key, share or block when last reviewed."""
-        clients = self._incomplete_clients
+        clients = sorted(self._incomplete_clients)
         return [(client, block) for client in clients for block in self.get_blocks(client)]
 
     def review_changed_clients(self) -> set[str]:
@@ -176,16 +238,59 @@ class LocalCache:
 
         def read_files() -> None:
             for key_id, client in unknown.items():
-                if share := self.shares.read_share(client, key_id):
+                share = self.shares.read_share(client, key_id)
+                for sealed in self.get_entry(client).sealed_shares:
+                    if not share and sealed.key_id == key_id:
+                        share = self._open_share(sealed)
+                if share:
                     shares[key_id] = {self._server_index: share}
 
         await self._run_on_disk_thread(read_files)
         return {key_id: found for key_id, found in shares.items() if self.may_hold(owners[key_id])}
 
+    async def list_escrow_keys(self) -> dict[str, bool]:
+        """Return the ID of each private escrow key on the disk, and whether it is intact."""
+
+        def read_files() -> dict[str, bool]:
+            return {
+                item_id: bool(self.shares.read_share(ESCROW_OWNER, item_id))
+                for owner_tag, item_id, _ in self.shares.list_files()
+                if owner_tag == _ESCROW_TAG
+            }
+
+        return await self._run_on_disk_thread(read_files)
+
+    async def store_escrow_key(self, escrow_id: str, private_key: bytes) -> None:
+        await self._run_on_disk_thread(
+            lambda: self.shares.write_secret(ESCROW_OWNER, escrow_id, private_key)
+        )
+
+    async def retire_escrow_keys(self) -> None:
+        """Fsync the shares that are sealed to this server, and destroy its earlier private keys."""
+        cache, current_id = self.version.cache, self.escrow_key.escrow_id
+
+        def store_shares() -> None:
+            stored_ids = {item_id for _, item_id, _ in self.shares.list_files()}
+            for client, entry in cache.items():
+                for sealed in entry.sealed_shares:
+                    if (
+                        sealed.escrow_id in stored_ids
+                        and not self.shares.read_share(client, sealed.key_id)
+                        and (share := self._open_share(sealed))
+                    ):
+                        self.shares.write_secret(client, sealed.key_id, share)
+
+        await self._run_on_disk_thread(store_shares)
+        await self._delete_files(lambda tag, item_id: tag == _ESCROW_TAG and item_id != current_id)
+
     async def verify_client(self, client: str) -> list[str]:
         """Read a client's files, mark the missing and damaged ones, and return their IDs."""
         holding = self.holdings[client]
-        blocks = [block for block in self.get_blocks(client) if block.key_id in holding.keys]
+        blocks = [
+            block
+            for block in self.get_entry(client).retained_blocks
+            if block.key_id in holding.keys
+        ]
         keys, stored_ids = dict(holding.keys), set(holding.stored_ids)
         damaged_ids: list[str] = []
 
@@ -204,7 +309,7 @@ class LocalCache:
 
     def free_evicted_rows(self, client: str, previous_blocks: Iterable[BlockRef]) -> None:
         """Delete or truncate what `version` no longer lists. `expire_unlisted` is the fallback."""
-        listed = {block.block_id: block for block in self.get_blocks(client)}
+        listed = {block.block_id: block for block in self.get_entry(client).retained_blocks}
         for previous in previous_blocks:
             block = listed.get(previous.block_id)
             if block is None:
@@ -219,13 +324,16 @@ class LocalCache:
         owner_tags = {get_owner_tag(client) for client in clients}
         await self._delete_files(lambda owner_tag, _: owner_tag in owner_tags)
 
-    async def expire_unlisted(self) -> None:
-        """Destroy the keys and blocks that have been neither listed nor written for a while."""
+    async def expire_unlisted(self, revoke_replies: Callable[[], Awaitable[None]]) -> None:
+        """Destroy the keys and blocks that have been neither listed nor written for a while.
+
+        After `revoke_replies`, no listing may commit that counts on an earlier write to this disk.
+        """
         holdings = list(self.holdings.values())
 
         def find_unlisted_ids() -> set[str]:
             files = self.shares.list_files() + self.blocks.list_files()
-            item_ids = {item_id for _, item_id, _ in files}
+            item_ids = {item_id for owner_tag, item_id, _ in files if owner_tag != _ESCROW_TAG}
             for holding in holdings:
                 item_ids.update(holding.keys, holding.stored_ids)
             return self._select_unlisted_ids(item_ids)
@@ -237,8 +345,10 @@ class LocalCache:
         self._unlisted_since = {item: self._unlisted_since.get(item, now) for item in item_ids}
         deadline = now - UNLISTED_RETENTION_SECONDS
         expired_ids = {item for item, since in self._unlisted_since.items() if since <= deadline}
-        # The search did not block the event loop, so a version may have listed some since.
-        if expired_ids and (expired_ids := self._select_unlisted_ids(expired_ids)):
+        if expired_ids:
+            await revoke_replies()
+            # Some may have been written again, or listed, in the meantime.
+            expired_ids = self._select_unlisted_ids(expired_ids & self._unlisted_since.keys())
             for client, holding in self.holdings.items():
                 holding.stored_ids = holding.stored_ids - expired_ids
                 for key_id in expired_ids.intersection(holding.keys):
@@ -248,9 +358,13 @@ class LocalCache:
 
     def _select_unlisted_ids(self, item_ids: set[str]) -> set[str]:
         item_ids = item_ids.copy()
-        for _, block in self.list_blocks():
+        for _, block in self.list_retained_blocks():
             item_ids.difference_update((block.block_id, block.key_id))
         return {item_id for item_id in item_ids if item_id not in self.queue}
+
+    def _open_share(self, sealed: SealedShare) -> bytes | None:
+        private_key = self.shares.read_share(ESCROW_OWNER, sealed.escrow_id)
+        return private_key and open_share(sealed, private_key)
 
     def _prepare_write(self, client: str, item_id: str) -> None:
         if not self.may_hold(client):

@@ -37,10 +37,15 @@ PeerRequest = StoreBlock | FetchBlock | FetchShares
 
 
 class PeerReply(msgspec.Struct, frozen=True):
-    """`shares` maps key IDs to shares by server index."""
+    """`shares` maps key IDs to shares by server index.
+
+    A reply `is_final` if it comes from the disk of the server's committed escrow key. Only such a
+    reply is evidence of a loss.
+    """
 
     content: bytes = b""
     shares: dict[str, dict[int, bytes]] = {}
+    is_final: bool = False
 
 
 class ClientCache(msgspec.Struct, frozen=True):

@@ -10,13 +10,16 @@ import msgspec
 
 from cutlayer.commit.ledger import EMPTY_ENTRY
 from cutlayer.commit.version import Version
+from cutlayer.protocol.cache_records import CacheHealth
 from cutlayer.protocol.errors import CutlayerError
 from cutlayer.replay.admission import NewBlock
 from cutlayer.replay.quota import get_quota
 from cutlayer.replay.sampling import ReadableBlock, get_absence_batch_count
 from cutlayer.server.cache_erasure import Eraser
+from cutlayer.server.cache_escrow import EscrowManager
+from cutlayer.server.cache_health import HealthMonitor
 from cutlayer.server.cache_host import CacheHost, ChangedClients, RowSource
-from cutlayer.server.cache_local import KEY_RETENTION_SECONDS, LocalCache
+from cutlayer.server.cache_local import KEY_RETENTION_SECONDS, LocalCache, LocalState
 from cutlayer.server.cache_messages import (
     CacheUpdate,
     ClientCache,
@@ -42,12 +45,13 @@ class NodeCache:
         version = host.version
         self._host = host
         self._settings = host.settings
-        bytes_per_second = self._settings.max_replication_mib_per_second * 2**20
         self._local = LocalCache(cache_directory, host.index, version)
         self._peers = CachePeers(host, self._local)
         self._replicator = Replicator(host, self._peers, self._local)
-        self._repairer = Repairer(self._peers, self._local, bytes_per_second)
-        self._eraser = Eraser(self._peers, self._local)
+        self._repairer = Repairer(self._peers, self._local)
+        self._escrow = EscrowManager(self._peers, self._local)
+        self._eraser = Eraser(self._peers, self._local, self._escrow)
+        self._monitor = HealthMonitor(self._local)
         self._quota = get_quota(self._settings, version.clients)
         self._recent_clients: set[str] = set()
         self._trained_clients = set(version.ledger)
@@ -63,13 +67,34 @@ class NodeCache:
             (self._repairer.recover_keys, 0.25),
             (self._repairer.fetch_blocks, 1.0),
             (self._repairer.verify_files, 1.0),
-            (self._local.expire_unlisted, 30.0),
+            (self._repairer.verify_initial_files, 0.25),
+            (self._repairer.find_lost_blocks, 10.0),
+            (self.expire_unlisted, 30.0),
         )
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._watch_majority())
             tasks.create_task(self._replicator.run())
+            tasks.create_task(self._maintain_escrow_key())
             for run_pass, interval in passes_and_intervals:
                 tasks.create_task(_repeat_pass(run_pass, interval))
+
+    async def expire_unlisted(self) -> None:
+        await self._local.expire_unlisted(self._escrow.rotate_key)
+
+    def export_state(self) -> bytes:
+        """Return the keys and queued blocks for a successor's `import_state`."""
+        return msgspec.msgpack.encode((self._local.export_state(), self._monitor.health))
+
+    def import_state(self, state: bytes) -> None:
+        """Call this before `run`, after the predecessor's last write to the disk."""
+        local_state, health = msgspec.msgpack.decode(state, type=tuple[LocalState, CacheHealth])
+        self._local.import_state(local_state)
+        self._monitor.health = health
+
+    async def _maintain_escrow_key(self) -> None:
+        while True:
+            is_verified = await _try_pass(self._escrow.verify_key) and self._local.has_escrow_key
+            await asyncio.sleep(CONFIRMATION_INTERVAL_SECONDS if is_verified else _RETRY_SECONDS)
 
     async def _watch_majority(self) -> None:
         """Drop the keys and plaintext when this server may be missing a tombstone."""
@@ -97,7 +122,7 @@ class NodeCache:
         for client in changed.cache:
             local.changed_clients.add(client)
             if entry := previous.cache.get(client):
-                local.free_evicted_rows(client, entry.blocks)
+                local.free_evicted_rows(client, entry.retained_blocks)
         if self._settings != self._host.settings:
             self._settings = self._host.settings
             self._quota = get_quota(self._settings, version.clients)
@@ -143,6 +168,7 @@ class NodeCache:
         local.changed_clients |= recent ^ self._recent_clients
         self._recent_clients = recent
         self._send_changes()
+        self._host.publish_health(self._monitor.update_health())
         self._host.update_gauges(
             {
                 "cache_bytes": local.byte_count,

@@ -63,14 +63,16 @@ class CachePeers:
         return msgspec.msgpack.encode(await self._answer_request(_REQUEST_DECODER.decode(request)))
 
     async def _answer_request(self, request: PeerRequest) -> PeerReply:
-        local = self._local
+        local, is_final = self._local, self._local.has_escrow_key
         match request:
             case StoreBlock():
                 await local.store_key(request.client, request.key)
                 await local.store_block(request.client, request.block, request.content)
                 return PeerReply()
             case FetchBlock():
-                return PeerReply(await local.read_block(request.client, request.block))
+                content = await local.read_block(request.client, request.block)
+                return PeerReply(content, is_final=is_final)
             case FetchShares():
                 await self.confirm_version()
-                return PeerReply(shares=await local.read_shares(request.owners))
+                shares = await local.read_shares(request.owners)
+                return PeerReply(shares=shares, is_final=is_final and local.is_current)

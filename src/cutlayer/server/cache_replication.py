@@ -12,8 +12,8 @@ from cutlayer.protocol.errors import CutlayerError
 from cutlayer.replay.admission import NewBlock
 from cutlayer.replay.block_queue import MAX_MEMORY_BYTE_COUNT, QueuedBlock
 from cutlayer.replay.block_store import encrypt_block, is_block_intact
+from cutlayer.replay.escrow import seal_share
 from cutlayer.replay.key_shares import SharedKey, create_key, get_threshold
-from cutlayer.replay.quota import EMPTY_CACHE_ENTRY
 from cutlayer.server.cache_host import CacheHost
 from cutlayer.server.cache_local import LocalCache
 from cutlayer.server.cache_messages import StoreBlock
@@ -75,7 +75,7 @@ class Replicator:
         """Return the next block, dropping those that newer rows of their clients have evicted."""
         while True:
             if queued := self._queue.find_next_block():
-                entry = self._local.version.cache.get(queued.client, EMPTY_CACHE_ENTRY)
+                entry = self._local.get_entry(queued.client)
                 if queued.block.step_id > entry.evicted_step_id or queued.block.replaced_block_id:
                     return queued
                 self._remove_block(queued)
@@ -108,10 +108,8 @@ class Replicator:
         with contextlib.suppress(CutlayerError):
             is_spilled = not queued.content
             content = queued.content or await self._local.read_block(client, block)
-            if is_spilled and not is_block_intact(queued.key.secret, block, content):
-                self._remove_block(queued)
-            elif await self._store_on_majority(queued, content, tasks):
-                await self._peers.submit(CacheCommand(client, block))
+            is_damaged = is_spilled and not is_block_intact(queued.key.secret, block, content)
+            if is_damaged or await self._list_block(queued, content, tasks):
                 self._remove_block(queued)
         if block.block_id in self._queue:
             await asyncio.sleep(_RETRY_SECONDS)
@@ -119,10 +117,37 @@ class Replicator:
         self._sending_slots.release()
         self._has_work.set()
 
-    async def _store_on_majority(
+    async def _list_block(
         self, queued: QueuedBlock, content: bytes, tasks: asyncio.TaskGroup
     ) -> bool:
-        """Return as soon as a majority has fsynced. The other copies continue in `tasks`."""
+        """Commit the block with a sealed share for each server that has not confirmed its own.
+
+        So a majority of the shares outlives any minority of the disks, whichever servers are down.
+        """
+        local = self._local
+        escrow_keys, revision = local.version.escrow_keys, local.version.escrow_revision
+        holders = await self._store_on_majority(queued, content, tasks)
+        if not holders or not local.may_hold(queued.client):
+            return False
+        sealed_shares = tuple(
+            seal_share(queued.key, index, escrow_key)
+            for index, escrow_key in escrow_keys.items()
+            if index not in holders
+        )
+        await self._peers.submit(
+            CacheCommand(
+                queued.client, queued.block, escrow_revision=revision, sealed_shares=sealed_shares
+            )
+        )
+        is_listed = any(
+            block.block_id == queued.block.block_id for block in local.get_blocks(queued.client)
+        )
+        return is_listed or local.version.escrow_revision == revision
+
+    async def _store_on_majority(
+        self, queued: QueuedBlock, content: bytes, tasks: asyncio.TaskGroup
+    ) -> set[int]:
+        """Return the first majority that has fsynced, if any. Other copies continue in `tasks`."""
         request = StoreBlock(queued.client, queued.block, queued.key, content)
         count, seconds = self._peers.server_count, self._get_copy_seconds(queued)
         # All copies at once would hold up the event loop, and the deltas on this server's link.
@@ -132,19 +157,24 @@ class Replicator:
             )
             for rank in range(count)
         ]
-        stored_count = 0
+        holders = set()
         for call in asyncio.as_completed(calls):
-            stored_count += await call
-            if stored_count == get_threshold(count):
-                return True
-        return False
+            if (index := await call) is not None:
+                holders.add(index)
+            if len(holders) == get_threshold(count):
+                return holders
+        return set()
 
-    async def _store_copy(self, index: int, request: StoreBlock, delay_seconds: float) -> bool:
-        """Under load, the commit that listed the previous block is a recent enough proof."""
+    async def _store_copy(
+        self, index: int, request: StoreBlock, delay_seconds: float
+    ) -> int | None:
+        """Return `index` if that server has fsynced the block and its share."""
         await asyncio.sleep(delay_seconds)
+        # Under load, the commit that listed the previous block is a recent enough proof.
         if time.monotonic() > self._local.proven_at + MAX_PROOF_AGE_SECONDS:
             try:
                 await self._peers.confirm_version()
             except CutlayerError:
-                return False
-        return self._local.may_hold(request.client) and bool(await self._peers.call(index, request))
+                return None
+        is_stored = self._local.may_hold(request.client) and await self._peers.call(index, request)
+        return index if is_stored else None
