@@ -14,7 +14,7 @@ from cutlayer.protocol import api, errors
 from cutlayer.protocol.certificates import get_request_fingerprint
 from cutlayer.protocol.deployment import ServerDirectory
 from cutlayer.protocol.invitation import digest_secret
-from cutlayer.protocol.records import ServerAddress
+from cutlayer.protocol.records import MAX_PENDING_STEPS, ServerAddress
 from cutlayer.protocol.tensors import decode_batch, encode_tensor
 from cutlayer.server.initialize import create_cluster_directory
 
@@ -60,7 +60,10 @@ class Attempt:
         ledger = self.cluster.ledger
         if self.step_id > len(ledger) + 1:
             raise errors.StepGapError("gap")
-        if self.step_id == len(ledger) and ledger[-1] != self.batch.digest:
+        if self.step_id <= len(ledger) - MAX_PENDING_STEPS:
+            if api.ACKNOWLEDGED_HEADER not in self.request.headers:
+                raise errors.StepExpiredError("expired")
+        elif self.step_id <= len(ledger) and ledger[self.step_id - 1] != self.batch.digest:
             raise errors.StepConflictError("conflict")
         if self.step_id <= len(ledger):
             return True
@@ -80,7 +83,7 @@ class Attempt:
             "servers_revision": self.cluster.servers_revision,
         }
         gradient = 2 * self.batch.activations if gradient is None else gradient
-        tensors = b"".join(encode_tensor("gradient", gradient, "float32"))
+        tensors = b"".join(encode_tensor("gradient", gradient, self.batch.wire_format))
         await self.write(encode_frame(api.FrameKind.TENSORS, tensors))
         result = msgspec.json.encode(fields | overrides)
         await self.write(encode_frame(api.FrameKind.RESULT, result))
@@ -105,6 +108,7 @@ class MockCluster:
         self.version = 1
         self.servers_revision = 0
         self.ledger = []
+        self.outputs = None
         self.attempts = []
         self.faults = collections.deque()
         self.paused_indexes = set()
@@ -122,6 +126,8 @@ class MockCluster:
             application.router.add_get("/v1/ca", self._handle_ca)
             application.router.add_get("/v1/session", self._handle_session)
             application.router.add_post("/v1/join", self._handle_join)
+            application.router.add_post("/v1/renew", self._handle_renew)
+            application.router.add_post("/v1/predictions", self._handle_prediction)
             application.router.add_post("/v1/admin/invite", self._handle_invite)
             application.router.add_post("/v1/steps/{step_id}", self._handle_step)
             runner = web.AppRunner(application, handler_cancellation=True, shutdown_timeout=0.01)
@@ -188,6 +194,21 @@ class MockCluster:
         name = self.names_by_secret[secret]
         pem, _ = self.server_directory.issue_client_certificate(name, message.certificate_request)
         return create_json_response(api.CertificateReply(name, pem))
+
+    async def _handle_renew(self, request):
+        message = await request.json()
+        name, certificate_request = message["name"], message["certificate_request"]
+        if get_request_fingerprint(certificate_request) not in self.keys_by_secret.values():
+            raise errors.AuthenticationError("the key is not in the registry")
+        pem, _ = self.server_directory.issue_client_certificate(name, certificate_request)
+        return create_json_response(api.CertificateReply(name, pem))
+
+    async def _handle_prediction(self, request):
+        await request.content.read()
+        tensors = b"".join(encode_tensor("outputs", self.outputs, "float32"))
+        result = msgspec.json.encode(api.BatchResult(0, self.version, ""))
+        frames = {api.FrameKind.TENSORS: tensors, api.FrameKind.RESULT: result}
+        return web.Response(body=b"".join(encode_frame(*frame) for frame in frames.items()))
 
     async def _handle_session(self, request):
         session = api.SessionReply(

@@ -3,6 +3,7 @@
 import asyncio
 import math
 
+import msgspec
 import pytest
 import torch
 
@@ -207,6 +208,37 @@ async def test_invalid_reply_is_never_returned(mock, make_batch, fault):
     result = await client.train_step(*batch)
     assert (result.step_id, result.version, len(mock.attempts)) == (1, 2, 2)
     assert torch.equal(result.gradient, 2 * batch[0])
+
+
+@pytest.mark.parametrize(
+    "fault",
+    [
+        lambda attempt: attempt.answer(gradient=torch.zeros(1, 64, 16, 16)),
+        create_refusal(CutlayerError("internal error")),
+    ],
+)
+async def test_repeated_unusable_reply_ends_the_call(mock, make_batch, fault):
+    client, batch = await mock.join(), make_batch()
+    mock.faults += [fault] * 8
+    with pytest.raises(OutcomeUnknownError, match=r"unusable reply.*(shape|internal error)"):
+        await client.train_step(*batch)
+    mock.faults.clear()
+    assert (await client.train_step(*batch)).step_id == len(mock.ledger) == 1
+
+
+async def test_int8_gradient_with_one_scale_per_value_is_accepted(mock):
+    settings = msgspec.structs.replace(mock.task.task, activation_shape=(2048, 1, 1))
+    mock.task = msgspec.structs.replace(mock.task, task=settings)
+    client, activations = await mock.join(wire_format="int8"), torch.randn(64, 2048, 1, 1)
+    result = await client.train_step(activations, torch.zeros(64).long(), timeout=20)
+    torch.testing.assert_close(result.gradient, 2 * activations)
+
+
+async def test_prediction_can_have_any_shape(mock, make_batch):
+    client = await mock.join()
+    for shape in [(), (10,), (0, 4), (1, 10, 1, 1)]:
+        mock.outputs = torch.randn(shape)
+        assert torch.equal(await client.predict(make_batch(1)[0], timeout=20), mock.outputs)
 
 
 async def test_version_and_receipt_survive_a_restart(mock, make_batch):

@@ -43,6 +43,14 @@ def test_probabilities_undo_the_label_balancing(label_counts, changes, expected)
     torch.testing.assert_close(probabilities, torch.tensor([expected] * 40))
 
 
+def test_logits_of_one_row_need_no_row_axis():
+    description, head = describe_task(class_count=3), nn.Linear(1, 3)
+    classifier = Classifier(description, head, lambda logits: logits.mean(0), ())
+    assert classifier.predict(torch.zeros(1, 1)).shape == (1, 3)
+    with pytest.raises(ConfigurationError, match=r"shape \(3,\); probabilities need \(2, 3\)"):
+        classifier.predict(torch.zeros(2, 1))
+
+
 def test_finding_that_was_always_unknown_has_no_prediction(tmp_path):
     classifier = create_classifier((0, 1, 0, 3, 1, 0), loss="multilabel")
     probabilities = classifier.predict(torch.zeros(2, 1))

@@ -189,6 +189,13 @@ async def test_expired_or_unregistered_certificate(cluster, state, lifetime, exp
     assert await list_problems(state) == [expected]
 
 
+async def test_certificate_that_is_not_yet_valid(cluster, state, monkeypatch):
+    monkeypatch.setattr(certificates, "_CLOCK_SKEW_ALLOWANCE", -DAY)
+    authority = ServerDirectory(cluster.get_server_directory(0)).load_authority("client")
+    replace_identity(state, authority, 9 * DAY)
+    assert await list_problems(state) == ["future_certificate"]
+
+
 @pytest.mark.parametrize("offset", [-3600, 10 * 365 * 86400])
 async def test_wrong_clock_is_not_taken_for_an_expired_certificate(state, monkeypatch, offset):
     monkeypatch.setattr(doctor, "time", types.SimpleNamespace(time=lambda: time.time() + offset))

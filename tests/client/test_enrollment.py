@@ -2,12 +2,14 @@
 
 import asyncio
 import datetime
+import time
 from unittest.mock import AsyncMock, Mock
 
 import pytest
 
 from cutlayer import AsyncClient, AuthenticationError, ConfigurationError, OutcomeUnknownError
 from cutlayer.client import renewal
+from cutlayer.client import router as router_module
 from cutlayer.client.call import Call
 from cutlayer.client.connection import LinkOptions
 from cutlayer.client.enrollment import write_identity
@@ -70,6 +72,25 @@ async def test_expired_certificate_is_a_final_error(mock, make_batch):
     write_identity(state, key, certificates.encode_certificate(expired))
     with pytest.raises(AuthenticationError, match="expired"):
         await mock.open_client().train_step(*make_batch(), timeout=20)
+
+
+@pytest.mark.parametrize(("start_day", "end_day", "clinic_day"), [(3, 30, 0), (-30, -1, -20)])
+async def test_certificate_that_the_servers_clock_rejects_is_renewed(
+    mock, make_batch, monkeypatch, start_day, end_day, clinic_day
+):
+    """The days are relative to the servers' clock."""
+    state = (await mock.join()).state
+    key = certificates.load_key(state.identity_file)
+    with monkeypatch.context() as patch:
+        patch.setattr(certificates, "_CLOCK_SKEW_ALLOWANCE", datetime.timedelta(-start_day))
+        certificate = mock.server_directory.load_authority("client").issue_certificate(
+            "clinic", key.public_key(), datetime.timedelta(end_day)
+        )
+    write_identity(state, key, certificates.encode_certificate(certificate))
+    clock = Mock(time=lambda: time.time() + 86400 * clinic_day, monotonic=time.monotonic)
+    for module in (renewal, router_module):
+        monkeypatch.setattr(module, "time", clock)
+    assert (await mock.open_client().train_step(*make_batch(), timeout=30)).step_id == 1
 
 
 @pytest.mark.parametrize("is_clock_ahead", [False, True])

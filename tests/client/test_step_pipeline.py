@@ -5,7 +5,7 @@ import pytest
 import torch
 from torch import nn
 
-from cutlayer import StepResult
+from cutlayer import StepConflictError, StepExpiredError, StepResult
 from cutlayer.client.step_pipeline import StepPipeline
 
 BATCHES = [(torch.arange(8.0).view(4, 2) ** power, torch.zeros(4)) for power in (1, 2, 0.5)]
@@ -58,6 +58,15 @@ def test_each_gradient_uses_the_weights_of_its_forward_pass(overlap_steps, expec
         head.zero_grad()
     assert ", ".join(events) == expected_events
     assert head[1].num_batches_tracked == 3 and head[1].running_mean.any()
+
+
+@pytest.mark.parametrize("error_type", [StepConflictError, StepExpiredError])
+def test_step_id_that_is_already_used_ends_the_pipeline(error_type):
+    client = EchoClient([], last_answered_id=1)
+    steps = StepPipeline(client, nn.Linear(2, 2), True).run_steps(BATCHES, 1)
+    next(steps)
+    client.futures[1].set_exception(error_type())
+    assert list(steps) == [] and client.events == ["send 1", "send 2"]
 
 
 def test_closing_cancels_the_step_in_flight():

@@ -1,6 +1,8 @@
 """The client library for asyncio. See docs/client.md."""
 
+import math
 import operator
+import sys
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 from pathlib import Path
@@ -8,10 +10,12 @@ from typing import Self, TypedDict, TypeVar, Unpack, get_args
 
 import msgspec
 import torch
+import xxhash
 
+from cutlayer.client.acknowledged_steps import was_acknowledged
+from cutlayer.client.blocking import is_caller_failing
 from cutlayer.client.call import Call, limit_call
 from cutlayer.client.connection import (
-    MAX_MESSAGE_SIZE,
     BadReplyError,
     LinkOptions,
     Reply,
@@ -22,9 +26,10 @@ from cutlayer.client.enrollment import redeem_invitation
 from cutlayer.client.erasure import request_leave
 from cutlayer.client.session import Session
 from cutlayer.client.state import StateDirectory
+from cutlayer.client.step_file import StepKey
 from cutlayer.client.unresolved_steps import UnresolvedSteps
 from cutlayer.protocol import errors
-from cutlayer.protocol.api import BatchResult, SessionReply
+from cutlayer.protocol.api import ACKNOWLEDGED_HEADER, BatchResult, SessionReply
 from cutlayer.protocol.cache_records import ErasureReport
 from cutlayer.protocol.deployment import parse_address
 from cutlayer.protocol.invitation import Invitation
@@ -35,10 +40,11 @@ from cutlayer.protocol.tensors import (
     decode_tensor,
     encode_batch,
     get_max_body_size,
+    get_max_tensor_body_size,
 )
 
 _MAX_STEP_ID = 10**18 - 1
-_MAX_OUTPUTS_SIZE = 1 << 28
+_MAX_FRAME_SIZE = 1 << 32
 
 Addresses = Mapping[int, ServerAddress | str] | Sequence[ServerAddress | str]
 ResultT = TypeVar("ResultT")
@@ -101,7 +107,7 @@ class AsyncClient:
             _parse_addresses(options.get("addresses")),
         )
         self._channel = self._session.channel
-        self._unresolved_steps = UnresolvedSteps()
+        self._unresolved_steps = UnresolvedSteps(self.state)
         self.name = self._session.config.name
 
     @classmethod
@@ -146,7 +152,11 @@ class AsyncClient:
 
     async def close(self) -> None:
         """Close the connection after the current call. A later call opens a new one."""
+        # After an exception, the program may not have saved the result of its last step.
+        is_clean = sys.exception() is None and not is_caller_failing.get()
         async with self._channel.lock:
+            if is_clean:
+                self._unresolved_steps.remove_acknowledged_steps()
             await self._channel.close()
 
     async def call(
@@ -175,9 +185,10 @@ class AsyncClient:
     ) -> StepResult:
         """Train the tail on one batch at most once, and return the gradient of `activations`.
 
-        Without `step_id`, the batch follows the ledger's last step. Past `timeout`, raises
-        UnavailableError (certainly not applied) or OutcomeUnknownError (repeat the call with the
-        same tensors). InvalidBatchError, StepConflictError and AuthenticationError are final.
+        Without `step_id`, the batch follows the ledger's last step, unless it repeats an unresolved
+        step of this state directory. Past `timeout`, raises UnavailableError (certainly not
+        applied) or OutcomeUnknownError (repeat the call with the same tensors). InvalidBatchError,
+        StepConflictError, StepExpiredError and AuthenticationError are final.
         """
         batch = self.encode_step(activations, labels)
         return await self.send_step(batch, step_id=step_id, timeout=timeout)
@@ -203,7 +214,7 @@ class AsyncClient:
 
     async def send_prediction(self, batch: EncodedBatch, *, timeout: float | None) -> torch.Tensor:
         async with limit_call("the prediction", timeout) as call, self._channel.lock:
-            _, outputs = await self._send_batch(batch, 0, call)
+            _, outputs = await self._send_batch(batch, None, call)
         return outputs
 
     async def send_step(
@@ -212,68 +223,90 @@ class AsyncClient:
         """Do the part of train_step that follows `encode_step`."""
         if step_id is not None:
             step_id = _check_step_id(step_id)
+        self._unresolved_steps.confirm_results()
+        digest = xxhash.xxh3_128_digest(batch.body)
         async with limit_call("the step", timeout) as call:
-            call.may_be_applied = self._unresolved_steps.find(batch.body, step_id) is not None
+            self._find_unresolved_step(digest, step_id, call)
             async with self._channel.lock:
-                if step_id is not None:
-                    return await self._send_numbered_step(batch, step_id, call)
-                return await self._send_next_step(batch, call)
+                try:
+                    if step_id is not None:
+                        return await self._send_numbered_step(batch, StepKey(step_id, digest), call)
+                    return await self._send_next_step(batch, digest, call)
+                except (errors.InvalidRequestError, errors.AuthenticationError) as error:
+                    if call.may_be_applied:
+                        self._report_unknown_outcome(batch, call, error)
+                    raise
 
-    async def _send_next_step(self, batch: EncodedBatch, call: Call) -> StepResult:
-        step_id = self._unresolved_steps.find(batch.body, None)
+    def _find_unresolved_step(self, digest: bytes, step_id: int | None, call: Call) -> int | None:
+        """Return the ID of the step that `call` repeats, and set `call.may_be_applied`."""
+        step_ids = self._unresolved_steps.list_step_ids(digest)
+        repeated_id = next((each for each in step_ids if step_id in (None, each)), None)
+        call.may_be_applied = repeated_id is not None
+        return repeated_id
+
+    async def _send_next_step(self, batch: EncodedBatch, digest: bytes, call: Call) -> StepResult:
         await self._session.get_reply(call)
         while True:
+            step_id = self._find_unresolved_step(digest, None, call) or self.last_step_id + 1
             try:
-                result = await self._send_numbered_step(
-                    batch, step_id or self.last_step_id + 1, call
-                )
+                result = await self._send_numbered_step(batch, StepKey(step_id, digest), call)
                 if not result.duplicate or call.may_be_applied:
                     return result
             except errors.StepConflictError:
                 pass
-            # Another process took the ID, so no attempt of this call can ever be applied.
-            step_id, call.may_be_applied = None, False
+            except errors.StepExpiredError:
+                if call.may_be_applied:
+                    raise
+            # Another call took the ID, so no attempt of this one can ever be applied under it.
+            self._find_unresolved_step(digest, None, call)
             await self._session.refresh(call)
 
     async def _send_numbered_step(
-        self, batch: EncodedBatch, step_id: int, call: Call
+        self, batch: EncodedBatch, key: StepKey, call: Call
     ) -> StepResult:
-        call.description = f"step {step_id}"
-        call.may_be_applied = self._unresolved_steps.find(batch.body, step_id) is not None
+        call.description = f"step {key.step_id}"
+        self._find_unresolved_step(key.digest, key.step_id, call)
         try:
-            result, gradient = await self._send_batch(batch, step_id, call)
+            await self._unresolved_steps.record_send(key)
+            result, gradient = await self._send_batch(batch, key, call)
         except errors.StepConflictError:
             call.may_be_applied = False
+            self._unresolved_steps.record_conflict(key)
             raise
-        except (errors.InvalidRequestError, errors.AuthenticationError) as error:
-            if call.may_be_applied:
-                self._report_unknown_outcome(batch, step_id, error)
+        except BaseException:
+            self._unresolved_steps.record_failure(key, may_be_applied=call.may_be_applied)
             raise
-        finally:
-            self._unresolved_steps.discard(batch.body, step_id)
-            if call.may_be_applied:
-                self._unresolved_steps.add(batch.body, step_id)
-        # A payload that took the ID proves that no other one with that ID was applied.
-        self._unresolved_steps.discard(batch.body if result.duplicate else None, step_id)
-        return StepResult(step_id, result.version, gradient, result.loss, result.duplicate)
+        self._unresolved_steps.record_acknowledgement(key, is_duplicate=result.duplicate)
+        return StepResult(key.step_id, result.version, gradient, result.loss, result.duplicate)
 
     def _report_unknown_outcome(
-        self, batch: EncodedBatch, step_id: int, error: errors.CutlayerError
+        self, batch: EncodedBatch, call: Call, error: errors.CutlayerError
     ) -> None:
         """Raise an error that, unlike `error`, leaves open whether an earlier attempt applied."""
-        message = f"{error}. An earlier attempt of step {step_id} may have been applied"
+        message = f"{error}. An earlier attempt of {call.description} may have been applied"
         if isinstance(error, errors.AuthenticationError):
             raise errors.AuthenticationError(message) from error
-        assert self._session.reply is not None
-        # A batch that fails validation here failed it on every server.
-        decode_batch(batch.body, self._session.reply.task, labeled=True)
+        if self._session.reply is not None:
+            # The limits can change between attempts. A batch that is invalid without them was
+            # invalid on every server.
+            unlimited_task = msgspec.structs.replace(
+                self._session.reply.task,
+                max_batch_size=sys.maxsize,
+                max_label_values=sys.maxsize,
+                max_activation=math.inf,
+            )
+            decode_batch(batch.body, unlimited_task, labeled=True)
         raise errors.OutcomeUnknownError(f"{message}; continue with the next batch") from error
 
     async def _send_batch(
-        self, batch: EncodedBatch, step_id: int, call: Call
+        self, batch: EncodedBatch, key: StepKey | None, call: Call
     ) -> tuple[BatchResult, torch.Tensor]:
-        """Send a step, or with `step_id` 0 a prediction."""
+        """Send a step, or without `key` a prediction."""
+        step_id = key.step_id if key else 0
         session = await self._session.get_reply(call)
+        if len(batch.body) > get_max_body_size(session.task):
+            # The operator may have raised the limit.
+            session = await self._session.refresh(call)
         if len(batch.body) > get_max_body_size(session.task):
             raise errors.BatchTooLargeError(
                 f"activations has shape {tuple(batch.shape)}; the task expects at most "
@@ -281,10 +314,8 @@ class AsyncClient:
                 f"of shape {session.task.activation_shape}"
             )
 
-        expected_shape: tuple[int, ...] | None = tuple(batch.shape)
-        if not step_id:
-            is_custom_loss = ":" in session.task.loss
-            expected_shape = None if is_custom_loss else (batch.shape[0], session.task.class_count)
+        # The tail alone decides the shape of its outputs.
+        expected_shape = tuple(batch.shape) if step_id else None
 
         def parse_reply(reply: Reply) -> tuple[BatchResult, torch.Tensor]:
             result = decode_message(reply.body, BatchResult)
@@ -300,12 +331,15 @@ class AsyncClient:
             self._session.observe_version(result.version, result.receipt)
             return result, tensor
 
+        headers = self._session.get_receipt_headers()
+        if key and was_acknowledged(self.state.acknowledged_file, key):
+            headers[ACKNOWLEDGED_HEADER] = "true"
         request = Request(
             "POST",
             f"/steps/{step_id}" if step_id else "/predictions",
             batch.body,
-            self._session.get_receipt_headers(),
-            4 * batch.shape.numel() + MAX_MESSAGE_SIZE if step_id else _MAX_OUTPUTS_SIZE,
+            headers,
+            get_max_tensor_body_size(tuple(batch.shape)) if step_id else _MAX_FRAME_SIZE,
             is_streamed=True,
         )
         result, tensor = await self._channel.send(

@@ -4,16 +4,21 @@ import asyncio
 import contextlib
 import ctypes
 import os
+import sys
 import threading
 import weakref
 from collections.abc import Callable, Coroutine
 from concurrent.futures import Future
+from contextvars import ContextVar
 from typing import Any, Generic, Protocol, Self, TypeVar
 
 _CLOSE_TIMEOUT_SECONDS = 1.0
 _INTERRUPT_POLL_SECONDS = 0.5
 
 ResultT = TypeVar("ResultT")
+
+is_caller_failing = ContextVar("is_caller_failing", default=False)
+"""Tells a `close` coroutine that the blocking caller's thread is handling an exception."""
 
 
 class _Closeable(Protocol):
@@ -58,12 +63,19 @@ def wait_for_result(future: Future[ResultT]) -> ResultT:
         future.cancel()
 
 
+async def _close_instance(instance: _Closeable, has_exception: bool) -> None:
+    is_caller_failing.set(has_exception)
+    await instance.close()
+
+
 def _release(instance: _Closeable, process_id: int) -> None:
     if process_id != os.getpid():
         # Finalizing an inherited connection would close the parent's TLS session. Leak it.
         ctypes.pythonapi.Py_IncRef(ctypes.py_object(instance))
     elif loop := _loops_by_process_id.get(process_id):
-        future = asyncio.run_coroutine_threadsafe(instance.close(), loop)
+        # An uncaught exception sets sys.last_value before the finalizers run.
+        has_exception = sys.exception() is not None or hasattr(sys, "last_value")
+        future = asyncio.run_coroutine_threadsafe(_close_instance(instance, has_exception), loop)
         if threading.current_thread().name != "cutlayer-client":
             with contextlib.suppress(TimeoutError):
                 future.result(_CLOSE_TIMEOUT_SECONDS)
@@ -86,7 +98,7 @@ class BlockingWrapper(Generic[AsyncT]):
 
     def close(self) -> None:
         """Close the connection after the current call. A later call opens a new one."""
-        run_blocking(self._get_instance().close())
+        run_blocking(_close_instance(self._get_instance(), sys.exception() is not None))
 
     def __enter__(self) -> Self:
         return self

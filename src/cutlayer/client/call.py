@@ -58,6 +58,15 @@ class Call:
                 *(self.description, self.describe_problems(), self.timeout),
             )
 
+    def create_unusable_reply_error(self) -> CutlayerError:
+        message = (
+            f"{self.description} repeatedly got an unusable reply ({self.describe_problems()}); "
+            "ask the operator to check the servers' logs and release"
+        )
+        if self.may_be_applied:
+            return OutcomeUnknownError(f"{message}. It may have been applied")
+        return CutlayerError(f"{message}. Nothing was applied")
+
     def create_timeout_error(self) -> CutlayerError:
         detail = f"within timeout={self.timeout:g} s ({self.describe_problems()})"
         if self.may_be_applied:

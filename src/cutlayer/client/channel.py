@@ -3,7 +3,7 @@
 import asyncio
 import ssl
 import time
-from collections import deque
+from collections import Counter, deque
 from collections.abc import Awaitable, Callable
 from pathlib import Path
 from typing import TypeVar
@@ -13,19 +13,22 @@ import msgspec
 from cutlayer.client.call import Call, generate_backoff_delays, limit_call
 from cutlayer.client.connection import (
     CONNECTION_ERRORS,
+    BadReplyError,
     Connection,
     Reply,
     Request,
+    WrongServerError,
     decode_message,
     describe_error,
 )
-from cutlayer.client.router import CertificateExpiredError, Router
+from cutlayer.client.router import CertificateValidityError, Router
 from cutlayer.protocol.certificates import create_tls_context
 from cutlayer.protocol.errors import CutlayerError, OutcomeUnknownError, UnavailableError
 
 MIN_SILENCE_SECONDS = 0.6
 """Three missed PROGRESS frames."""
 
+_MAX_UNUSABLE_REPLIES_PER_SERVER = 3
 _MAX_SILENCE_SECONDS = 20.0
 _TRANSFER_SHARE = 0.5
 _FAILOVER_FACTOR = 2.0
@@ -118,17 +121,19 @@ class Channel:
         """Retry until there is a valid reply or a final error; only `call` limits the duration.
 
         Sets `call.may_be_applied` after each attempt that ends, or is cancelled, with an unknown
-        outcome. `parse_reply` raises BadReplyError to reject a reply.
+        outcome. `parse_reply` raises BadReplyError to reject a reply. The call fails once one
+        server has sent _MAX_UNUSABLE_REPLIES_PER_SERVER rejected replies or internal errors.
         """
         delays = generate_backoff_delays()
         silence_factor = 1.0
         failed_index = None
+        unusable_reply_counts: Counter[int] = Counter()
         while True:
             if self.renew_certificate:
                 await self.renew_certificate(call)
             try:
                 connection = await self._connect(call, request, failed_index)
-            except CertificateExpiredError:
+            except CertificateValidityError:
                 await asyncio.sleep(next(delays))
                 continue
             connection.is_request_sent = False
@@ -159,6 +164,9 @@ class Channel:
                 if isinstance(failure, CutlayerError):
                     call.warn_once()
                 await self.close()
+                unusable_reply_counts[failed_index] += _is_unusable_reply(failure)
+                if unusable_reply_counts[failed_index] == _MAX_UNUSABLE_REPLIES_PER_SERVER:
+                    raise call.create_unusable_reply_error() from failure
                 await asyncio.sleep(next(delays))
 
     async def _connect(self, call: Call, request: Request, failed_index: int | None) -> Connection:
@@ -249,6 +257,12 @@ def _is_final(error: Exception) -> bool:
     """A plain CutlayerError is a server's internal error, whose outcome is unknown."""
     retried_types = (CutlayerError, UnavailableError, OutcomeUnknownError)
     return isinstance(error, CutlayerError) and type(error) not in retried_types
+
+
+def _is_unusable_reply(error: Exception) -> bool:
+    """Return whether `error` is neither an outage nor a fault of the link."""
+    is_malformed = isinstance(error, BadReplyError) and not isinstance(error, WrongServerError)
+    return is_malformed or type(error) is CutlayerError
 
 
 def _discard_task(task: asyncio.Task[ResultT]) -> bool:

@@ -49,7 +49,7 @@ class Classifier:
         self.head.eval()
         with torch.no_grad():
             batches = torch.split(images, self.description.default_batch_size)
-            logits = torch.cat([self.run_tail(run_head(self.head, batch)) for batch in batches])
+            logits = torch.cat([self._compute_logits(batch) for batch in batches])
         balance_labels = self.description.task.balance_labels
         if not self.description.is_multilabel:
             return adjust_logits(logits, self.label_counts, balanced=not balance_labels).softmax(1)
@@ -85,6 +85,18 @@ class Classifier:
         defined = [value for value in auroc.values() if value is not None]
         mean_auroc = statistics.fmean(defined) if defined else None
         return Evaluation(len(labels), auroc=auroc, mean_auroc=mean_auroc)
+
+    def _compute_logits(self, images: Tensor) -> Tensor:
+        logits = self.run_tail(run_head(self.head, images))
+        expected_shape = (len(images), self.description.task.class_count)
+        if logits.squeeze().shape == tuple(size for size in expected_shape if size != 1):
+            return logits.reshape(expected_shape)
+        if self.description.has_custom_loss and logits.dim() > 1 and len(logits) == len(images):
+            return logits
+        raise ConfigurationError(
+            f"the tail's outputs have shape {tuple(logits.shape)}; probabilities need "
+            f"{expected_shape}. Use Client.predict for the raw outputs"
+        )
 
     def _check_labels(self, labels: Tensor, row_count: int) -> None:
         class_count = self.description.task.class_count

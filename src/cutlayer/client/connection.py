@@ -38,6 +38,7 @@ from cutlayer.protocol.records import ServerAddress
 MAX_MESSAGE_SIZE = 1 << 16
 """Limit in bytes of an error, a health reply or a RESULT frame."""
 
+_TRANSIENT_STATUSES = (408, 429, 502, 503, 504)
 _UPLOAD_CHUNK_SIZE = 1 << 18
 _READ_BUFFER_SIZE = 1 << 22
 _NO_LINGER = struct.pack("HH" if sys.platform == "win32" else "ii", 1, 0)
@@ -47,6 +48,10 @@ MessageT = TypeVar("MessageT")
 
 class BadReplyError(Exception):
     """The reply violates the protocol, so the request's outcome is unknown."""
+
+
+class WrongServerError(BadReplyError):
+    """The reply is well formed, but its server is behind this client or of another cluster."""
 
 
 CONNECTION_ERRORS = (aiohttp.ClientError, OSError, BadReplyError)
@@ -264,7 +269,9 @@ class Connection:
         with contextlib.suppress(BadReplyError):
             return _decode_error(content)
         message = f"HTTP {response.status} for {request.method} {API_PREFIX}{request.path}"
-        is_final = 400 <= response.status < 500 and response.status not in (408, 429)
+        if response.status in _TRANSIENT_STATUSES:
+            return ConnectionError(message)
+        is_final = 400 <= response.status < 500
         return InvalidRequestError(message) if is_final else BadReplyError(message)
 
     async def _read_frames(self, stream: aiohttp.StreamReader, max_tensor_size: int) -> Reply:

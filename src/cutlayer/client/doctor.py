@@ -93,14 +93,18 @@ def _check_clock(offset: float) -> Diagnosis:
 
 
 def _check_validity(state: StateDirectory, server_time: float) -> Diagnosis:
-    expiry = load_certificate(state.identity_file).not_valid_after_utc
+    certificate = load_certificate(state.identity_file)
+    start, expiry = certificate.not_valid_before_utc, certificate.not_valid_after_utc
+    fix = (
+        "Run `cutlayer train` or another command that connects; it renews the certificate. "
+        f"If the servers refuse, the key was replaced. {_REJOIN_FIX}"
+    )
     if expiry.timestamp() < server_time:
         cause = f"this clinic's certificate expired on {expiry:%Y-%m-%d}"
-        fix = (
-            "Run `cutlayer train` or another command that connects; it renews the certificate. "
-            f"If the servers refuse, the key was replaced. {_REJOIN_FIX}"
-        )
         return Diagnosis("certificate", "expired_certificate", cause, fix)
+    if server_time < start.timestamp():
+        cause = f"this clinic's certificate is not valid before {start:%Y-%m-%d}"
+        return Diagnosis("certificate", "future_certificate", cause, fix)
     return Diagnosis("certificate", "ok", f"valid until {expiry:%Y-%m-%d}")
 
 

@@ -17,6 +17,7 @@ from cutlayer.client.connection import (
     LinkOptions,
     Reply,
     Request,
+    WrongServerError,
     decode_message,
 )
 from cutlayer.client.router import Router
@@ -125,7 +126,7 @@ async def _fetch_server_ca(channel: Channel, invitation: Invitation, call: Call)
             return certificates.encode_certificate(certificate)
         foreign_indexes.add(channel.server_index)
         if len(foreign_indexes) < len(invitation.servers):
-            raise BadReplyError("it belongs to another cluster")
+            raise WrongServerError("it belongs to another cluster")
         raise AuthenticationError(
             f"the invitation is for another cluster than the one at {invitation.servers[0]}; "
             "ask the admin for a new invitation"

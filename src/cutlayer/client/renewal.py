@@ -30,10 +30,18 @@ class Renewal:
         self._router = router
         self._retry_at = 0.0
         self._was_expired_after_attempt = False
+        router.anonymous_context = create_caller_context(state.server_ca_file)
         self._load_identity()
 
     async def renew_if_due(self, call: Call) -> None:
-        """Renew in the last third of the lifetime. Raises AuthenticationError only past expiry."""
+        """Renew in the last third of the lifetime, or if a server's clock rejects the certificate.
+
+        Raises AuthenticationError only if the present certificate is unusable.
+        """
+        if (server_index := self._router.rejecting_index) is not None:
+            self._router.rejecting_index = None
+            await self._replace_rejected_certificate(call, server_index)
+            return
         if time.time() < self._renew_at:
             return
         has_newly_expired = self._is_expired() and not self._was_expired_after_attempt
@@ -58,6 +66,16 @@ class Renewal:
         self._retry_at = time.monotonic() + min(self._lifetime / 10, _MAX_RETRY_SECONDS)
         self._was_expired_after_attempt = is_expired and self._is_expired()
 
+    async def _replace_rejected_certificate(self, call: Call, server_index: int) -> None:
+        problem = f"is expired or not yet valid by the clock of server {server_index}"
+        logger.warning("the certificate %s; renewing it", problem)
+        try:
+            await self._renew(call, server_index)
+        except (CutlayerError, OSError) as error:
+            message = f"cannot renew the certificate, which {problem}: {error}"
+            raise AuthenticationError(message) from error
+        self._load_identity()
+
     def _is_expired(self) -> bool:
         return time.time() >= self._router.certificate_expires_at
 
@@ -68,19 +86,22 @@ class Renewal:
         certificate = certificates.load_certificate(state.identity_file)
         self._name = certificates.get_subject_name(certificate)
         self._lifetime = certificates.get_lifetime(certificate)
+        router.certificate_starts_at = certificate.not_valid_before_utc.timestamp()
         router.certificate_expires_at = certificate.not_valid_after_utc.timestamp()
         self._renew_at = router.certificate_expires_at - self._lifetime / 3
 
-    async def _renew(self, call: Call) -> None:
+    async def _renew(self, call: Call, server_index: int | None = None) -> None:
         key = certificates.load_key(self._state.identity_file)
         body = RenewalRequest(self._name, certificates.create_certificate_request(key))
         headers = {"Content-Type": "application/json"}
         request = Request("POST", "/renew", msgspec.json.encode(body), headers, MAX_MESSAGE_SIZE)
         router = copy.copy(self._router)
-        router.certificate_expires_at = math.inf
+        router.certificate_expires_at, router.anonymous_context = math.inf, None
         context = create_caller_context(self._state.server_ca_file)
         router.options = dataclasses.replace(router.options, ssl_context=context)
         channel = Channel(router)
+        if server_index is not None:
+            channel.move_to(server_index)
         try:
             # A renewal says nothing about whether the step of `call` was applied.
             certificate = await channel.send(

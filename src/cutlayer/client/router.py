@@ -2,8 +2,11 @@
 
 import asyncio
 import contextlib
+import dataclasses
 import math
+import ssl
 import time
+from collections import Counter
 from collections.abc import Mapping, Sequence
 
 import aiohttp
@@ -31,19 +34,23 @@ _TIMEOUT_TICK_SECONDS = 0.1
 _UNAVAILABLE_PENALTY_SECONDS = 0.3
 _WARNING_DELAY_SECONDS = 2.0
 _MIN_WEIGHT = 1e-6
+# About a second of retries, in which a server that accepts the certificate wins the race.
+_DISCONNECTS_PER_CLOCK_CHECK = 8
 
 # Short probes notice a healed link soon, and long ones complete on a congested link.
 _PROBE_TIMEOUT_RANGE_SECONDS = (2.0, 8.0)
 
 
-class CertificateExpiredError(OSError):
-    """The caller's certificate expired during a search. It must be renewed first."""
+class CertificateValidityError(OSError):
+    """A search found the caller's certificate expired or not yet valid. Renew it first."""
 
 
 class Router:
     """The servers of one cluster. `addresses` overrides the routes' addresses by index.
 
-    `probe_seconds` is the duration of the latest successful probe.
+    `probe_seconds` is the duration of the latest successful probe. If a server rejects the
+    certificate, `anonymous_context` serves to read its clock, and `rejecting_index` is set if that
+    time is outside the certificate's validity period.
     """
 
     def __init__(
@@ -54,7 +61,10 @@ class Router:
     ) -> None:
         self.routes = routes
         self.options = options
+        self.certificate_starts_at = -math.inf
         self.certificate_expires_at = math.inf
+        self.anonymous_context: ssl.SSLContext | None = None
+        self.rejecting_index: int | None = None
         self.has_verified_server = False
         self.probe_seconds = 0.0
         self._addresses = addresses or {}
@@ -92,7 +102,7 @@ class Router:
         """Probe until a server is available, and return the open connection of that probe.
 
         Raises AuthenticationError if no server has ever shown a certificate from the cluster's
-        CA, and CertificateExpiredError if this side's has expired.
+        CA, and CertificateValidityError if this side's must be renewed.
         """
         race = _Race(self, call, requires_majority)
         probes = [asyncio.create_task(race.probe(index, delay)) for index, delay in delays.items()]
@@ -149,6 +159,7 @@ class _Race:
         self._call = call
         self._requires_majority = requires_majority
         self._untrusted_indexes: set[int] = set()
+        self._disconnect_counts: Counter[int] = Counter()
 
     async def probe(self, index: int, delay: float) -> None:
         """Poll server `index`, starting after `delay` seconds."""
@@ -191,13 +202,13 @@ class _Race:
                 continue
             except (*CONNECTION_ERRORS, CutlayerError) as error:
                 self._record_problem(connection, describe_error(error))
-                self._check_certificates(connection, error)
+                await self._check_certificates(connection, error)
             await asyncio.sleep(delay)
 
     def _record_problem(self, connection: Connection, problem: str) -> None:
         self._call.problems_by_server[str(connection.address)] = problem
 
-    def _check_certificates(self, connection: Connection, error: Exception) -> None:
+    async def _check_certificates(self, connection: Connection, error: Exception) -> None:
         if isinstance(error, aiohttp.ClientConnectorCertificateError):
             self._untrusted_indexes.add(connection.index)
             # Later on, foreign certificates are an outage: a captive portal of a failed link.
@@ -208,8 +219,28 @@ class _Race:
                     f"and that no proxy intercepts TLS ({self._call.describe_problems()})"
                 ) from error
         # In TLS 1.3 a server rejects a certificate by disconnecting after the handshake.
-        elif (
-            not isinstance(error, aiohttp.ClientConnectorError)
-            and time.time() > self._router.certificate_expires_at
-        ):
-            raise CertificateExpiredError("the certificate has expired") from error
+        elif not isinstance(error, aiohttp.ClientConnectorError):
+            if time.time() > self._router.certificate_expires_at:
+                raise CertificateValidityError("the certificate has expired") from error
+            self._disconnect_counts[connection.index] += 1
+            if self._disconnect_counts[connection.index] % _DISCONNECTS_PER_CLOCK_CHECK == 0:
+                await self._check_server_clock(connection.index)
+
+    async def _check_server_clock(self, index: int) -> None:
+        """Raise CertificateValidityError if the certificate is invalid by that server's clock."""
+        router = self._router
+        if router.anonymous_context is None:
+            return
+        options = dataclasses.replace(router.options, ssl_context=router.anonymous_context)
+        connection = Connection(index, router.get_address(index), options)
+        try:
+            health = await _request_health(connection)
+        except (*CONNECTION_ERRORS, CutlayerError):
+            return
+        finally:
+            await connection.close()
+        if not router.certificate_starts_at <= health.time < router.certificate_expires_at:
+            router.rejecting_index = index
+            problem = f"the certificate is not valid at this server's time, {health.time:.0f}"
+            self._record_problem(connection, problem)
+            raise CertificateValidityError(problem)

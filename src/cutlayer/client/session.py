@@ -7,7 +7,14 @@ import msgspec
 
 from cutlayer.client.call import Call, logger
 from cutlayer.client.channel import Channel
-from cutlayer.client.connection import BadReplyError, LinkOptions, Reply, Request, decode_message
+from cutlayer.client.connection import (
+    BadReplyError,
+    LinkOptions,
+    Reply,
+    Request,
+    WrongServerError,
+    decode_message,
+)
 from cutlayer.client.renewal import Renewal
 from cutlayer.client.router import Router
 from cutlayer.client.state import Observation, StateDirectory
@@ -48,7 +55,7 @@ class Session:
     def observe_version(self, version: int, receipt: str) -> None:
         """Store a reply's version. Raises BadReplyError if it goes backward."""
         if version < self.version:
-            raise BadReplyError(f"the reply has version {version}; already saw {self.version}")
+            raise WrongServerError(f"the reply has version {version}; already saw {self.version}")
         if len(receipt) > _MAX_RECEIPT_LENGTH or not (receipt.isascii() and receipt.isprintable()):
             raise BadReplyError("the reply's receipt is not a valid header value")
         weights = tuple(route.weight for route in self.channel.router.routes)

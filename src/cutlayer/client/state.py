@@ -1,4 +1,4 @@
-"""A client's state directory: its identity, the servers' addresses and its latest receipt."""
+"""A client's state directory: its identity, the servers' addresses, its receipt and its steps."""
 
 import contextlib
 import os
@@ -38,6 +38,8 @@ class StateDirectory:
         self.identity_file = self.path / "identity.pem"
         self.server_ca_file = self.path / "server-ca.pem"
         self.receipt_file = self.path / "receipt"
+        self.steps_file = self.path / "steps"
+        self.acknowledged_file = self.path / "acknowledged"
 
     def read_config(self) -> ClientConfig:
         hint = "run `cutlayer join INVITATION --state DIR` or Client.join first"

@@ -12,7 +12,7 @@ from cutlayer.client.async_client import StepResult
 from cutlayer.client.blocking import wait_for_result
 from cutlayer.client.classifier import run_head
 from cutlayer.client.client import Client
-from cutlayer.protocol.errors import StepConflictError
+from cutlayer.protocol.errors import StepConflictError, StepExpiredError
 
 
 class StepPipeline:
@@ -31,7 +31,7 @@ class StepPipeline:
     ) -> Generator[tuple[Tensor, Tensor, StepResult]]:
         """Yield the activations, the labels and the result of each acknowledged step.
 
-        Nothing is sent after a conflict or a duplicate, since the ledger may have moved.
+        Nothing is sent after a conflict, an expired ID or a duplicate: the ledger may have moved.
         """
         inputs = (
             (run_head(self._head, images, copies_weights=self._overlap_steps), labels)
@@ -50,7 +50,7 @@ class StepPipeline:
                 started_at = time.monotonic()
                 try:
                     result = wait_for_result(future)
-                except StepConflictError:
+                except (StepConflictError, StepExpiredError):
                     return
                 self.wait_seconds += time.monotonic() - started_at
                 future = start_step(next_batch) if next_batch and not result.duplicate else None

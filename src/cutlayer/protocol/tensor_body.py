@@ -49,8 +49,13 @@ def serialize_tensors(tensors: Mapping[str, Tensor]) -> list[memoryview]:
     return [memoryview(len(header).to_bytes(LENGTH_SIZE, "little") + header), *parts]
 
 
-def parse_tensors(body: bytes | bytearray) -> dict[str, ParsedTensor]:
-    """Return views of `body`, or of a copy if it is immutable. Raises InvalidBatchError."""
+def parse_tensors(
+    body: bytes | bytearray, *, requires_rows: bool = True
+) -> dict[str, ParsedTensor]:
+    """Return views of `body`, or of a copy if it is immutable. Raises InvalidBatchError.
+
+    Without `requires_rows`, scalars and empty tensors are valid.
+    """
     header_size = int.from_bytes(body[:LENGTH_SIZE], "little")
     if header_size > MAX_HEADER_SIZE:
         raise InvalidBatchError(
@@ -64,7 +69,7 @@ def parse_tensors(body: bytes | bytearray) -> dict[str, ParsedTensor]:
             raise InvalidBatchError(
                 f"{name} has dtype {entry.dtype}; send float32, or int64 for labels"
             )
-        if 0 in entry.shape or not 1 <= len(entry.shape) <= 16:
+        if requires_rows and (0 in entry.shape or not 1 <= len(entry.shape) <= 16):
             raise InvalidBatchError(
                 f"{name} has shape {entry.shape}; send at least one row, in 1 to 16 dimensions"
             )
@@ -77,8 +82,8 @@ def parse_tensors(body: bytes | bytearray) -> dict[str, ParsedTensor]:
         data = memoryview(body)[data_start + start : data_start + offset]
         if data.readonly or (data_start + start) % dtype.itemsize:
             data = memoryview(bytearray(data))
-        tensor = torch.frombuffer(data, dtype=dtype).view(entry.shape)
-        tensors[name] = ParsedTensor(entry.dtype, data, tensor)
+        values = torch.frombuffer(data, dtype=dtype) if data else torch.empty(0, dtype=dtype)
+        tensors[name] = ParsedTensor(entry.dtype, data, values.view(entry.shape))
     if data_start + offset != len(body):
         raise _create_format_error(f"it has {len(body)} bytes; expected {data_start + offset}")
     return tensors

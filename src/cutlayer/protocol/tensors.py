@@ -91,10 +91,14 @@ def get_max_body_size(task: TaskSettings) -> int:
     label_size = {"cross_entropy": 8, "multilabel": 4 * task.class_count}.get(
         task.loss, 8 * task.max_label_values
     )
-    value_count = math.prod(task.activation_shape)
-    scale_count = task.activation_shape[0] if len(task.activation_shape) > 1 else 1
-    activation_size = max(4 * value_count, value_count + 4 * scale_count)
-    return LENGTH_SIZE + MAX_HEADER_SIZE + task.max_batch_size * (activation_size + label_size)
+    shape = (task.max_batch_size, *task.activation_shape)
+    return get_max_tensor_body_size(shape) + task.max_batch_size * label_size
+
+
+def get_max_tensor_body_size(shape: tuple[int, ...]) -> int:
+    """Return the size in bytes of the largest body with one tensor of `shape`, in any format."""
+    value_count, scale_count = math.prod(shape), math.prod(_get_scale_shape(shape))
+    return LENGTH_SIZE + MAX_HEADER_SIZE + max(4 * value_count, value_count + 4 * scale_count)
 
 
 def encode_tensor(name: str, tensor: Tensor, wire_format: WireFormat) -> list[memoryview]:
@@ -104,7 +108,8 @@ def encode_tensor(name: str, tensor: Tensor, wire_format: WireFormat) -> list[me
 
 def decode_tensor(name: str, body: bytes | bytearray) -> Tensor:
     """Return the float32 tensor of a reply body. Raises InvalidBatchError if it is malformed."""
-    tensors = {key: entry.tensor for key, entry in parse_tensors(body).items()}
+    parsed = parse_tensors(body, requires_rows=False)
+    tensors = {key: entry.tensor for key, entry in parsed.items()}
     if name not in tensors:
         raise InvalidBatchError(f"the body has tensors {sorted(tensors)}; expected {name!r}")
     return _decompress(name, tensors)

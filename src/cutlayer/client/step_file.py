@@ -1,0 +1,108 @@
+"""The state directory's `steps` file: a header, then fixed-size slots with one step each.
+
+A slot has its own checksum, lies within one disk sector and is overwritten in place, so a crash
+damages no other slot. See journal/unresolved-steps.md.
+"""
+
+import contextlib
+import enum
+import itertools
+import os
+import struct
+from collections.abc import Iterator
+from pathlib import Path
+from typing import NamedTuple
+
+import filelock
+import xxhash
+
+from cutlayer.protocol.errors import FormatVersionError
+from cutlayer.protocol.files import write_atomically
+
+_FIELDS = struct.Struct(">Q16sIId16x")
+_CHECKSUM_SIZE = 8
+SLOT_SIZE = _FIELDS.size + _CHECKSUM_SIZE
+_EMPTY_SLOT = bytes(SLOT_SIZE)
+_HEADER_LINE = b"cutlayer steps, format_version 1\n"
+_INITIAL_FILE_SIZE = 8192
+_LOCK_TIMEOUT_SECONDS = 5.0
+
+# fsync would also commit the modification time to the file system's journal.
+_sync_data = getattr(os, "fdatasync", os.fsync)
+
+
+class StepState(enum.IntEnum):
+    """What the call that sent a step has reported: nothing yet, no outcome, or its result."""
+
+    SENT = 1
+    UNKNOWN = 2
+    ACKNOWLEDGED = 3
+
+
+class StepKey(NamedTuple):
+    step_id: int
+    digest: bytes
+
+
+class StepRecord(NamedTuple):
+    """`process_id` and `process_start_time` identify the process that last sent the step."""
+
+    state: StepState
+    process_id: int
+    process_start_time: float
+
+
+class StepFile:
+    """Any number of processes can share the file. The methods raise OSError."""
+
+    def __init__(self, path: Path) -> None:
+        self.path = path
+        self._lock = filelock.FileLock(
+            path.with_name(f".{path.name}.lock"), _LOCK_TIMEOUT_SECONDS, mode=0o600
+        )
+
+    def read_records(self) -> dict[StepKey, StepRecord]:
+        return self._parse_slots(self.path.read_bytes())[0] if self.path.exists() else {}
+
+    @contextlib.contextmanager
+    def edit_records(self) -> Iterator[dict[StepKey, StepRecord]]:
+        """Yield the records under a lock, and write their changes without syncing them."""
+        with self._lock.acquire(poll_interval=0.001):
+            if not self.path.exists():
+                write_atomically(self.path, _HEADER_LINE.ljust(_INITIAL_FILE_SIZE, b"\0"))
+            with self.path.open("r+b") as file:
+                stored_records, offsets = self._parse_slots(file.read())
+                records = dict(stored_records)
+                yield records
+                slots = {offsets.pop(key): _EMPTY_SLOT for key in stored_records.keys() - records}
+                free_offsets = itertools.filterfalse(
+                    set(offsets.values()).__contains__, itertools.count(SLOT_SIZE, SLOT_SIZE)
+                )
+                for key, record in records.items() - stored_records.items():
+                    fields = _FIELDS.pack(*key, *record)
+                    offset = offsets.get(key) or next(free_offsets)
+                    slots[offset] = fields + xxhash.xxh3_64_digest(fields)
+                for offset, slot in slots.items():
+                    file.seek(offset)
+                    file.write(slot)
+
+    def sync_records(self) -> None:
+        with self.path.open("r+b", buffering=0) as file:
+            _sync_data(file.fileno())
+
+    def _parse_slots(self, content: bytes) -> tuple[dict[StepKey, StepRecord], dict[StepKey, int]]:
+        """Return the records and their offsets. A torn slot counts as empty."""
+        if not content.startswith(_HEADER_LINE):
+            raise FormatVersionError(
+                f"{self.path} starts with {content[: len(_HEADER_LINE)]!r}; expected "
+                f"{_HEADER_LINE!r}. Use the release that wrote it, or delete it if it is damaged"
+            )
+        records, offsets = {}, {}
+        for offset in range(SLOT_SIZE, len(content), SLOT_SIZE):
+            if (slot := content[offset : offset + SLOT_SIZE]) == _EMPTY_SLOT:
+                continue
+            if xxhash.xxh3_64_digest(slot[: _FIELDS.size]) == slot[_FIELDS.size :]:
+                step_id, digest, state, *process = _FIELDS.unpack_from(slot)
+                key = StepKey(step_id, digest)
+                records[key], offsets[key] = StepRecord(StepState(state), *process), offset
+        return records, offsets
