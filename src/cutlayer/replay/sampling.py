@@ -32,12 +32,13 @@ class ReadableBlock(msgspec.Struct, frozen=True, array_like=True):
 
 
 class ReplayRows(NamedTuple):
-    """Mixed rows, with the client that owns each."""
+    """Mixed rows, with the client that owns each and the version that computed its outputs."""
 
     owners: list[str]
     activations: Floats
     teacher_outputs: Floats
     targets: Floats
+    teacher_versions: list[int]
 
 
 class ReplaySampler:
@@ -63,20 +64,23 @@ class ReplaySampler:
 
     def draw_rows(self, row_count: int) -> ReplayRows | None:
         """Return up to `row_count` rows, skipping unreadable ones, or None if there are none."""
-        clients = list(self._blocks)
+        # A copy, because `set_blocks` may run in another thread.
+        clients = list(self._blocks.copy().items())
         if not clients:
             return None
-        owners, rows, partners, views = [], [], [], []
+        owners, rows, partners, views, teacher_versions = [], [], [], [], []
         for client_draw, row_draw, view_draw in self._generator.random((row_count, 3)).tolist():
-            client = clients[int(client_draw * len(clients))]
+            client, blocks = clients[int(client_draw * len(clients))]
+            readable, index = _select_row(blocks, row_draw)
             drawn = None
             with contextlib.suppress(OSError):
-                drawn = self._read_view(client, row_draw, view_draw)
+                drawn = self._read_view(client, readable, index, view_draw)
             if drawn:
                 owners.append(client)
                 rows.append(drawn[0])
                 partners.append(drawn[1])
                 views.append(drawn[2])
+                teacher_versions.append(readable.block.teacher_version)
             else:
                 self._unreadable_clients.add(client)
         if not owners:
@@ -84,18 +88,24 @@ class ReplaySampler:
         own_rows, view_indices = self._parse_rows(rows), np.array(views)
         mixed, targets = self._codec.mix_rows(own_rows, self._parse_rows(partners), view_indices)
         outputs = own_rows["outputs"][np.arange(len(owners)), view_indices]
-        return ReplayRows(owners, mixed, outputs, targets)
+        return ReplayRows(owners, mixed, outputs, targets, teacher_versions)
+
+    def read_rows(self, client: str, readable: ReadableBlock) -> Rows | None:
+        """Return a writable copy of a block's rows, or None if any is unreadable."""
+        with contextlib.suppress(OSError):
+            content = bytearray().join(
+                self._store.read_row(client, readable.block, readable.secret, index) or b""
+                for index in range(readable.block.row_count)
+            )
+            if len(content) == readable.block.row_count * self._codec.dtype.itemsize:
+                return np.frombuffer(content, self._codec.dtype)
+        self._unreadable_clients.add(client)
+        return None
 
     def _read_view(
-        self, client: str, row_draw: float, view_draw: float
+        self, client: str, readable: ReadableBlock, index: int, view_draw: float
     ) -> tuple[bytes, bytes, int] | None:
-        """Return a row, its partner and the view. The draws are uniform in [0, 1)."""
-        blocks = self._blocks[client]
-        index = int(row_draw * sum(readable.block.row_count for readable in blocks))
-        for readable in blocks:
-            if index < readable.block.row_count:
-                break
-            index -= readable.block.row_count
+        """Return a row, its partner and the view. `view_draw` is uniform in [0, 1)."""
         row = self._store.read_row(client, readable.block, readable.secret, index)
         if row is None or len(row) != self._codec.dtype.itemsize:
             return None
@@ -107,3 +117,13 @@ class ReplaySampler:
 
     def _parse_rows(self, rows: list[bytes]) -> Rows:
         return np.frombuffer(b"".join(rows), self._codec.dtype)
+
+
+def _select_row(blocks: tuple[ReadableBlock, ...], row_draw: float) -> tuple[ReadableBlock, int]:
+    """Return a block and a row index in it. `row_draw` is uniform in [0, 1)."""
+    index = int(row_draw * sum(readable.block.row_count for readable in blocks))
+    for readable in blocks:
+        if index < readable.block.row_count:
+            break
+        index -= readable.block.row_count
+    return readable, index
