@@ -103,7 +103,7 @@ class Administration:
                 "move it with `cutlayer backup` and `cutlayer recover --servers`"
             )
         check_addresses([*servers[:index], address, *servers[index + 1 :]])
-        if not await self._wait_until_silent(index):
+        if not await self._wait_for_heartbeat_timeout(index):
             raise InvalidRequestError(f"server {index} is running at {servers[index]}; stop it")
         command = registry.SetServerAddress(index, address, request.seen_version)
         version = await self._submit(command, index=index, address=str(address))
@@ -111,10 +111,11 @@ class Administration:
             raise InvalidRequestError("another request changed a server's address; try again")
         return version.number
 
-    async def _wait_until_silent(self, index: int) -> bool:
+    async def _wait_for_heartbeat_timeout(self, index: int) -> bool:
         """A server that has just stopped counts as heard until the failure timeout."""
-        for _ in range(15):
-            if index not in (self._node.index, *self._driver.machine.election.list_heard()):
+        deadline = time.monotonic() + 2.5 * self._driver.timeouts.failure
+        while time.monotonic() < deadline:
+            if index not in (self._node.index, *self._driver.get_status().live_peers):
                 return True
             await asyncio.sleep(0.1)
         return False
