@@ -5,7 +5,7 @@ import shutil
 import msgspec
 import pytest
 
-from cutlayer import Client
+from cutlayer import AuthenticationError, Client
 from cutlayer.bench.cluster import LocalCluster
 from cutlayer.client.blocking import run_blocking
 from cutlayer.protocol.errors import InvalidRequestError
@@ -100,3 +100,26 @@ def test_backup_with_lost_steps_is_not_restored(cluster, client, make_batch, tmp
     assert "apply twice" in run_command(cluster, "restore", tmp_path / "newer", exit_code=1)
     run_command(cluster, "restore", tmp_path / "older")
     assert get_client_status(cluster, client.name).last_step_id == 1
+
+
+def test_state_directory_repeats_a_leave_that_the_cluster_lost(cluster, make_batch, tmp_path):
+    running, restarted, removed = cluster.join_clients(["running", "restarted", "notified"])
+    run_command(cluster, "backup", tmp_path / "backup")
+    lost_admin = shutil.copytree(cluster.admin_directory, tmp_path / "lost-admin")
+    run_command(cluster, "remove", "notified", "--admin", lost_admin)
+    with Client(removed) as client:
+        assert client.get_session().state == "left"
+    with Client(restarted) as client:
+        client.leave()
+    running_client = Client(running)
+    running_client.train_step(*make_batch())
+    running_client.leave()
+    cluster.wipe(0)
+    recover_cluster(cluster, tmp_path / "backup", tmp_path / "recovered")
+    for client in (running_client, Client(restarted), Client(removed)):
+        name = client.name
+        assert get_client_status(cluster, name).state == "active"
+        with client, pytest.raises(AuthenticationError, match="has left"):
+            client.train_step(*make_batch())
+        status = get_client_status(cluster, name)
+        assert (status.state, status.last_step_id) == ("left", 0)

@@ -16,7 +16,7 @@ from cutlayer.cli.options import admin_option, json_option, proxy_option, state_
 from cutlayer.client.admin import AsyncAdmin
 from cutlayer.client.channel import Channel
 from cutlayer.client.connection import LinkOptions
-from cutlayer.client.erasure import audit_client, remove_client, request_leave
+from cutlayer.client.erasure import audit_client, remove_client
 from cutlayer.client.session import Session
 from cutlayer.client.state import StateDirectory
 from cutlayer.protocol.cache_records import ErasureReport
@@ -82,9 +82,7 @@ def leave_command(
     """Leave for good, and print the receipt of the erasure. Repeating this is safe."""
     session = Session(StateDirectory(state_directory), LinkOptions(False, proxy), {})
     _confirm_erasure(session.config.name, is_confirmed)
-    _print_report(
-        session.channel, partial(request_leave, session.channel, timeout=timeout), as_json
-    )
+    _print_report(session.channel, partial(session.leave, timeout), as_json)
 
 
 @click.command()

@@ -23,7 +23,6 @@ from cutlayer.client.connection import (
     decode_message,
 )
 from cutlayer.client.enrollment import redeem_invitation
-from cutlayer.client.erasure import request_leave
 from cutlayer.client.session import Session
 from cutlayer.client.state import StateDirectory
 from cutlayer.client.step_file import StepKey
@@ -201,7 +200,7 @@ class AsyncClient:
 
     async def leave(self, *, timeout: float | None = None) -> ErasureReport:
         """Leave for good. Returns once this client's cached activations are unrecoverable."""
-        return await request_leave(self._channel, timeout)
+        return await self._session.leave(timeout)
 
     def encode(self, activations: torch.Tensor, labels: torch.Tensor | None) -> EncodedBatch:
         body = encode_batch(activations, labels, self.wire_format)

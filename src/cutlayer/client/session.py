@@ -3,7 +3,7 @@
 import asyncio
 from collections.abc import Mapping
 
-import msgspec
+from msgspec.structs import replace
 
 from cutlayer.client.call import Call, logger
 from cutlayer.client.channel import Channel
@@ -15,10 +15,12 @@ from cutlayer.client.connection import (
     WrongServerError,
     decode_message,
 )
+from cutlayer.client.erasure import request_leave
 from cutlayer.client.renewal import Renewal
 from cutlayer.client.router import Router
-from cutlayer.client.state import Observation, StateDirectory
+from cutlayer.client.state import ClientConfig, Observation, StateDirectory
 from cutlayer.protocol.api import RECEIPT_HEADER, BatchResult, Route, SessionReply
+from cutlayer.protocol.cache_records import ErasureReport
 from cutlayer.protocol.records import ServerAddress
 
 _MAX_RECEIPT_LENGTH = 1024
@@ -76,20 +78,37 @@ class Session:
 
     async def refresh(self, call: Call) -> SessionReply:
         request = Request("GET", "/session", headers=self.get_receipt_headers())
-        self.reply = reply = await self.channel.send(
-            request, self._parse_reply, call, is_read_only=True
-        )
+        reply = await self.channel.send(request, self._parse_reply, call, is_read_only=True)
+        if self.config.has_left and reply.state != "left":
+            # The cluster was recovered from a backup that precedes the leave.
+            request = Request("POST", "/leave")
+            await self.channel.send(request, lambda _: None, call, is_read_only=True)
+            return await self.refresh(call)
+        self.reply = reply
         self.last_step_id = reply.last_step_id
         self._servers_revision = reply.servers_revision
         self.channel.router.routes = reply.routes
         servers = tuple(route.address for route in reply.routes)
-        if servers != self.config.servers:
-            self.config = msgspec.structs.replace(self.config, servers=servers)
-            try:
-                await asyncio.to_thread(self.state.write_config, self.config)
-            except OSError as error:
-                logger.warning("cannot store the servers' new addresses: %s", error)
+        await self._store_config(
+            replace(self.config, servers=servers, has_left=reply.state == "left")
+        )
         return reply
+
+    async def leave(self, timeout: float | None) -> ErasureReport:
+        """Leave for good, and record that in the state directory. This takes `channel.lock`."""
+        report = await request_leave(self.channel, timeout)
+        async with self.channel.lock:
+            self.reply = None
+            await self._store_config(replace(self.config, has_left=True))
+        return report
+
+    async def _store_config(self, config: ClientConfig) -> None:
+        if config != self.config:
+            self.config = config
+            try:
+                await asyncio.to_thread(self.state.write_config, config)
+            except OSError as error:
+                logger.warning("cannot update %s: %s", self.state.config_file, error)
 
     def _parse_reply(self, reply: Reply) -> SessionReply:
         session = decode_message(reply.body, SessionReply)

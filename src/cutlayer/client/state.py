@@ -19,6 +19,7 @@ class ClientConfig(ConfigFile, frozen=True, kw_only=True):
     server_ca_fingerprint: str
     invitation_digest: str
     servers: Annotated[tuple[ServerAddress, ...], msgspec.Meta(min_length=1)]
+    has_left: bool = False
 
 
 class Observation(ConfigFile, frozen=True, kw_only=True):
