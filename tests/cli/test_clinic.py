@@ -74,6 +74,19 @@ def test_commands_name_the_fix_for_a_mistake(tmp_path, dataset, state_directory)
     assert "row 2" in run("train", *state, *dataset, exit_code=1).stderr
 
 
+def test_loss_of_a_class_stops_every_command(tmp_path, dataset, state_directory, client):
+    options = ["--state", state_directory, *dataset]
+    run("train", *options, "--epochs", 1)
+    step_id = client.get_session().last_step_id
+    dataset[3].write_text(dataset[3].read_text().replace(",1,", ",one,"))
+    save_file(build_tail().state_dict(), tmp_path / "tail")
+    finetune = ["finetune", "--tail-weights", tmp_path / "tail", "--output", tmp_path / "model"]
+    for command in (["train"], ["train", "--check"], ["evaluate"], finetune):
+        assert "30 as unknown_label" in run(*command, *options, exit_code=1).stderr
+    assert client.get_session().last_step_id == step_id
+    assert not (tmp_path / "model").exists()
+
+
 def test_output_replaces_only_an_earlier_output(tmp_path, dataset, state_directory):
     state, output = ["--state", state_directory], tmp_path / "predictions.csv"
     run("train", *state, *dataset, "--epochs", 1)

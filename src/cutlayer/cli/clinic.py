@@ -107,7 +107,7 @@ def train_command(
         _tune_process_for(head_module)
         trainer = Trainer(client, head_module, timeout=math.inf)
         with source.open(state, description) as (inventory, cache):
-            source.require_samples(inventory)
+            source.require_samples(inventory, description)
             # Not earlier, and in no other command: an unmounted share would empty the cache.
             cache.remove_deleted_files()
             samples, held_out = split_by_patient(inventory.samples, holdout)
@@ -165,7 +165,7 @@ def finetune_command(
             f"--state {state} has no trained head; run `cutlayer train`, or raise --epochs"
         )
     with source.open(state, description) as (inventory, cache):
-        source.require_samples(inventory)
+        source.require_samples(inventory, description)
         samples, _ = split_by_patient(inventory.samples, holdout)
         label_counts = finetune_head(
             description,
@@ -228,4 +228,4 @@ def _check_dataset(
     }
     details = {"problems": inventory.problems, "notes": inventory.notes}
     clinic_input.print_report(report | details if as_json else report, as_json)
-    source.require_samples(inventory)
+    source.require_samples(inventory, description)

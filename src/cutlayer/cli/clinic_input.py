@@ -18,6 +18,7 @@ from tqdm.contrib.logging import logging_redirect_tqdm
 
 from cutlayer.client.async_client import ClientOptions
 from cutlayer.client.client import Client
+from cutlayer.client.scans.class_loss import MAX_LOST_FRACTION, describe_class_losses
 from cutlayer.client.scans.image_cache import ImageCache
 from cutlayer.client.scans.image_directory import ImageDirectory
 from cutlayer.client.scans.label_values import POLICIES
@@ -136,10 +137,19 @@ class DatasetSource:
             _report_problems(inventory)
             yield inventory, cache
 
-    def require_samples(self, inventory: Inventory) -> None:
+    def require_samples(self, inventory: Inventory, description: TaskDescription) -> None:
+        """Stop if no sample is usable, or if the skipped rows remove much of a class."""
         if not inventory.samples:
             raise click.ClickException(
                 f"no row of {self.labels} has a valid label and a readable image in {self.images}"
+            )
+        if losses := describe_class_losses(
+            inventory.listed_images, description.class_names, description.is_multilabel
+        ):
+            raise click.ClickException(
+                f"the skipped rows of {self.labels} remove over {MAX_LOST_FRACTION:.0%} of a "
+                "class; correct or delete them (`cutlayer train --check --json` lists them all):\n"
+                + "\n".join(losses[:_MAX_PROBLEMS_PER_REASON])
             )
 
 

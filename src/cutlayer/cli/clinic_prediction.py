@@ -57,7 +57,7 @@ def evaluate_command(
         _open_classifier(state, model, head, tail, proxy) as (classifier, trained_ids),
         source.open(state, classifier.description) as (inventory, cache),
     ):
-        source.require_samples(inventory)
+        source.require_samples(inventory, classifier.description)
         samples = inventory.samples
         if not includes_trained:
             samples = TrainingRecord(state).select_untrained(samples, trained_ids)

@@ -259,3 +259,40 @@ def test_other_files_are_skipped_with_a_reason(path, monkeypatch):
     assert "2 frames" in decode_image(write_dicom(path, np.stack([quantize(12)] * 2)), SIZE).detail
     monkeypatch.setattr(images, "MAX_PIXEL_COUNT", SIZE)
     assert decode_image(write_dicom(path, quantize(12)), SIZE).reason == "unsupported"
+
+
+def create_truncated_lut():
+    (item,) = create_lut(np.arange(3000, dtype="<u2"), 0, 12)
+    item.LUTDescriptor = [4096, 0, 12]
+    return [item]
+
+
+@pytest.mark.parametrize(
+    ("lut", "reason"),
+    [
+        (create_lut(np.arange(256, dtype="<u2") * 257, 0, 16), "blank"),
+        (create_lut(np.arange(256, dtype="<u2") * 257, 3800, 16), "blank"),
+        (create_lut(np.full(4096, 9, "<u2"), 0, 16), "blank"),
+        (create_lut(np.arange(4096, dtype=">u2"), 0, 16, "OW"), "damaged"),
+        (create_truncated_lut(), "damaged"),
+    ],
+)
+def test_broken_voi_lut_gives_the_window_or_is_skipped(path, lut, reason):
+    write_dicom(path, quantize(12), VOILUTSequence=lut, WindowCenter=2048, WindowWidth=4096)
+    assert_decodes_to(path, RAMP)
+    failure = decode_image(write_dicom(path, quantize(12), VOILUTSequence=lut), SIZE)
+    assert failure.reason == reason and "VOI LUT" in failure.detail
+
+
+def test_saturating_window_or_modality_lut_is_skipped(path):
+    write_dicom(path, quantize(12), WindowCenter=128, WindowWidth=256)
+    assert "window clips 97%" in decode_image(path, SIZE).detail
+    lut = create_lut(np.arange(256, dtype="<u2") * 257, 0, 16)
+    write_dicom(path, quantize(12), ModalityLUTSequence=lut)
+    assert "modality LUT clips 97%" in decode_image(path, SIZE).detail
+
+
+def test_large_collimator_mask_is_not_clipping(path):
+    pixels = np.where(RAMP.T < 0.1, quantize(12), 7)
+    write_dicom(path, pixels, WindowCenter=2048, WindowWidth=3000)
+    assert_decodes_to(path, np.clip((pixels - 548.0) / 3000, 0, 1))

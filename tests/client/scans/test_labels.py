@@ -233,3 +233,44 @@ def test_oversized_file_is_refused(read, monkeypatch):
     monkeypatch.setattr(table, "MAX_FILE_MIB", 0)
     with pytest.raises(ConfigurationError, match="limit"):
         read(PLAIN)
+
+
+@pytest.mark.parametrize(
+    ("content", "role", "header"),
+    [
+        ("Image,File name,label,patient\n1,3.png,Edema,7\n", "image", "File name"),
+        ("Image,Export,label,patient\n1,3.png,Edema,7\n", "image", "Export"),
+        ("image,label,Finding,patient\n3.png,1,Edema,7\n", "label", "Finding"),
+        ("image,label,Patient,Patient ID\n3.png,Edema,Lee,7\n", "patient", "Patient ID"),
+    ],
+)
+def test_two_candidate_columns_need_an_option(read, content, role, header):
+    with pytest.raises(ConfigurationError, match=f"'{header}', and row 2 .*--{role}-column"):
+        read(content)
+    assert list_rows(read(content, **{f"{role}_column": header})) == [("3.png", 0, "7")]
+
+
+def test_equal_candidate_columns_need_no_option(read):
+    assert list_rows(read("image,file,label,mask\na,a,0,b.png\n")) == [("a", 0, "")]
+
+
+@pytest.mark.parametrize(
+    ("content", "message"),
+    [
+        ("image,finding,present\na,Edema,yes\nb,Edema,no\n", "column 'present'"),
+        ("image,finding,seen\na,Edema,1\na,Épanchement,0\n", "column 'seen'"),
+        ("image,finding,seen\na,Edema,x\na,Épanchement,\n", "column 'seen'"),
+        (
+            "image,finding,p\na,Edema,.9\na,Épanchement,.1\nb,Edema,.2\nb,Épanchement,.3\n",
+            "every image has a row for each",
+        ),
+    ],
+)
+def test_rows_of_absent_findings_are_refused(read, content, message):
+    with pytest.raises(ConfigurationError, match=message):
+        read(content, is_multilabel=True)
+
+
+def test_boolean_property_of_an_image_is_no_presence_column(read):
+    content = "image,finding,portable\na,Edema,0\na,Épanchement,0\nb,Edema,1\n"
+    assert list_labels(read(content, is_multilabel=True)) == [(1, 0, 0), (0, 0, 1), (1, 0, 0)]

@@ -112,6 +112,7 @@ def test_copies_of_an_image_are_pointed_out(tmp_path, cache):
     [
         ([("7", "H1"), ("", "H1"), ("", "H2")], ["7", "7", "H2"]),
         ([("N/A", "H1"), ("-", "ANON"), ("", "Anonymized")], ["H1", "patient1", "patient2"]),
+        ([("#N/A", ""), ("#DIV/0!", ""), ("#12", "")], ["patient0", "patient1", "#12"]),
         ([("7", "H1"), ("8", "H1"), ("", "H1"), ("", "H2")], ["7", "8", "patient2", "H2"]),
         ([("", "H1"), ("", "H1"), ("", "H2")], ["H1", "H1", "H2"]),
         ([("", "X17")] + [("", "123")] * 101, ["X17"] + [f"patient{i + 1}" for i in range(101)]),
@@ -219,3 +220,29 @@ def test_decoder_crash_skips_only_its_file(tmp_path):
     results = list(decoder_pool.decode_images(paths, 8))
     failures = [index for index, result in enumerate(results) if isinstance(result, DecodeFailure)]
     assert (len(results), failures) == (40, [20])
+
+
+@pytest.mark.parametrize(
+    ("rows", "expected"),
+    [
+        (["a,x,7", "a.png,y,07", "a,x,7"], [((1, 1), "7")]),
+        (["a,x,", "a,y,7"], [((1, 1), "7")]),
+        (["a,ignored,7", "a,y,7"], [((0, 1), "7")]),
+        (["a,No Finding,7", "a,y,7"], []),
+        (["a,x,7", "a,y,8"], []),
+        (["a,x|y,7", "a,y,7"], []),
+        (["a,x,7", "a,yy,7"], []),
+        (["a,x,7", ",y,"], []),
+        (["a,x,7", "a,y,7,extra"], []),
+        (["a,x,7", ",Total: 1,"], [((1, 0), "7")]),
+    ],
+)
+def test_rows_of_one_finding_each_are_merged_unless_they_contradict(
+    tmp_path, cache, rows, expected
+):
+    write_png(tmp_path / "a.png")
+    (tmp_path / "labels.csv").write_text("\n".join(["image,label,patient", *rows]))
+    options = LabelOptions(aliases={"ignored": ""})
+    label_file = read_labels(tmp_path / "labels.csv", ("x", "y"), True, options)
+    samples = collect_samples(label_file, ImageDirectory(tmp_path), cache).samples
+    assert [(sample.label, sample.patient) for sample in samples] == expected

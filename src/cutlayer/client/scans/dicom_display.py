@@ -1,5 +1,7 @@
 """How a viewer shows the stored values of a grayscale DICOM file."""
 
+from collections.abc import Iterator
+
 import numpy as np
 import pydicom
 from numpy.typing import NDArray
@@ -7,12 +9,24 @@ from pydicom.pixels.processing import apply_modality_lut, apply_windowing
 
 _DECIMAL_KEYWORDS = ("RescaleSlope", "RescaleIntercept", "WindowCenter", "WindowWidth")
 _TRANSFORM_DEFAULTS = {"RescaleSlope": 1, "RescaleIntercept": 0, "VOILUTFunction": "LINEAR"}
+# Fractions of the pixels that a transform clips to black, or to white.
+_SUSPECT_CLIPPED_FRACTION = 0.6
+_MAX_CLIPPED_FRACTION = 0.85
+_CLIPPING_TOLERANCE = 1e-5
+_MAX_TABLE_VARIATION_RATIO = 1.5
+
+
+class DisplayError(Exception):
+    """No transform of the file shows its image. The arguments are a reason and a detail."""
 
 
 def compute_brightness(
-    stored_values: NDArray[np.int64], dataset: pydicom.Dataset
+    stored_values: NDArray[np.int64], dataset: pydicom.Dataset, pixels: NDArray[np.integer]
 ) -> NDArray[np.float32]:
-    """Apply the modality LUT, the VOI LUT or window, and the polarity to every storable value."""
+    """Apply the modality LUT, the VOI LUT or window, and the polarity to every storable value.
+
+    The window replaces a VOI LUT that is malformed or clips most `pixels`. Raises DisplayError.
+    """
     for keyword in _DECIMAL_KEYWORDS:
         if "," in (text := str(np.ravel(dataset.get(keyword) or "")[0])):
             dataset.add_new(keyword, "DS", float(text.replace(",", ".")))
@@ -20,15 +34,7 @@ def compute_brightness(
         if not dataset.get(keyword):  # Blank, absent, or a slope of 0.
             setattr(dataset, keyword, default)
     values = apply_modality_lut(stored_values, dataset)
-    if _has_table(dataset, "VOILUTSequence"):
-        values = _apply_voi_table(values, dataset)
-        black, white = 0, max(values.max(), 1)
-    elif _has_window(dataset):
-        black, white = apply_windowing(np.array([-np.inf, np.inf]), dataset)
-        values = apply_windowing(values, dataset)
-    else:
-        black, white = values.min(), values.max()
-    brightness: NDArray[np.float32] = ((values - black) / (white - black)).astype(np.float32)
+    brightness = _select_transform(values, dataset, _sample_foreground(pixels) - stored_values[0])
     # A MONOCHROME1 file that also says INVERSE describes one inversion, not two.
     is_inverted = (
         dataset.PhotometricInterpretation == "MONOCHROME1"
@@ -40,6 +46,67 @@ def compute_brightness(
         # White padding around a film of low contrast would hide it after normalization.
         brightness[stored_values == dataset.get("PixelPaddingValue")] = 0
     return brightness
+
+
+def _sample_foreground(pixels: NDArray[np.integer]) -> NDArray[np.int64]:
+    """Return a grid of pixels without padding and masks: the extreme and most frequent values."""
+    step = max(1, min(pixels.shape) // 128)
+    grid = pixels[::step, ::step].astype(np.int64)
+    values, counts = np.unique(grid, return_counts=True)
+    counts[[0, -1, int(counts.argmax())]] = 0
+    return values.repeat(counts)
+
+
+def _select_transform(
+    values: NDArray[np.float64], dataset: pydicom.Dataset, pixel_indices: NDArray[np.int64]
+) -> NDArray[np.float32]:
+    candidates = []
+    for name, transformed in _generate_transforms(values, dataset):
+        brightness = transformed.astype(np.float32)
+        shown = brightness.take(pixel_indices, mode="clip")
+        clipped_fraction = max(
+            np.count_nonzero(abs(shown - extreme) < _CLIPPING_TOLERANCE) / max(1, shown.size)
+            for extreme in (brightness.min(), brightness.max())
+        )
+        if clipped_fraction <= _SUSPECT_CLIPPED_FRACTION:
+            return brightness
+        candidates.append((clipped_fraction, name, brightness))
+    clipped_fraction, name, brightness = min(candidates, key=lambda candidate: candidate[0])
+    if clipped_fraction > _MAX_CLIPPED_FRACTION:
+        raise DisplayError(
+            "blank",
+            f"its {name} clips {clipped_fraction:.0%} of the image to black or white; "
+            "export it again",
+        )
+    return brightness
+
+
+def _generate_transforms(
+    values: NDArray[np.float64], dataset: pydicom.Dataset
+) -> Iterator[tuple[str, NDArray[np.float64]]]:
+    """Yield the name and the result, from 0 to 1, of each VOI transform in order of precedence."""
+    if has_table := _has_table(dataset, "VOILUTSequence"):
+        if _is_valid_voi_table(dataset):
+            entries = _apply_voi_table(values, dataset)
+            yield "VOI LUT", entries / max(entries.max(), 1)
+        elif not _has_window(dataset):
+            raise DisplayError(
+                "damaged", "its VOI LUT is shorter than LUTDescriptor states, or is not monotonic"
+            )
+    if _has_window(dataset):
+        black, white = apply_windowing(np.array([-np.inf, np.inf]), dataset)
+        yield "DICOM window", (apply_windowing(values, dataset) - black) / (white - black)
+    elif not has_table:
+        yield "modality LUT", (values - values.min()) / (values.max() - values.min())
+
+
+def _is_valid_voi_table(dataset: pydicom.Dataset) -> bool:
+    """The steps of a monotonic table add up to its range; swapped bytes give far more."""
+    item = dataset.VOILUTSequence[0]
+    entries = _read_table_entries(item, dataset)
+    if entries.size < (item.LUTDescriptor[0] or 1 << 16):
+        return False
+    return bool(abs(np.diff(entries.ravel())).sum() <= _MAX_TABLE_VARIATION_RATIO * np.ptp(entries))
 
 
 def _has_descending_presentation_table(dataset: pydicom.Dataset) -> bool:

@@ -9,7 +9,7 @@ from pathlib import Path, PureWindowsPath
 
 from cutlayer.client.scans.problems import RowError
 
-_IMAGE_EXTENSION = re.compile(r"\.(dcm|dicom|png|jpe?g)$")
+IMAGE_EXTENSION = re.compile(r"\.(dcm|dicom|png|jpe?g)$")
 _LEADING_ZEROS = re.compile(r"(?<![^/])0+(?=\d+$)")
 _ZERO_FRACTION = re.compile(r"^(\d+)\.0$")
 
@@ -79,7 +79,7 @@ class ImageDirectory:
         for name, path in self.paths.items():
             key = _fold_case("/".join(path.parts[-depth:]))
             if leniency >= 1:
-                key = _IMAGE_EXTENSION.sub("", key)
+                key = IMAGE_EXTENSION.sub("", key)
             if leniency >= 2:
                 key = _LEADING_ZEROS.sub("", key)
             index[key].append(name)

@@ -13,11 +13,11 @@ from pydicom import uid
 from pydicom.pixels.processing import apply_color_lut
 from pydicom.pixels.utils import pixel_array
 
-from cutlayer.client.scans.dicom_display import compute_brightness
+from cutlayer.client.scans.dicom_display import DisplayError, compute_brightness
 
 WHITE = 65535
 MAX_PIXEL_COUNT = 64_000_000
-DECODER_REVISION = 2
+DECODER_REVISION = 3
 """Raise it when the result of decode_image changes, so that cached images are decoded again."""
 
 _LUMA_WEIGHTS = np.array([0.299, 0.587, 0.114], dtype=np.float32)
@@ -75,7 +75,7 @@ def decode_image(path: Path, image_size: int) -> DecodedImage | DecodeFailure:
         resized = Image.fromarray(brightness).resize(
             (image_size, image_size), Image.Resampling.BILINEAR, reducing_gap=3
         )
-    except _SkippedFileError as error:
+    except (_SkippedFileError, DisplayError) as error:
         return DecodeFailure(*error.args)
     except Exception as error:  # The decoders raise many unrelated types on damaged input.
         is_system_error = isinstance(error, OSError) and error.errno is not None
@@ -137,7 +137,7 @@ def _read_dicom(path: Path) -> tuple[Brightness, str]:
         raise _SkippedFileError("unsupported", f"BitsStored is {dataset.BitsStored}, above 16")
     else:
         lowest = _get_lowest_value(dataset)
-        table = compute_brightness(np.arange(2**dataset.BitsStored) + lowest, dataset)
+        table = compute_brightness(np.arange(2**dataset.BitsStored) + lowest, dataset, pixels)
         brightness = table.take(pixels.astype(np.int32) - lowest, mode="clip")
     return brightness.astype(np.float32, copy=False), str(dataset.get("PatientID") or "").strip()
 

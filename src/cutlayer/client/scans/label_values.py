@@ -42,6 +42,13 @@ def create_finding_values(blank: str, uncertain: str) -> dict[str, int]:
     }
 
 
+def list_class_indices(label: Label) -> list[int]:
+    """Return the class, or the positive findings."""
+    if isinstance(label, int):
+        return [label]
+    return [index for index, value in enumerate(label) if value == POSITIVE]
+
+
 class ClassNames:
     """The task's classes under their names and `aliases`. An alias of "" ignores a finding."""
 
@@ -94,9 +101,17 @@ class ClassNames:
             "correct it or pass --alias",
         )
 
-    def parse_joined_findings(self, text: str) -> tuple[int, ...]:
+    def split_findings(self, text: str) -> dict[str, str]:
+        """Return the distinct names in `text`, by their normalized form."""
         parts = self._finding_separator.split(text)
-        names = {normalize_text(name): name.strip() for name in parts if name.strip()}
+        return {normalize_text(name): name.strip() for name in parts if name.strip()}
+
+    def count_findings(self, text: str) -> int:
+        """Count the names in `text`. `No Finding` is none, even as a class of the task."""
+        return len(self.split_findings(text).keys() - _NO_FINDING_NAMES)
+
+    def parse_joined_findings(self, text: str) -> tuple[int, ...]:
+        names = self.split_findings(text)
         label = self._unnamed_values.copy()
         for key, name in names.items():
             if self.means_no_finding(name):

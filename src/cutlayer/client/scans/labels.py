@@ -5,6 +5,11 @@ from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
 
+from cutlayer.client.scans.columns import (
+    find_file_name_columns,
+    refuse_absent_findings,
+    require_equal_columns,
+)
 from cutlayer.client.scans.label_values import (
     CERTAIN_VALUES,
     POSITIVE,
@@ -44,25 +49,38 @@ class LabelOptions:
 
 @dataclass(frozen=True)
 class LabelRow:
-    """A row whose label is valid. `image` and `patient` are the cells as written."""
+    """A row whose label is valid. `image` and `patient` are the cells as written.
+
+    `finding_count` is the number of findings that the label cell names, ignored ones included.
+    """
 
     number: int
     image: str
     label: Label
     patient: str
+    finding_count: int = 0
+
+
+@dataclass(frozen=True)
+class RejectedRow:
+    """A skipped row, with the image and the classes to which it may refer."""
+
+    problem: Problem
+    image: str
+    class_indices: set[int]
 
 
 @dataclass(frozen=True)
 class LabelFile:
-    """The valid rows, the skipped rows, and notes on how the file was understood.
-
-    `mislabelled_images` holds the image cells of the rows with an invalid label, by row number.
-    """
+    """The valid rows, the skipped rows, and notes on how the file was understood."""
 
     rows: list[LabelRow]
-    problems: list[Problem]
+    rejected_rows: list[RejectedRow]
     notes: list[str]
-    mislabelled_images: dict[int, str]
+
+    @property
+    def problems(self) -> list[Problem]:
+        return [row.problem for row in self.rejected_rows]
 
 
 def read_labels(
@@ -81,16 +99,22 @@ def read_labels(
 
 
 def _parse_table(parser: "_RowParser", table: Table) -> LabelFile:
-    label_file = LabelFile([], [], parser.select_columns(table), {})
+    label_file = LabelFile([], [], parser.select_columns(table))
+    previous_image = ""
     truncated_number = max(table.rows, default=0) if table.may_be_truncated else 0
     for number, cells in table.rows.items():
+        image = parser.get_cell(cells, "image")
+        previous_image = image or previous_image
         try:
             label_file.rows.append(parser.parse_row(number, cells, number == truncated_number))
         except RowError as error:
             parser.refuse_other_header(number, cells)
-            label_file.problems.append(Problem(number, error.reason, str(error)))
-            if error.reason in ("unknown_label", "invalid_label"):
-                label_file.mislabelled_images[number] = parser.get_cell(cells, "image")
+            class_indices = parser.find_possible_classes(cells)
+            if class_indices and parser.has_named_findings:
+                image = previous_image  # A further finding may leave the image cell empty.
+            problem = Problem(number, error.reason, str(error))
+            label_file.rejected_rows.append(RejectedRow(problem, image, class_indices))
+    parser.check_named_findings(table, label_file.rows)
     return label_file
 
 
@@ -120,13 +144,12 @@ class _RowParser:
         for role in _DEFAULT_HEADERS:
             columns = self._find_columns(header, role)
             self._columns[role] = columns[0] if columns else None
-            if len(columns) > 1:
-                raise ConfigurationError(
-                    f"two columns are named {header[columns[0]]!r}; rename one"
-                )
+            name = self._get_column_option(role)
+            if role == "image" and columns and not name:
+                columns += find_file_name_columns(table, columns[0])
+            require_equal_columns(table, columns, role)
             if role == "label" and not (columns and self._options.label_column):
                 self._finding_columns = self._find_finding_columns(header)
-            name = self._get_column_option(role)
             is_optional = role == "patient" or (role == "label" and self._finding_columns)
             if not columns and (name or not is_optional):
                 self._check_encoding("the header", *header)
@@ -145,6 +168,37 @@ class _RowParser:
                 "findings' own columns must agree with it. To use those alone, rename that column."
             ]
         return self._describe_indices(table) if self._classes.accepts_indices else []
+
+    @property
+    def has_named_findings(self) -> bool:
+        return self._is_multilabel and self._columns["label"] is not None
+
+    def check_named_findings(self, table: Table, rows: Sequence[LabelRow]) -> None:
+        """A row that names one finding must mean that the image has it."""
+        if max((row.finding_count for row in rows), default=0) != 1:
+            return
+        findings = {
+            row.number: (row.image, normalize_text(self.get_cell(table.rows[row.number], "label")))
+            for row in rows
+            if row.finding_count
+        }
+        refuse_absent_findings(
+            table, findings, self._list_unused_columns(), has_healthy_rows=len(findings) < len(rows)
+        )
+
+    def find_possible_classes(self, cells: Cells) -> set[int]:
+        """Return the classes that a skipped row names, or whose cell is positive or unreadable."""
+        if self.is_header(cells):
+            return set()
+        text = self.get_cell(cells, "label")
+        indices = set(map(self._classes.find_index, [text, *self._classes.split_findings(text)]))
+        indices.update(
+            index
+            for column, index in self._finding_columns.items()
+            if cells[column:]
+            and self._values.get(normalize_text(cells[column])) in (POSITIVE, None)
+        )
+        return {index for index in indices if index is not None}
 
     def get_cell(self, cells: Cells, role: str) -> str:
         column = self._columns[role]
@@ -179,6 +233,7 @@ class _RowParser:
         if not image:
             raise RowError("missing_image", "the image cell is empty")
         label: Label
+        finding_count = 0
         if self._columns["label"] is None:
             label = self._parse_finding_cells(cells)
         elif not text.strip("|;, "):
@@ -186,9 +241,10 @@ class _RowParser:
         elif self._is_multilabel:
             label = self._classes.parse_joined_findings(text)
             self._check_agreement(label, cells)
+            finding_count = self._classes.count_findings(text)
         else:
             label = self._classes.parse_class(text)
-        return LabelRow(number, image, label, patient)
+        return LabelRow(number, image, label, patient, finding_count)
 
     def _check_encoding(self, location: str, *cells: str) -> None:
         for cell in cells:
@@ -204,11 +260,13 @@ class _RowParser:
 
     def _find_columns(self, header: Cells, role: str) -> list[int]:
         name = self._get_column_option(role)
-        keys = [normalize_text(cell) for cell in header]
-        for expected in map(normalize_text, [name] if name else _DEFAULT_HEADERS[role]):
-            if expected in keys:
-                return [column for column, key in enumerate(keys) if key == expected]
-        return []
+        keys = set(map(normalize_text, [name] if name else _DEFAULT_HEADERS[role]))
+        return [column for column, cell in enumerate(header) if normalize_text(cell) in keys]
+
+    def _list_unused_columns(self) -> list[int]:
+        finding_columns = self._find_finding_columns(self._header)
+        used_columns = {*finding_columns, *self._no_finding_columns, *self._columns.values()}
+        return [column for column in range(len(self._header)) if column not in used_columns]
 
     def _find_finding_columns(self, header: Cells) -> dict[int, int]:
         """Map columns to the findings after which they are named."""
@@ -239,10 +297,7 @@ class _RowParser:
             f"One column per finding: blank cells count as {self._options.blank} (--blank), "
             f"and -1 as {self._options.uncertain} (--uncertain)."
         ]
-        used_columns = {*self._finding_columns, *self._no_finding_columns, *self._columns.values()}
-        if unused := [
-            name for i, name in enumerate(self._header) if name and i not in used_columns
-        ]:
+        if unused := [self._header[i] for i in self._list_unused_columns() if self._header[i]]:
             notes.append(f"Columns that are no finding of the task are ignored: {unused}.")
         if absent := [name for i, name in enumerate(self._class_names) if i not in indices]:
             self._check_encoding("the header", *self._header)
@@ -293,7 +348,7 @@ class _RowParser:
             if value is None:
                 raise RowError(
                     "invalid_label",
-                    f"column {self._header[column]!r} has {cells[column]!r}; "
+                    f"column {self._header[column]!r} has {cells[column][:80]!r}; "
                     "expected 1, 0, -1 or a blank",
                 )
             label[index] = value

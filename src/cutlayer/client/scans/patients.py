@@ -6,7 +6,9 @@ from collections.abc import Sequence
 from typing import NamedTuple
 
 _PATIENT_DIRECTORY = re.compile(r"(?:^|/)(patient[ _-]?\d+)/", re.IGNORECASE)
-_PLACEHOLDER = re.compile(r"anon(ym[a-z]*)?|unknown|none|null|nan|n/?a|[-?.]+", re.IGNORECASE)
+_PLACEHOLDER = re.compile(
+    r"anon(ym[a-z]*)?|unknown|none|null|nan|n/?a|[-?.]+|#n/a|#[a-z/0]+[!?]|#+", re.IGNORECASE
+)
 _ZERO_FRACTION = re.compile(r"^(\d+)\.0$")
 _MIN_PLACEHOLDER_IMAGE_COUNT = 100
 

@@ -32,6 +32,9 @@ class Table:
     rows: dict[int, Cells]
     may_be_truncated: bool = False
 
+    def get_column(self, column: int) -> Cells:
+        return [cells[column] if column < len(cells) else "" for cells in self.rows.values()]
+
 
 def read_table(
     path: Path,
