@@ -46,16 +46,17 @@ async def harness(tmp_path):
     async with EtcdHarness(tmp_path, 3) as harness:
         await harness.start_all()
         await harness.commit(LATEST.number)
-        await harness.wait_until_stored(0)
+        for index in (0, 1):
+            await harness.wait_until_stored(index)
         await harness.kill(0)
         yield harness
 
 
-def start_damaged_member(harness, damage):
-    database = harness.get_database_file(0)
+def start_damaged_member(harness, damage, index=0):
+    database = harness.get_database_file(index)
     database.write_bytes(damage(database.read_bytes()))
-    harness.start(0)
-    return harness.get_disk_id(0)
+    harness.start(index)
+    return harness.get_disk_id(index)
 
 
 async def wait_until_serving(harness):
@@ -96,6 +97,19 @@ async def test_damaged_member_decides_no_swap(harness, damage, stale_record):
     assert harness.get_disk_id(1) == disk_ids[1]
     await harness.kill(1)
     assert await swap_until_known(harness.log, stale_record, rival) == LATEST
+
+
+@pytest.mark.parametrize("damage", [rename_key, rename_key_of_latest_revision])
+async def test_damage_that_a_snapshot_copied_to_a_majority_is_not_confirmed(harness, damage):
+    disk_id = harness.get_disk_id(2)
+    await harness.kill(1, 2)
+    for index in (0, 1):
+        start_damaged_member(harness, damage, index)
+    harness.start(2)
+    await wait_until(lambda: all("to confirm" in m.problem for m in harness.members.values()))
+    with pytest.raises(OutcomeUnknownError):
+        await harness.log.compare_and_swap(LATEST, LATEST)
+    assert harness.get_disk_id(2) == disk_id
 
 
 async def test_comparison_that_a_peer_did_not_answer_is_repeated(harness, monkeypatch):

@@ -167,6 +167,17 @@ async def test_damaged_member_is_replaced(harness, damage):
     await harness.commit()
 
 
+async def test_removed_member_rejoins(harness):
+    disk_id = harness.get_disk_id(0)
+    await harness.kill(0)
+    await harness.commit()
+    await EtcdCluster(harness.gateway, 0).remove_own_members(1)
+    harness.start(0)
+    await wait_until_replaced(harness, 0, disk_id)
+    await harness.kill(1)
+    await harness.commit()
+
+
 async def test_port_in_use_a_kill_and_a_hang_discard_nothing(harness, monkeypatch):
     disk_id = harness.get_disk_id(0)
     await harness.kill(0)

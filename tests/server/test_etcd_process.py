@@ -82,8 +82,15 @@ def test_only_the_fatal_line_explains_an_exit(fatal_line, is_damage):
     assert str(etcd_exit) == f"etcd exited with code 2: {fatal_line}"
 
 
-def test_survived_error_does_not_explain_a_silent_exit():
-    etcd_exit = EtcdExit(1, '{"level":"error","error":"tls: bad certificate"}')
+@pytest.mark.parametrize(
+    "last_line",
+    [
+        '{"level":"error","error":"tls: bad certificate"}',
+        "2027-01-08 04:53:38.695783 W | pkg/flags: unrecognized environment variable",
+    ],
+)
+def test_survived_error_does_not_explain_a_silent_exit(last_line):
+    etcd_exit = EtcdExit(1, last_line)
     assert etcd_exit.suggests_damage
     assert str(etcd_exit) == "etcd exited with code 1: no fatal message"
 

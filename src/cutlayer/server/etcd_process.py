@@ -42,6 +42,8 @@ _FATAL_LINE_PATTERN = re.compile(
     r"|flag provided but not defined|invalid value ).*",
     re.MULTILINE,
 )
+# Before its JSON logger exists, etcd 3.4 prints a timestamp and one letter for the level.
+_SURVIVED_LINE_PATTERN = re.compile(r'\{"level":|\S+ \S+ [INW] \| ')
 _LOST_STATE_PATTERN = re.compile(
     r"tocommit\(\d+\) is out of range|permanently removed|already been bootstrapped"
 )
@@ -66,7 +68,7 @@ class EtcdExit:
         if match := _FATAL_LINE_PATTERN.search(self.output):
             return match.group()
         last_line = self.output.rpartition("\n")[2]
-        return "" if last_line.startswith('{"level":') else last_line
+        return "" if _SURVIVED_LINE_PATTERN.match(last_line) else last_line
 
     @property
     def proves_lost_state(self) -> bool:
