@@ -45,6 +45,56 @@ The first plan for silent damage to the database was `--experimental-initial-cor
 whichever member starts later, healthy or not. Instead each member compares its keys at one revision with
 its peers', and gives way only to a majority.
 
+## A damaged member that answers
+
+`test_damaged_member_is_replaced[change_value_in_database]` failed once: the member was never replaced.
+
+**The first guess was a real bug, but not the failure that we reproduced.** The comparison took a peer
+that did not answer for a peer that agreed, and tried again only after 60 s. With one injected failure
+the damaged member counts as healthy. But in 90 runs of the test's schedule on 0.3.0, all 3 members that
+were kept were *intact*. The test killed etcd as soon as the value appeared in the database file. bbolt
+writes pages before it commits them, so the test could damage an uncommitted page, and etcd replayed the
+value from its WAL. The test now waits for a later transaction's pages. Its timeout and assertions are
+unchanged. The original failure left no evidence that tells the two causes apart.
+
+**Such a member could vote and answer.** Its Raft votes are right, because they depend on the WAL, which
+has checksums. Its answers were not. Raft replicates a transaction, and every member evaluates it on its
+own database. On 0.3.0, with record 20 committed:
+
+| Damage to one member's database | Result |
+|---|---|
+| The value | The record's checksum rejects the answer. |
+| One byte of the key, in all revisions | A swap returns the initial record. |
+| One byte of the key, in the latest revision | A swap returns record 19, with a valid checksum. |
+| The latest revisions are missing, as after a lost page write | The same. |
+| The same, and the peers have compacted that revision | No comparison succeeds, so the member stays for good. |
+
+| Option | Verdict |
+|---|---|
+| Compare sooner and more often | Leaves a window: other servers reach a member as soon as it listens. |
+| Compare at the member's own revision | A shortened history agrees with the peers at every revision that it has. |
+| Check the database before etcd starts | Needs a parser of bbolt, and a shortened history is a valid database. |
+| A majority confirms every swap | Right, but 5.3 to 6.7 ms a swap. |
+| **A majority confirms every answer, except those of the local process once it is verified** | Chosen: 3.4 to 3.9 ms, against 3.2 to 3.9 ms for 0.3.0. |
+
+These are medians of 400 swaps in three alternating runs, on three members of etcd 3.4.23 on loopback, on
+a shared 32-core virtual machine. The first swap after killing the leader took 437 to 740 ms, against 415
+to 631 ms (9 kills each).
+
+A confirmed transaction also writes a nonce, and a majority must hold the same keys at its revision. The
+supervisor's probe, every 3 s, is such a transaction. A verified process may answer alone because etcd
+finds a key's latest revision in an index in memory, and the value has a checksum. The peers are read
+with serializable reads and a backoff, so that a confirmation does not depend on ReadIndex after an
+election. To prove damage, the supervisor takes a peer's confirmed revision and reads it locally.
+
+The price is that a restarted intact member and a damaged one commit nothing while the third server is
+down. That is two failures of three.
+
+One gap remains, by reasoning and not reproduced. An unverified member can win an election and send its
+database as a snapshot to a member that is far behind, and then two agree. A damaged key or value is
+visible in every answer, and is refused whoever agrees. A shortened history is not visible. It is a
+block-level rollback, and docs/recovery.md lists it with those.
+
 ## Rejoining
 
 Prove a quorum through a peer, remove the old member, add a learner, promote it. 3.4.23 promotes a learner

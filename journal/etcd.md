@@ -119,9 +119,37 @@ One flag differs: `--experimental-peer-skip-client-san-verification` lost its pr
 | Set both names as `ETCD_*` variables, since unknown ones only warn | By its source, 3.6 refuses both together. |
 | **Choose the name from `etcd --version`** | Chosen. It also lets the server refuse the releases that etcd's changelog advises against, such as conda-forge's. |
 
+## TLS 1.2
+
+The manual said that every port speaks only TLS 1.3. Our clients did, but etcd's two ports also accepted
+TLS 1.2 from a holder of a server's certificate. By etcd's source at each tag, `--tls-min-version` exists
+from 3.4.25 and 3.5.8, and 3.5.6 and 3.5.7 fix the *maximum* at TLS 1.2. No server could ever have
+connected to those two, so they are now refused by name.
+
+| Option for Debian's 3.4.23 | Verdict |
+|---|---|
+| Refuse it | Debian 12 has no other version. |
+| A TLS proxy before each port | Another hop in every commit. |
+| **`--cipher-suites` with one RSA suite** | Chosen. Go applies the list only below TLS 1.3, and our ECDSA certificates cannot use that suite. HTTP/2 accepts the list. |
+
+Both ports refused TLS 1.2 and accepted TLS 1.3 on 3.4.23, 3.5.16 and 3.5.30.
+
+## Promotions that are not stored
+
+Before 3.5.20, etcd stores a learner's promotion only in its v2 store. 3.4 and 3.5 load the membership
+from that store (`RaftCluster.Recover`), so they run correctly and are not refused. 3.6 loads it from the
+database, where every server that ever rejoined would be a learner again. The changelog has further fixes
+in 3.5.24 and, for removed members that return, in 3.5.26. So the manual's upgrade path passes through
+3.5.26, and the supervisor now promotes its member whenever it is a learner, not only while joining. An
+upgrade from an affected release to 3.6 was not run.
+
 ## Mistakes
 
 - aiohttp's own total timeout left "exception was never retrieved" errors behind when it coincided with
   the cancellation of a resent attempt. Calls now use `asyncio.timeout`, and abandoned ones are drained.
+- We expected a removed member to print "permanently removed". etcd logs that as a warning, below our
+  log level, and exits with code 0. The member is replaced after three such exits, which now has a test.
+- Exits were classified from all retained output, so one survived TLS error hid later damage. Only the
+  fatal line counts now.
 - The first supervisor restarted etcd only when it exited. A member that hung stayed hung, and the
   cluster ran without slack. It now commits a probe every 3 s.
