@@ -41,7 +41,7 @@ def test_damaged_files_are_skipped(tmp_path, damage):
 
 def test_another_format_version_is_refused(tmp_path, monkeypatch):
     with monkeypatch.context() as patch:
-        patch.setattr(store, "FORMAT_VERSION", 2)
+        patch.setattr(store, "FORMAT_VERSION", 3)
         store.VersionStore(tmp_path).write(WriteSnapshot(FIRST, frozenset()))
-    with pytest.raises(FormatVersionError, match="format version 2"):
+    with pytest.raises(FormatVersionError, match="format version 3"):
         store.VersionStore(tmp_path).load()

@@ -11,6 +11,8 @@ from cutlayer.bench.processes import has_exited, list_process_tree
 from cutlayer.protocol.deployment import ServerDirectory
 from cutlayer.server import worker_pool
 from cutlayer.server.processes import start_child
+from cutlayer.server.task_code import compute_code_digest
+from cutlayer.server.worker_messages import TaskUpdate
 from cutlayer.server.worker_process import WorkerProcess
 from cutlayer.tail.model import Layout, build_tail
 
@@ -42,7 +44,8 @@ def list_open_files(process):
 async def test_a_worker_that_hangs_during_start_up_is_replaced(cluster, tmp_path, monkeypatch):
     directory = ServerDirectory(cluster.get_server_directory(0))
     layout = Layout(build_tail(directory.task, directory.task_directory))
-    pool = worker_pool.WorkerPool(directory.path, tmp_path, "cpu", layout)
+    task = TaskUpdate(directory.task, compute_code_digest(directory.task, {}))
+    pool = worker_pool.WorkerPool(directory.path, tmp_path, "cpu", layout, task)
     node_end, worker_end = socket.socketpair(type=socket.SOCK_SEQPACKET)
     hung_child = await start_child(["sleep", "600"])
     pool.forked_processes.append(WorkerProcess(hung_child, node_end))

@@ -15,6 +15,7 @@ _COMMANDS_BY_MODULE = {
         *("suspend", "resume", "invitations", "revoke"),
         *("backup", "restore", "recover", "replace-server", "dashboard"),
     ),
+    "configure": ("configure",),
     "join": ("join",),
     "clinic": ("train", "finetune"),
     "clinic_prediction": ("evaluate", "predict"),

@@ -3,7 +3,7 @@
 import collections
 import functools
 import math
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 from pathlib import Path
 
 import filelock
@@ -34,11 +34,13 @@ from cutlayer.protocol.invitation import (
     generate_secret,
 )
 from cutlayer.protocol.membership import Membership, get_membership_file, read_membership
+from cutlayer.protocol.settings import ConfigureRequest, SettingsReply, format_value, parse_value
 
 DEFAULT_INVITATION_SECONDS = 7 * 86400.0
 MAX_INVITATION_COUNT = 10_000
 STATUS_TIMEOUT_SECONDS = 5.0
 INVITE_TIMEOUT_SECONDS = 15.0
+CONFIGURE_TIMEOUT_SECONDS = 15.0
 EXPORT_TIMEOUT_SECONDS = 60.0
 
 
@@ -119,6 +121,28 @@ class AsyncAdmin(Channel):
             directory.config_file, directory.config, servers, status.servers_revision
         )
 
+    async def get_settings(
+        self, *, timeout: float | None = CONFIGURE_TIMEOUT_SECONDS
+    ) -> dict[str, object]:
+        """Return the committed settings by key, such as "merge.learning_rate"."""
+        reply = await self.call("GET", "/admin/settings", None, SettingsReply, timeout)
+        return {key: parse_value(text) for key, text in reply.settings.items()}
+
+    async def configure(
+        self, changes: Mapping[str, object], *, timeout: float | None = CONFIGURE_TIMEOUT_SECONDS
+    ) -> int:
+        """Commit all `changes` or none, and return a version that has them.
+
+        A string is read as a TOML value. Raises InvalidRequestError for a key that is not tunable.
+        """
+        texts = {
+            key: value if isinstance(value, str) else format_value(value)
+            for key, value in changes.items()
+        }
+        seen = await self.call("GET", "/admin/settings", None, SettingsReply, timeout)
+        request = ConfigureRequest(texts, seen.version)
+        return (await self.call("POST", "/admin/settings", request, SettingsReply, timeout)).version
+
     async def export(self, *, timeout: float | None = EXPORT_TIMEOUT_SECONDS) -> bytes:
         """Return the latest committed tail's state_dict as safetensors."""
         return await self.call("GET", "/admin/export", None, bytes, timeout)
@@ -163,6 +187,16 @@ class Admin(BlockingWrapper[AsyncAdmin]):
 
     def get_status(self, *, timeout: float | None = STATUS_TIMEOUT_SECONDS) -> StatusReply:
         return run_blocking(self.async_admin.get_status(timeout=timeout))
+
+    def get_settings(
+        self, *, timeout: float | None = CONFIGURE_TIMEOUT_SECONDS
+    ) -> dict[str, object]:
+        return run_blocking(self.async_admin.get_settings(timeout=timeout))
+
+    def configure(
+        self, changes: Mapping[str, object], *, timeout: float | None = CONFIGURE_TIMEOUT_SECONDS
+    ) -> int:
+        return run_blocking(self.async_admin.configure(changes, timeout=timeout))
 
     def export(self, *, timeout: float | None = EXPORT_TIMEOUT_SECONDS) -> bytes:
         return run_blocking(self.async_admin.export(timeout=timeout))

@@ -10,9 +10,15 @@ from cutlayer.commit.version import Candidate, MergeRule, Version
 from cutlayer.protocol.cache_records import CacheCommand, CacheEntry
 from cutlayer.protocol.errors import CutlayerError
 from cutlayer.protocol.records import ClientRecord
+from cutlayer.protocol.task import ReplaySettings
 
 CachePolicy = Callable[
-    [Mapping[str, CacheEntry], Mapping[str, ClientRecord], Sequence[CacheCommand]],
+    [
+        Mapping[str, CacheEntry],
+        Mapping[str, ClientRecord],
+        Sequence[CacheCommand],
+        ReplaySettings | None,
+    ],
     dict[str, CacheEntry | None],
 ]
 MergeResult = tuple[Candidate, Version] | None

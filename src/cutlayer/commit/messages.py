@@ -5,13 +5,14 @@ import msgspec
 from cutlayer.commit.ledger import Step
 from cutlayer.commit.log import CommitRecord
 from cutlayer.commit.registry import RegistryCommand
-from cutlayer.commit.version import Version
+from cutlayer.commit.task_state import TaskCommand
+from cutlayer.commit.version import Version, is_intact
 from cutlayer.protocol.cache_records import CacheCommand
 
-Command = RegistryCommand | CacheCommand
+Command = RegistryCommand | CacheCommand | TaskCommand
 
 
-class _Message(msgspec.Struct, frozen=True, tag=True):
+class _Message(msgspec.Struct, frozen=True, tag=True, forbid_unknown_fields=True):
     pass
 
 
@@ -76,6 +77,11 @@ class Transfer(_Message, frozen=True):
 
     snapshot: Version | None
     encoded_deltas: tuple[bytes, ...]
+
+    def __post_init__(self) -> None:
+        """A sender with a damaged state stops, and a recipient does not decode the message."""
+        if self.snapshot and not is_intact(self.snapshot):
+            raise ValueError(f"version {self.snapshot.number} does not match its checksum")
 
 
 class _ClaimMessage(_Message, frozen=True):

@@ -6,15 +6,15 @@ from cutlayer.commit.actions import CachePolicy, MergeResult
 from cutlayer.commit.ledger import EMPTY_ENTRY, record_step
 from cutlayer.commit.messages import Contribution
 from cutlayer.commit.registry import RegistryChanges
+from cutlayer.commit.task_state import TaskCommand, find_feature_level, find_new_task
 from cutlayer.commit.version import (
-    Candidate,
     Cursor,
     Delta,
     MergeRule,
     Version,
     apply_changes,
-    build_version,
     compute_checksum,
+    seal_delta,
 )
 from cutlayer.protocol.cache_records import CacheCommand
 from cutlayer.protocol.records import LedgerEntry
@@ -32,6 +32,7 @@ def merge_round(
     batch_count, sample_count = version.batch_count, version.sample_count
     registry = RegistryChanges(version)
     cache_commands: list[CacheCommand] = []
+    task_commands: list[TaskCommand] = []
     replica_counts: dict[int, int] = {}
     for node, contribution in contributions:
         replica_counts[node] = max(replica_counts.get(node, 0), contribution.replica_count)
@@ -42,7 +43,9 @@ def merge_round(
             round_digests = ledger.get(step.client, EMPTY_ENTRY).recent_digests
             ledger[step.client] = record_step(entry, step, batch_count, round_digests)
         for command in contribution.commands:
-            if not isinstance(command, CacheCommand):
+            if isinstance(command, TaskCommand):
+                task_commands.append(command)
+            elif not isinstance(command, CacheCommand):
                 registry.apply(command)
             elif command.escrow_revision in (None, version.escrow_revision):
                 cache_commands.append(command)
@@ -52,14 +55,20 @@ def merge_round(
             # Only the last step ID outlives a leave: the rest derives from the client's data.
             entry = ledger.get(name) or version.ledger.get(name, EMPTY_ENTRY)
             ledger[name] = LedgerEntry(step_id=entry.step_id)
+    new_task = find_new_task(version.task, task_commands, version.number + 1)
+    task = new_task or version.task
     cache = {}
-    if cache_commands or registry.clients:
+    if cache_commands or new_task or registry.clients:
         clients = apply_changes(version.clients, registry.clients)
-        cache = update_cache(version.cache, clients, cache_commands)
+        cache = update_cache(
+            version.cache, clients, cache_commands, task.settings.replay if task else None
+        )
 
     tensors, update = registry.tensors or version.tensors, None
     trained = [contribution for _, contribution in contributions if contribution.steps]
     if trained and registry.tensors is None:
+        if version.task:
+            rule = rule.with_settings(version.task.settings.merge)
         update = rule.compute_update(
             tensors,
             [contribution.gradient_sum for contribution in trained],
@@ -87,6 +96,8 @@ def merge_round(
         escrow_keys=registry.escrow_keys,
         tensors=registry.tensors,
         checksum=None if update is None else compute_checksum(tensors),
+        backup_number=registry.backup_number,
+        task=new_task,
+        feature_level=find_feature_level(version.feature_level, task_commands),
     )
-    candidate = Candidate.from_delta(delta)
-    return candidate, build_version(version, candidate, tensors)
+    return seal_delta(version, delta, tensors)

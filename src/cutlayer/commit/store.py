@@ -2,19 +2,25 @@
 
 import logging
 import struct
+from collections.abc import Callable
 from pathlib import Path
+from typing import TypeVar
 
 import msgspec
 import xxhash
 
 from cutlayer.commit.actions import Write, WriteDelta
-from cutlayer.commit.version import Candidate, Version
+from cutlayer.commit.version import Candidate, Version, is_intact
 from cutlayer.protocol.errors import FormatVersionError
 from cutlayer.protocol.files import sync_directory, write_atomically
 
-FORMAT_VERSION = 1
+FORMAT_VERSION = 2
+MIN_FORMAT_VERSION = 1
+"""Format 1 lacks only fields that have defaults. The next snapshot replaces its files."""
 _HEADER = struct.Struct(">IQ")
 """Format version, and a checksum of the content that is seeded with the format version."""
+
+_Stored = TypeVar("_Stored")
 
 logger = logging.getLogger(__name__)
 
@@ -32,10 +38,11 @@ class VersionStore:
         """Return the snapshot and the deltas. Damaged files are skipped: peers have copies."""
         for path in self._directory.glob(".*.tmp"):
             path.unlink()
-        content = self._read(self._snapshot_file) if self._snapshot_file.exists() else None
-        snapshot = None if content is None else msgspec.msgpack.decode(content, type=Version)
-        contents = map(self._read, sorted(self._directory.glob("*.delta")))
-        return snapshot, [Candidate.decode(content) for content in contents if content is not None]
+        snapshot = None
+        if self._snapshot_file.exists():
+            snapshot = self._read(self._snapshot_file, _decode_snapshot)
+        paths = sorted(self._directory.glob("*.delta"))
+        return snapshot, [each for path in paths if (each := self._read(path, Candidate.decode))]
 
     def write(self, write: Write) -> None:
         if isinstance(write, WriteDelta):
@@ -52,15 +59,28 @@ class VersionStore:
         checksum = xxhash.xxh3_64_intdigest(content, seed=FORMAT_VERSION)
         write_atomically(path, _HEADER.pack(FORMAT_VERSION, checksum) + content)
 
-    def _read(self, path: Path) -> bytes | None:
+    def _read(self, path: Path, decode: Callable[[bytes], _Stored | None]) -> _Stored | None:
         stored = path.read_bytes().ljust(_HEADER.size, b"\0")
         format_version, checksum = _HEADER.unpack_from(stored)
         content = stored[_HEADER.size :]
-        if checksum != xxhash.xxh3_64_intdigest(content, seed=format_version):
+        value = None
+        if checksum == xxhash.xxh3_64_intdigest(content, seed=format_version):
+            if not MIN_FORMAT_VERSION <= format_version <= FORMAT_VERSION:
+                raise FormatVersionError(
+                    f"{path} has format version {format_version}; "
+                    f"this release reads {MIN_FORMAT_VERSION} to {FORMAT_VERSION}"
+                )
+            try:
+                value = decode(content)
+            except msgspec.ValidationError as error:
+                raise FormatVersionError(
+                    f"{path} is from a later release ({error}); upgrade this server"
+                ) from error
+        if value is None:
             logger.error("%s is damaged; its version will be fetched from a peer", path)
-            return None
-        if format_version != FORMAT_VERSION:
-            raise FormatVersionError(
-                f"{path} has format version {format_version}; this release reads {FORMAT_VERSION}"
-            )
-        return content
+        return value
+
+
+def _decode_snapshot(content: bytes) -> Version | None:
+    snapshot = msgspec.msgpack.decode(content, type=Version)
+    return snapshot if is_intact(snapshot) else None

@@ -12,8 +12,11 @@ import msgspec
 import numpy as np
 import xxhash
 from blake3 import blake3
+from msgspec.structs import asdict, replace
 from numpy.typing import NDArray
 
+from cutlayer.commit.checksum import hash_difference
+from cutlayer.commit.task_state import TaskRecord
 from cutlayer.protocol.cache_records import CacheEntry, EscrowKey
 from cutlayer.protocol.records import (
     MAX_PENDING_STEPS,
@@ -21,8 +24,10 @@ from cutlayer.protocol.records import (
     ClientRecord,
     InvitationRecord,
     LedgerEntry,
+    Restore,
     ServerAddress,
 )
+from cutlayer.protocol.task import MergeSettings
 
 Tensors = dict[str, bytes]
 _Value = TypeVar("_Value")
@@ -30,6 +35,8 @@ _Value = TypeVar("_Value")
 
 class MergeRule(Protocol):
     """The arithmetic of a merge. `cutlayer.tail.merge` implements it."""
+
+    def with_settings(self, settings: MergeSettings) -> "MergeRule": ...
 
     def encode_sum(self, slot_sum: NDArray[np.float32]) -> bytes: ...
 
@@ -46,15 +53,25 @@ class MergeRule(Protocol):
     def apply_update(self, state: Tensors, update: Tensors) -> Tensors: ...
 
 
-class Cursor(msgspec.Struct, frozen=True):
+class Cursor(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """A node's last merged contribution."""
 
     incarnation: int = 0
     sequence: int = 0
 
 
-class Version(msgspec.Struct, frozen=True):
-    """The whole replicated state. Its mappings are never modified."""
+class StateChecksum(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """Covers the content of a version, whose digest covers only the deltas that led to it."""
+
+    tensors: int
+    fields: int
+
+
+class Version(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """The whole replicated state. Its mappings are never modified.
+
+    A first version, and one that release 0.3.0 committed, has no `task` and no `state_checksum`.
+    """
 
     number: int
     digest: bytes
@@ -62,6 +79,7 @@ class Version(msgspec.Struct, frozen=True):
     servers: tuple[ServerAddress, ...]
     servers_revision: int = 0
     restored_number: int = 0
+    restores: tuple[Restore, ...] = ()
     batch_count: int = 0
     sample_count: int = 0
     ledger: dict[str, LedgerEntry] = {}
@@ -76,12 +94,16 @@ class Version(msgspec.Struct, frozen=True):
         """A number that increases whenever a server replaces its escrow key."""
         return sum(key.generation for key in self.escrow_keys.values())
 
+    task: TaskRecord | None = None
+    feature_level: int = 0
+    state_checksum: StateChecksum | None = None
+
     @property
     def tensor_byte_count(self) -> int:
         return sum(map(len, self.tensors.values()))
 
 
-class Delta(msgspec.Struct, frozen=True):
+class Delta(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """What one round changed. A mapping holds changed entries only, and None deletes one.
 
     `update` goes through the merge rule; `tensors` replaces the tail outright. `checksum` covers
@@ -102,7 +124,11 @@ class Delta(msgspec.Struct, frozen=True):
     update: Tensors | None
     tensors: Tensors | None
     checksum: int | None
+    backup_number: int | None = None
     escrow_keys: dict[int, EscrowKey] = {}
+    task: TaskRecord | None = None
+    feature_level: int = 0
+    state_checksum: StateChecksum | None = None
 
 
 @dataclass(frozen=True)
@@ -168,7 +194,7 @@ def _extend_ledger(
 
 
 def apply_delta(parent: Version, candidate: Candidate, rule: MergeRule) -> Version:
-    """Return the version that `candidate` describes. Raises if the weights are not reproduced."""
+    """Return the version that `candidate` describes. Raises if the state is not reproduced."""
     delta = candidate.delta
     tensors = delta.tensors or parent.tensors
     if delta.update is not None:
@@ -178,12 +204,61 @@ def apply_delta(parent: Version, candidate: Candidate, rule: MergeRule) -> Versi
                 f"the weights of version {delta.number} do not match the coordinator's checksum; "
                 "check this machine's memory, and that all servers run the same release"
             )
-    return build_version(parent, candidate, tensors)
+    version = build_version(parent, candidate, tensors)
+    if delta.state_checksum and delta.state_checksum != _advance_checksum(parent, delta, version):
+        raise ArithmeticError(
+            f"the state of version {delta.number} does not match the coordinator's checksum; "
+            "check this machine's memory, and replace its data directory if this recurs"
+        )
+    return version
+
+
+def seal_delta(parent: Version, delta: Delta, tensors: Tensors) -> tuple[Candidate, Version]:
+    """Add the state's checksum to `delta`. Return its candidate and its version, with `tensors`."""
+    # Hash the values that the peers will decode: an int in a float field becomes a float.
+    tables = msgspec.msgpack.encode(replace(delta, update=None, tensors=None))
+    decoded = msgspec.msgpack.decode(tables, type=Delta)
+    delta = replace(decoded, update=delta.update, tensors=delta.tensors)
+    version = build_version(parent, Candidate(b"", b"", delta), tensors)
+    checksum = _advance_checksum(parent, delta, version)
+    candidate = Candidate.from_delta(replace(delta, state_checksum=checksum))
+    return candidate, replace(version, digest=candidate.digest, state_checksum=checksum)
+
+
+def is_intact(version: Version) -> bool:
+    """Return whether a snapshot has the content that its coordinator computed."""
+    return version.state_checksum in (None, _compute_state_checksum(version))
+
+
+def _compute_state_checksum(version: Version) -> StateChecksum:
+    fields = hash_difference({}, _select_hashed_fields(version))
+    return StateChecksum(compute_checksum(version.tensors), fields)
+
+
+def _advance_checksum(parent: Version, delta: Delta, version: Version) -> StateChecksum:
+    previous = parent.state_checksum
+    if previous is None or (delta.checksum is None and version.tensors is not parent.tensors):
+        return _compute_state_checksum(version)
+    difference = hash_difference(_select_hashed_fields(parent), _select_hashed_fields(version))
+    tensors = previous.tensors if delta.checksum is None else delta.checksum
+    return StateChecksum(tensors, previous.fields ^ difference)
+
+
+def _select_hashed_fields(version: Version) -> dict[str, object]:
+    fields = asdict(version)
+    del fields["digest"], fields["tensors"], fields["state_checksum"]
+    # A replaced server replays the first versions with the newer addresses of its directory.
+    if not version.servers_revision:
+        del fields["servers"]
+    return fields
 
 
 def build_version(parent: Version, candidate: Candidate, tensors: Tensors) -> Version:
     """Return the version that `candidate` describes, given its resulting `tensors`."""
     delta = candidate.delta
+    restores = parent.restores
+    if delta.backup_number is not None:
+        restores += (Restore(delta.backup_number, delta.number),)
     return Version(
         number=delta.number,
         digest=candidate.digest,
@@ -191,6 +266,7 @@ def build_version(parent: Version, candidate: Candidate, tensors: Tensors) -> Ve
         servers=delta.servers or parent.servers,
         servers_revision=delta.number if delta.servers else parent.servers_revision,
         restored_number=delta.number if delta.tensors else parent.restored_number,
+        restores=restores,
         batch_count=delta.batch_count,
         sample_count=delta.sample_count,
         ledger=_extend_ledger(parent.ledger, delta.ledger),
@@ -198,5 +274,8 @@ def build_version(parent: Version, candidate: Candidate, tensors: Tensors) -> Ve
         invitations=apply_changes(parent.invitations, delta.invitations),
         cache=apply_changes(parent.cache, delta.cache),
         cursors=parent.cursors | delta.cursors,
-        escrow_keys=apply_changes(parent.escrow_keys, delta.escrow_keys),
+        task=delta.task or parent.task,
+        feature_level=delta.feature_level,
+        state_checksum=delta.state_checksum,
+        escrow_keys=parent.escrow_keys | delta.escrow_keys,
     )

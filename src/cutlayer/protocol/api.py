@@ -119,6 +119,7 @@ class ServerReport(msgspec.Struct, frozen=True):
     latency_sum: float
     refusal_count: int
     drift: float
+    task_warnings: tuple[str, ...] = ()
 
 
 class ServerStatus(msgspec.Struct, frozen=True):
@@ -132,6 +133,8 @@ class ServerStatus(msgspec.Struct, frozen=True):
     cache_bytes: int
     gauges: dict[str, float]
     report: ServerReport | None = None
+    supported_feature_level: int = 0
+    refusal: str = ""
 
 
 class ClientStatus(msgspec.Struct, frozen=True):
@@ -161,3 +164,4 @@ class StatusReply(msgspec.Struct, frozen=True):
     clients: tuple[ClientStatus, ...]
     warnings: tuple[str, ...] = ()
     servers_revision: int = 0
+    feature_level: int = 0

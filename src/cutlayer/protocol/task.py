@@ -5,7 +5,7 @@ import operator
 import sys
 from collections.abc import Callable
 from pathlib import Path
-from typing import Annotated, Any, Literal, cast
+from typing import Annotated, Any, Literal, TypeVar, cast
 
 import msgspec
 from msgspec import Meta
@@ -17,9 +17,17 @@ PositiveFloat = Annotated[float, Meta(gt=0, le=1e38)]
 NonNegativeFloat = Annotated[float, Meta(ge=0, le=1e38)]
 Limit = Annotated[float, Meta(gt=0)]  # `inf` turns the limit off.
 
+_Value = TypeVar("_Value")
+TUNABLE_MARKER = "tunable"
+Tunable = Annotated[_Value, TUNABLE_MARKER]
+"""Marks a key that `cutlayer configure` may change. No other key's default may ever change."""
 
-class Settings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
-    """Base class of the tables of a task file."""
+
+class Settings(msgspec.Struct, frozen=True):
+    """Base class of the tables of a task file.
+
+    `convert_task` refuses unknown keys. A client ignores them, since its servers may be newer.
+    """
 
 
 class TaskSettings(Settings, frozen=True):
@@ -30,13 +38,13 @@ class TaskSettings(Settings, frozen=True):
     class_count: PositiveInt
     loss: str = "cross_entropy"
     initial_weights: str | None = None
-    max_batch_size: PositiveInt = 512
-    max_activation: Limit = 1e6
-    max_label_values: PositiveInt = 4096
+    max_batch_size: Tunable[PositiveInt] = 512
+    max_activation: Tunable[Limit] = 1e6
+    max_label_values: Tunable[PositiveInt] = 4096
     balance_labels: bool = True
     # "bfloat16" cuts the reference tail's compute by a quarter on a CPU with bfloat16 instructions,
     # and suits GPUs. It is off because other CPUs are 17 times slower (journal/tail-compute.md).
-    precision: Literal["float32", "bfloat16"] = "float32"
+    precision: Tunable[Literal["float32", "bfloat16"]] = "float32"
     class_names: tuple[str, ...] = ()
 
     def __post_init__(self) -> None:
@@ -60,34 +68,34 @@ class ClinicSettings(Settings, frozen=True):
     normalization: Literal["per_image", "fixed"] = "per_image"
     pixel_mean: Annotated[float, Meta(ge=0, le=1)] = 0.5
     pixel_std: PositiveFloat = 0.25
-    head_learning_rate_scale: PositiveFloat = 1.0
-    batch_size: PositiveInt = 32
+    head_learning_rate_scale: Tunable[PositiveFloat] = 1.0
+    batch_size: Tunable[PositiveInt] = 32
     # Runs the head while a step is in flight, which gains up to a half with the ResNet example.
     # It is off because gradients come one update late, the head needs twice the memory, and it
     # cannot be TorchScript. Turn it on for a large head (journal/clinic-input.md).
-    overlap_steps: bool = False
+    overlap_steps: Tunable[bool] = False
 
 
 class MergeSettings(Settings, frozen=True):
     """The `[merge]` table."""
 
     rule: Literal["muon", "mean", "sum"] = "muon"
-    learning_rate: PositiveFloat = 1e-3
-    local_learning_rate: NonNegativeFloat = 0.1
-    decay_start_samples: PositiveInt = 320_000
-    min_decay_factor: Annotated[float, Meta(gt=0, le=1)] = 0.3
-    max_gradient_norm: Limit = 2.0
-    weight_decay: NonNegativeFloat = 0.01
-    max_write_mib_per_second: Limit = 32.0
+    learning_rate: Tunable[PositiveFloat] = 1e-3
+    local_learning_rate: Tunable[NonNegativeFloat] = 0.1
+    decay_start_samples: Tunable[PositiveInt] = 320_000
+    min_decay_factor: Tunable[Annotated[float, Meta(gt=0, le=1)]] = 0.3
+    max_gradient_norm: Tunable[Limit] = 2.0
+    weight_decay: Tunable[NonNegativeFloat] = 0.01
+    max_write_mib_per_second: Tunable[Limit] = 32.0
 
 
 class ReplaySettings(Settings, frozen=True):
     """The `[replay]` table."""
 
-    ratio: Annotated[float, Meta(ge=0, le=4)] = 0.25
-    budget_mib: PositiveFloat = 4096.0
-    max_samples_per_client: PositiveInt = 128
-    max_replication_mib_per_second: PositiveFloat = 10.0
+    ratio: Tunable[Annotated[float, Meta(ge=0, le=4)]] = 0.25
+    budget_mib: Tunable[PositiveFloat] = 4096.0
+    max_samples_per_client: Tunable[PositiveInt] = 128
+    max_replication_mib_per_second: Tunable[PositiveFloat] = 10.0
 
 
 class Task(Settings, frozen=True):
@@ -102,10 +110,24 @@ class Task(Settings, frozen=True):
 REFERENCE_TASK_FILE = Path(__file__).parents[1] / "reference" / "task.toml"
 
 
+def convert_task(tables: dict[str, Any]) -> Task:
+    """Validate the tables of a task. Raises msgspec.ValidationError."""
+    task = msgspec.convert(tables, Task)
+    known_tables = msgspec.to_builtins(task)
+    for name, table in tables.items():
+        if name not in known_tables:
+            raise msgspec.ValidationError(f"[{name}] is unknown; use {', '.join(known_tables)}")
+        for key in table.keys() - known_tables[name].keys():
+            raise msgspec.ValidationError(
+                f"{name}.{key} is unknown; [{name}] has {', '.join(known_tables[name])}"
+            )
+    return task
+
+
 def load_task(path: Path = REFERENCE_TASK_FILE) -> Task:
     """Read and validate a task file. Raises ConfigurationError."""
     try:
-        return msgspec.toml.decode(path.read_text(encoding="utf-8-sig"), type=Task)
+        return convert_task(msgspec.toml.decode(path.read_text(encoding="utf-8-sig")))
     except (OSError, UnicodeError, msgspec.DecodeError) as error:
         raise ConfigurationError(f"task file {path}: {error}") from error
 

@@ -26,7 +26,7 @@ class NodeCacheHost:
 
     @property
     def settings(self) -> ReplaySettings:
-        return self._node.directory.task.replay
+        return self._node.task.replay
 
     @property
     def connected_peers(self) -> Collection[int]:

@@ -2,6 +2,8 @@
 
 import time
 
+from msgspec.structs import asdict
+
 from cutlayer.commit.ledger import EMPTY_ENTRY, authenticate_client
 from cutlayer.commit.registry import Enroll, Invite, RenewCertificate
 from cutlayer.commit.version import Version
@@ -11,6 +13,7 @@ from cutlayer.protocol.errors import AuthenticationError, InvalidRequestError
 from cutlayer.protocol.invitation import check_client_name, digest_secret
 from cutlayer.protocol.operations import RenewalRequest
 from cutlayer.protocol.records import Identity, InvitationRecord
+from cutlayer.protocol.settings import describe_table
 from cutlayer.server.node import Node
 from cutlayer.server.receipts import create_receipt
 
@@ -93,13 +96,13 @@ class Enrollment:
         await driver.submit(RenewCertificate(name, fingerprint, expiry))
         return api.CertificateReply(name, certificate)
 
-    async def _get_session(self, identity: Identity, body: bytes) -> api.SessionReply:
+    async def _get_session(self, identity: Identity, body: bytes) -> dict[str, object]:
         node = self._node
         version = await node.driver.read()
         record = authenticate_client(version, identity)
         entry = version.ledger.get(identity.name, EMPTY_ENTRY)
         weights = node.get_routing_weights()
-        return api.SessionReply(
+        reply = api.SessionReply(
             name=identity.name,
             state=record.state,
             last_step_id=entry.step_id,
@@ -109,6 +112,8 @@ class Enrollment:
             receipt=create_receipt(node.directory.receipt_key, version.number),
             routes=tuple(map(api.Route, version.servers, weights)),
             servers_revision=version.servers_revision,
-            task=node.directory.task.task,
-            clinic=node.directory.task.clinic,
+            task=node.task.task,
+            clinic=node.task.clinic,
         )
+        tables = {"task": describe_table(reply.task), "clinic": describe_table(reply.clinic)}
+        return asdict(reply) | tables

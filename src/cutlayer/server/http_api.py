@@ -16,6 +16,7 @@ from cutlayer.commit.ledger import record_step
 from cutlayer.protocol import api, errors
 from cutlayer.protocol.deployment import ServerDirectory
 from cutlayer.protocol.records import Identity
+from cutlayer.protocol.task import TaskSettings
 from cutlayer.protocol.tensors import Batch, decode_batch, encode_tensor, get_max_body_size
 from cutlayer.server import worker_messages as messages
 from cutlayer.server.batch_reply import PlainReply, StreamReply, create_error_response
@@ -45,18 +46,26 @@ class _Upload:
 
 class HttpApi:
     def __init__(
-        self, directory: ServerDirectory, link: NodeLink, queue: ComputeQueue, cache: WorkerCache
+        self,
+        directory: ServerDirectory,
+        settings: TaskSettings,
+        link: NodeLink,
+        queue: ComputeQueue,
+        cache: WorkerCache,
     ) -> None:
         self.request_count = 0
         self._directory = directory
-        self._settings = directory.task.task
         self._link = link
         self._queue = queue
         self._cache = cache
-        self._max_body_size = get_max_body_size(self._settings)
-        self._max_buffered_bytes = max(MAX_BUFFERED_BYTES, 2 * self._max_body_size)
         self._buffered_bytes = 0
         self._batch_counts: Counter[str] = Counter()
+        self.set_limits(settings)
+
+    def set_limits(self, settings: TaskSettings) -> None:
+        self._settings = settings
+        self._max_body_size = get_max_body_size(settings)
+        self._max_buffered_bytes = max(MAX_BUFFERED_BYTES, 2 * self._max_body_size)
 
     async def handle(self, request: web.BaseRequest) -> web.StreamResponse:
         identity = self._directory.identify(_get_certificate(request))

@@ -50,7 +50,7 @@ class Inspection:
         version = node.driver.version
         servers = self._list_servers(reports)
         lifetime = 86400 * node.directory.config.client_certificate_days
-        quota = get_quota(node.directory.task.replay, version.clients)
+        quota = get_quota(node.task.replay, version.clients)
         return api.StatusReply(
             can_commit=not problem,
             problem=problem,
@@ -61,6 +61,7 @@ class Inspection:
             clients=tuple(_describe_client(version, name, quota) for name in version.clients),
             warnings=(*_list_server_warnings(servers), *_list_client_warnings(version, lifetime)),
             servers_revision=version.servers_revision,
+            feature_level=version.feature_level,
         )
 
     async def _get_metrics(self, identity: Identity, body: bytes) -> str:
@@ -76,6 +77,7 @@ class Inspection:
             latency_sum=statistics.latency_sum,
             refusal_count=statistics.refusal_count,
             drift=statistics.drift,
+            task_warnings=self._node.task_warnings,
         )
 
     async def _answer_report(self, sender: int, payload: bytes) -> bytes:
@@ -96,6 +98,7 @@ class Inspection:
         node, machine = self._node, self._node.driver.machine
         heartbeats = machine.election.heartbeats | {node.index: machine.create_heartbeat()}
         weights = node.get_routing_weights()
+        feature_levels = node.list_supported_feature_levels()
         servers = []
         for index, address in enumerate(node.driver.version.servers):
             heartbeat = heartbeats.get(index)
@@ -110,6 +113,8 @@ class Inspection:
                     cache_bytes=int(gauges.get("cache_bytes", 0)),
                     gauges=gauges,
                     report=reports.get(index),
+                    supported_feature_level=feature_levels[index],
+                    refusal=node.peers.handshake.refusals.get(index, ""),
                 )
             )
         return servers
@@ -127,11 +132,14 @@ class Inspection:
 def _list_server_warnings(servers: Sequence[api.ServerStatus]) -> Iterator[str]:
     for index, server in enumerate(servers):
         name, report = f"server {index} ({server.address})", server.report
-        if report and report.problem:
+        if server.refusal:
+            yield f"{name} is refused: {server.refusal}"
+        elif report and report.problem:
             yield f"{name}: {report.problem}"
         elif not server.healthy:
             yield f"{name} is stopping or has no worker" if report else f"{name} is unreachable"
         if report:
+            yield from (f"{name}: {warning}" for warning in report.task_warnings)
             yield from list_expiry_warnings(name, report.certificate_expires_at)
 
 

@@ -19,19 +19,23 @@ from cutlayer.commit.etcd_log import EtcdLog
 from cutlayer.commit.log import CommitLog, CommitRecord
 from cutlayer.commit.machine import CommitMachine
 from cutlayer.commit.store import VersionStore
+from cutlayer.commit.task_state import SUPPORTED_FEATURE_LEVEL
 from cutlayer.commit.version import Version, create_first_version
 from cutlayer.protocol.deployment import ServerDirectory
 from cutlayer.protocol.errors import ConfigurationError, CutlayerError
+from cutlayer.protocol.task import Task
 from cutlayer.replay.quota import QuotaPolicy
 from cutlayer.server.backup import read_recovered_version
 from cutlayer.server.commit_driver import CommitDriver
 from cutlayer.server.control_api import ControlApi
 from cutlayer.server.etcd_member import DiskReport, EtcdMember
+from cutlayer.server.handshake import Profile
+from cutlayer.server.local_task import LocalTask
 from cutlayer.server.peers import PeerNetwork
 from cutlayer.server.receipts import read_receipt
 from cutlayer.server.step_service import StepService
 from cutlayer.server.step_statistics import StepStatistics
-from cutlayer.server.worker_messages import Alive, CacheMessage, ControlRequest, ToNode
+from cutlayer.server.worker_messages import Alive, CacheMessage, ControlRequest, TaskUpdate, ToNode
 from cutlayer.server.worker_pool import WorkerHandle, WorkerPool
 from cutlayer.tail.merge import create_merge_rule
 from cutlayer.tail.model import Layout, build_tail
@@ -53,7 +57,13 @@ class Node:
         self.directory = directory
         self.data_directory = data_directory
         self.index = config.index
-        self.layout = Layout(build_tail(task, directory.task_directory))
+        self.local_task = local_task = LocalTask(directory, data_directory)
+        self.task_warnings: tuple[str, ...] = ()
+        store = VersionStore(data_directory / "versions")
+        snapshot, candidates = store.load()
+        local_task.check_stored(snapshot, candidates)
+        local_task.code.write_copy()
+        self.layout = Layout(build_tail(task, local_task.code.directory))
         self.merge_rule = create_merge_rule(task, self.layout)
         self.api = ControlApi()
         self.on_worker_start: Callable[[WorkerHandle], None] = lambda worker: None
@@ -68,10 +78,12 @@ class Node:
             config.cluster_id, self.merge_rule.create_state(weights), config.servers
         )
         first = read_recovered_version(directory, first.tensors) or first
+        # Recovery changes a backup's version, whose content the backup's own digest covers.
+        first = msgspec.structs.replace(first, state_checksum=None)
+        local_task.check_committed(first)
+        local_task.check_tensors((snapshot or first).tensors, first.tensors)
         # The epoch of a recovered cluster, like its number, is above any of the lost one.
         initial = CommitRecord(first.number, first.number, first.digest, coordinator=-1)
-        store = VersionStore(data_directory / "versions")
-        snapshot, candidates = store.load()
         if snapshot and snapshot.number < first.number:
             raise ConfigurationError(f"{data_directory} is from before the recovery; delete it")
         context = Context(
@@ -91,6 +103,7 @@ class Node:
         latest = version if version.servers_revision > config.servers_revision else config
         self.servers, self._servers_revision = latest.servers, latest.servers_revision
         self.peers = PeerNetwork(directory, self.servers)
+        self.peers.handshake.get_profile = self._get_profile
         self._etcd: tuple[EtcdMember, EtcdLog] | None = None
         self._log: CommitLog
         if len(self.servers) == 1:
@@ -108,7 +121,10 @@ class Node:
 
         self.driver = CommitDriver(machine, store, self._log, self.peers)
         self.driver.version_listeners.append(self._update_servers)
-        self.pool = WorkerPool(directory.path, data_directory, device, self.layout)
+        self.driver.version_listeners.append(self._update_task)
+        worker_task = TaskUpdate(task, local_task.code.digest)
+        self.pool = WorkerPool(directory.path, data_directory, device, self.layout, worker_task)
+        self.pool.prepare_code = local_task.code.write_copy
         self.step_statistics = StepStatistics(task.merge, self.merge_rule, self.layout)
         self._steps = StepService(
             self.driver, self.pool, self.merge_rule, directory.receipt_key, self.step_statistics
@@ -116,6 +132,12 @@ class Node:
         self.pool.on_message = self._handle_worker_message
         self.pool.on_start = self._start_worker
         self.pool.on_stall = self._steps.withdraw_steps
+        self._apply_task()
+
+    @property
+    def task(self) -> Task:
+        """The committed settings. Until there are any, all connected peers have the local ones."""
+        return (self.driver.version.task or self.local_task.record).settings
 
     async def run(self, worker_count: int) -> None:
         """Serve until cancelled. Any part's failure ends the node."""
@@ -167,6 +189,28 @@ class Node:
         for index, heartbeat in heartbeats.items():
             weights[index] = heartbeat.available * heartbeat.gauges.get("capacity", 0.0)
         return weights
+
+    def list_supported_feature_levels(self) -> list[int]:
+        """Return each server's level, or 0 if it has not connected since this node started."""
+        levels = [0] * len(self.servers)
+        levels[self.index] = SUPPORTED_FEATURE_LEVEL
+        for index, profile in self.peers.handshake.profiles.items():
+            levels[index] = profile.supported_feature_level
+        return levels
+
+    def _get_profile(self) -> Profile:
+        version = self.driver.version
+        return Profile.from_record(version.task or self.local_task.record, version.feature_level)
+
+    def _update_task(self, previous: Version, version: Version) -> None:
+        if (version.task, version.feature_level) != (previous.task, previous.feature_level):
+            self.local_task.check_committed(version)
+            self._apply_task()
+
+    def _apply_task(self) -> None:
+        context = self.driver.machine.context
+        context.max_write_bytes_per_second = self.task.merge.max_write_mib_per_second * 2**20
+        self.pool.set_task(self.task)
 
     def _start_worker(self, worker: WorkerHandle) -> None:
         self._steps.send_version(worker)

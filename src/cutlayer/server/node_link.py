@@ -5,6 +5,7 @@ import itertools
 from collections.abc import Callable
 from typing import TypeVar
 
+from cutlayer.protocol.task import Task
 from cutlayer.server.channel import Channel
 from cutlayer.server.stage_times import StageTimes
 from cutlayer.server.worker_messages import (
@@ -14,6 +15,7 @@ from cutlayer.server.worker_messages import (
     Failed,
     NewVersion,
     Retire,
+    TaskUpdate,
     ToNode,
     ToWorker,
 )
@@ -50,6 +52,7 @@ class NodeLink:
         self.version: NewVersion
         self.on_cache_message: Callable[[bytes], None] = lambda payload: None
         self.on_step_end: Callable[[int], None] = lambda request_id: None
+        self.on_task: Callable[[Task], None] = lambda task: None
         self.is_retiring = asyncio.Event()
         self.stage_times = StageTimes()
         self._channel = channel
@@ -78,6 +81,8 @@ class NodeLink:
         while message := await self._channel.receive():
             if isinstance(message, CacheMessage):
                 self.on_cache_message(message.payload)
+            elif isinstance(message, TaskUpdate):
+                self.on_task(message.task)
             elif isinstance(message, Retire):
                 self.is_retiring.set()
             elif isinstance(message, NewVersion):

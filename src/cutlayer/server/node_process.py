@@ -18,6 +18,7 @@ from cutlayer.server.administration import Administration
 from cutlayer.server.cache_adapter import NodeCacheHost
 from cutlayer.server.cache_erasure import ErasureApi
 from cutlayer.server.cache_node import NodeCache
+from cutlayer.server.configuration import Configuration
 from cutlayer.server.disk_identity import lock_data_directory
 from cutlayer.server.enrollment import Enrollment
 from cutlayer.server.inspection import Inspection
@@ -88,13 +89,18 @@ async def _serve(
     Enrollment(node)
     Inspection(node)
     Administration(node)
+    configuration = Configuration(node)
     cache_host = NodeCacheHost(node)
     ErasureApi(node.api, cache_host)
     cache = NodeCache(cache_host, data_directory / "cache")
     gc.freeze()
     logger.info("serving %s with %d workers", node.servers[node.index], len(workers))
     async with asyncio.TaskGroup() as tasks:
-        running = [tasks.create_task(node.run(len(workers))), tasks.create_task(cache.run())]
+        running = [
+            tasks.create_task(node.run(len(workers))),
+            tasks.create_task(cache.run()),
+            tasks.create_task(configuration.run()),
+        ]
         await stop_requested.wait()
         logger.info("draining")
         await node.drain()

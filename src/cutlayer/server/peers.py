@@ -11,7 +11,7 @@ import logging
 import secrets
 from collections import deque
 from collections.abc import Awaitable, Callable, Collection, Iterable, Sequence
-from typing import Literal, TypeVar
+from typing import TypeVar
 
 import msgspec
 
@@ -22,9 +22,9 @@ from cutlayer.protocol.deployment import ServerDirectory
 from cutlayer.protocol.errors import CutlayerError, ErrorReply, OutcomeUnknownError
 from cutlayer.protocol.records import ServerAddress
 from cutlayer.server.channel import STREAM_BUFFER_BYTES, Channel, encode_frame, set_stall_timeout
+from cutlayer.server.handshake import Handshake, Hello, Lane
 from cutlayer.server.relay import MAX_PIECE_COUNT, Piece, PieceRequest, Relay, RelayMessage
 
-PEER_PROTOCOL_VERSION = 2
 # Smaller deltas go directly to each peer, which saves a one-way trip (journal/merge-path.md).
 MIN_RELAYED_BYTES = 2 << 20
 CONNECT_TIMEOUT_SECONDS = 1.0
@@ -32,7 +32,6 @@ RECONNECT_SECONDS = 0.1
 WRITE_BYTES = 1 << 20
 STALL_TIMEOUT_SECONDS = 3.0
 
-Lane = Literal["control", "bulk", "relay", "call"]
 ReplyT = TypeVar("ReplyT")
 CallHandler = Callable[[int, bytes], Awaitable[bytes]]
 _QUEUE_LENGTHS: dict[Lane, int] = {
@@ -43,14 +42,6 @@ _QUEUE_LENGTHS: dict[Lane, int] = {
 }
 
 logger = logging.getLogger(__name__)
-
-
-class _Hello(msgspec.Struct, tag=True):
-    protocol_version: int
-    sender: int
-    recipient: int
-    lane: Lane
-    address: ServerAddress
 
 
 class _Call(msgspec.Struct, tag=True):
@@ -65,7 +56,7 @@ class _Return(msgspec.Struct, tag=True):
     error: ErrorReply | None = None
 
 
-_Frame = Message | RelayMessage | _Hello | _Call | _Return
+_Frame = Message | RelayMessage | Hello | _Call | _Return
 
 
 class _Outbox:
@@ -88,6 +79,7 @@ class PeerNetwork:
     def __init__(self, directory: ServerDirectory, servers: Sequence[ServerAddress]) -> None:
         self.on_message: Callable[[int, Message], None] = lambda sender, message: None
         self.sent_bytes = 0
+        self.handshake = Handshake()
         self._directory = directory
         self._index = directory.config.index
         self._servers = servers
@@ -218,9 +210,8 @@ class PeerNetwork:
         try:
             set_stall_timeout(writer.get_extra_info("socket"), STALL_TIMEOUT_SECONDS)
             own_address = self._servers[self._index]
-            writer.write(
-                encode_frame(_Hello(PEER_PROTOCOL_VERSION, self._index, peer, lane, own_address))
-            )
+            hello = Hello(self._index, peer, lane, own_address, self.handshake.get_profile())
+            writer.write(encode_frame(hello))
             await reader.read()
         finally:
             sending.cancel()
@@ -247,23 +238,19 @@ class PeerNetwork:
         with contextlib.closing(channel):
             try:
                 hello = await channel.receive()
-                if isinstance(hello, _Hello) and self._register_inbound(hello, channel):
+                if isinstance(hello, Hello) and self._register_inbound(hello, channel):
                     while frame := await channel.receive():
                         self._dispatch(hello.sender, frame)
             except msgspec.DecodeError as error:
                 logger.error("closed a peer connection after a malformed message: %s", error)
 
-    def _register_inbound(self, hello: _Hello, channel: Channel[_Frame]) -> bool:
-        if hello.protocol_version != PEER_PROTOCOL_VERSION:
-            logger.error(
-                "server %d speaks peer protocol %d; this release speaks %d",
-                *(hello.sender, hello.protocol_version, PEER_PROTOCOL_VERSION),
-            )
-            return False
+    def _register_inbound(self, hello: Hello, channel: Channel[_Frame]) -> bool:
         if hello.recipient != self._index or (hello.sender, hello.lane) not in self._outboxes:
             return False
         if hello.address != self._servers[hello.sender]:
             return False  # The sender was replaced, or this node has yet to learn its address.
+        if not self.handshake.accept_hello(hello):
+            return False
         if previous := self._inbound.get((hello.sender, hello.lane)):
             previous.close()
         self._inbound[hello.sender, hello.lane] = channel
@@ -278,7 +265,7 @@ class PeerNetwork:
                 future.set_result(frame)
         elif isinstance(frame, Piece | PieceRequest):
             self._relay.receive(sender, frame)
-        elif not isinstance(frame, _Hello):
+        elif not isinstance(frame, Hello):
             self.on_message(sender, frame)
 
     async def _answer(self, sender: int, call: _Call) -> None:

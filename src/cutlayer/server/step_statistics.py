@@ -69,7 +69,8 @@ class StepStatistics:
 
     def _measure_drift(self, request_ids: list[int], version: Version) -> float:
         """Return how far the busiest replica moved in one round, relative to the weights' norm."""
-        size, settings = self._parameter_count, self._settings
+        size = self._parameter_count
+        settings = version.task.settings.merge if version.task else self._settings
         slots_by_replica = defaultdict(list)
         for replica, slot in map(self._slots.__getitem__, request_ids):
             slots_by_replica[replica].append(slot[:size])

@@ -18,7 +18,7 @@ import uvloop
 from cutlayer.protocol.deployment import ServerDirectory
 from cutlayer.protocol.errors import CutlayerError, InvalidBatchError
 from cutlayer.protocol.runtime import tune_process
-from cutlayer.protocol.task import TaskSettings
+from cutlayer.protocol.task import Task, TaskSettings
 from cutlayer.protocol.tensors import Batch
 from cutlayer.server.cache_worker import WorkerCache
 from cutlayer.server.channel import Channel
@@ -28,7 +28,8 @@ from cutlayer.server.http_server import HttpServer
 from cutlayer.server.logs import configure_logging
 from cutlayer.server.node_link import NodeLink
 from cutlayer.server.shared_memory import RowFile, WeightsRing, map_arrays
-from cutlayer.server.worker_messages import Alive, ToWorker, WorkerOptions
+from cutlayer.server.task_code import check_code_copy
+from cutlayer.server.worker_messages import Alive, TaskUpdate, ToWorker, WorkerOptions
 from cutlayer.tail.replica import Replica
 
 ALIVE_SECONDS = 0.2
@@ -41,10 +42,14 @@ logger = logging.getLogger("cutlayer.server.worker")
 
 
 class Worker:
-    def __init__(self, options: WorkerOptions, channel: Channel[ToWorker]) -> None:
+    def __init__(
+        self, options: WorkerOptions, channel: Channel[ToWorker], update: TaskUpdate
+    ) -> None:
         directory = ServerDirectory(options.server_directory)
-        replica = Replica(directory.task, directory.task_directory, options.device)
-        _warm_up(replica, directory.task.task, options.device)
+        task = update.task
+        code_directory = check_code_copy(task, Path(options.data_directory), update.code_digest)
+        replica = self._replica = Replica(task, code_directory, options.device)
+        _warm_up(replica, task.task, options.device)
         self._link = NodeLink(channel, options.first_request_id)
         self._queue = ComputeQueue(
             replica,
@@ -53,18 +58,23 @@ class Worker:
             map_arrays(options.slots_descriptor, replica.layout.slot_size),
         )
         self._cache = WorkerCache(
-            directory.task,
+            task,
             Path(options.data_directory),
             self._link,
             self._queue,
             replica,
             RowFile(options.rows_descriptor),
         )
-        self._api = HttpApi(directory, self._link, self._queue, self._cache)
+        self._api = HttpApi(directory, task.task, self._link, self._queue, self._cache)
         self._http_server = HttpServer(directory.create_client_port_context(), self._api.handle)
         self._connections = socket.socket(fileno=options.connections_descriptor)
         self._descriptor_error_logged_at = -math.inf
         self._tasks = asyncio.TaskGroup()
+        self._link.on_task = self._set_task
+
+    def _set_task(self, task: Task) -> None:
+        self._replica.set_task(task)
+        self._api.set_limits(task.task)
 
     async def run(self) -> None:
         async with self._tasks as tasks:
@@ -137,8 +147,12 @@ def _warm_up(replica: Replica, task: TaskSettings, device: str) -> None:
 
 async def _run_worker(options: WorkerOptions) -> None:
     connection = socket.socket(fileno=options.channel_descriptor)
+    channel: Channel[ToWorker] = await Channel.open(connection, ToWorker)
+    update = await channel.receive()
+    if not isinstance(update, TaskUpdate):
+        return  # The node has exited.
     try:
-        worker = Worker(options, await Channel.open(connection, ToWorker))
+        worker = Worker(options, channel, update)
     except CutlayerError as error:
         logger.error("%s", error)
         os._exit(1)

@@ -4,7 +4,8 @@ import msgspec
 
 from cutlayer.commit.ledger import Step
 from cutlayer.protocol.errors import ErrorReply
-from cutlayer.protocol.records import Identity, LedgerEntry
+from cutlayer.protocol.records import Identity, LedgerEntry, Restore
+from cutlayer.protocol.task import Task
 
 
 class _Message(msgspec.Struct, frozen=True, tag=True):
@@ -101,6 +102,14 @@ class NewVersion(_Message, frozen=True):
     weights: WeightsRef
     training_weights: WeightsRef
     request_ids: tuple[int, ...] = ()
+    restores: tuple[Restore, ...] = ()
+
+
+class TaskUpdate(_Message, frozen=True):
+    """The node's task. It is a worker's first message, and is sent again when it changes."""
+
+    task: Task
+    code_digest: str
 
 
 class Retire(_Message, frozen=True):
@@ -114,4 +123,4 @@ class ControlReply(_Message, frozen=True):
 
 
 ToNode = Alive | AdmissionRequest | Computed | Abandoned | ControlRequest | CacheMessage
-ToWorker = Admitted | Failed | NewVersion | ControlReply | CacheMessage | Retire
+ToWorker = Admitted | Failed | NewVersion | ControlReply | CacheMessage | Retire | TaskUpdate

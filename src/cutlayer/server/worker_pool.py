@@ -11,10 +11,11 @@ from dataclasses import dataclass, field
 from pathlib import Path
 
 from cutlayer.protocol.errors import ConfigurationError
+from cutlayer.protocol.task import Task
 from cutlayer.server import shared_memory
 from cutlayer.server.channel import Channel
 from cutlayer.server.processes import stop_child
-from cutlayer.server.worker_messages import Retire, ToNode
+from cutlayer.server.worker_messages import Retire, TaskUpdate, ToNode
 from cutlayer.server.worker_process import WorkerProcess, spawn_worker
 from cutlayer.tail.model import FlatArray, Layout
 
@@ -45,12 +46,18 @@ class WorkerHandle:
     channel: Channel[ToNode]
     slots: FlatArray
     rows: shared_memory.RowFile
+    initial_task: Task
     is_obsolete: bool = False
     has_successor: bool = False
     is_retiring: bool = False
     heard_at: float | None = None
     request_count: int = 0
     uncomputed_request_ids: set[int] = field(default_factory=set)
+
+
+def _get_startup_settings(task: Task) -> tuple[object, ...]:
+    """Return the tunable settings that a worker reads only once. A change replaces the worker."""
+    return task.task.precision, task.replay.ratio
 
 
 class WorkerPool:
@@ -60,16 +67,23 @@ class WorkerPool:
     """
 
     def __init__(
-        self, server_directory: Path, data_directory: Path, device: str, layout: Layout
+        self,
+        server_directory: Path,
+        data_directory: Path,
+        device: str,
+        layout: Layout,
+        task: TaskUpdate,
     ) -> None:
         self.workers: dict[int, WorkerHandle] = {}
         self.responsive: dict[int, WorkerHandle] = {}
         self.forked_processes: list[WorkerProcess] = []
         self.on_message: Callable[[WorkerHandle, ToNode], None] = lambda worker, message: None
         self.on_start: Callable[[WorkerHandle], None] = lambda worker: None
+        self.prepare_code: Callable[[], None] = lambda: None
         self.on_stall: Callable[[WorkerHandle], None] = lambda worker: None
         self._paths = (str(server_directory), str(data_directory))
         self._device = device
+        self._task = task
         self._slot_size = layout.slot_size
         self._serials = itertools.count(1)
         self._has_started = False
@@ -92,6 +106,17 @@ class WorkerPool:
 
     def find_worker(self, request_id: int) -> WorkerHandle | None:
         return self.workers.get(request_id >> REQUEST_ID_BITS)
+
+    def set_task(self, task: Task) -> None:
+        self._task = TaskUpdate(task, self._task.code_digest)
+        for worker in self.workers.values():
+            self._send_task(worker)
+
+    def _send_task(self, worker: WorkerHandle) -> None:
+        worker.channel.send(self._task)
+        if _get_startup_settings(worker.initial_task) != _get_startup_settings(self._task.task):
+            worker.is_obsolete = True
+            self._has_obsolete_workers.set()
 
     def replace_workers(self) -> None:
         """Have every present worker give way to a new process, without an interruption.
@@ -173,6 +198,7 @@ class WorkerPool:
 
     async def _start_worker(self, index: int) -> WorkerHandle:
         serial = next(self._serials)
+        self.prepare_code()
         process = self.forked_processes.pop() if self.forked_processes else await spawn_worker()
         channel, worker_channel = socket.socketpair()
         slot_count = shared_memory.get_slot_count(self._slot_size)
@@ -191,9 +217,9 @@ class WorkerPool:
         slots = shared_memory.map_arrays(slots_descriptor, self._slot_size)
         os.close(slots_descriptor)
         rows = shared_memory.RowFile(rows_descriptor)
-        return WorkerHandle(
-            index, serial, process, await Channel.open(channel, ToNode), slots, rows
-        )
+        node_channel: Channel[ToNode] = await Channel.open(channel, ToNode)
+        node_channel.send(self._task)
+        return WorkerHandle(index, serial, process, node_channel, slots, rows, self._task.task)
 
     def _handle_message(self, worker: WorkerHandle, message: ToNode) -> None:
         is_first = worker.heard_at is None
@@ -207,6 +233,7 @@ class WorkerPool:
                     predecessor.channel.send(Retire())
             self._has_started = True
             self.workers[worker.serial] = worker
+            self._send_task(worker)
             self.on_start(worker)
         self.on_message(worker, message)
 

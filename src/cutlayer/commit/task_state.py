@@ -1,0 +1,62 @@
+"""The task and the feature level of a version, and the commands that change them."""
+
+import functools
+from collections.abc import Iterable
+
+import msgspec
+
+from cutlayer.protocol.task import Task, convert_task
+
+SUPPORTED_FEATURE_LEVEL = 1
+"""A release that adds a message, field or task key raises this, and uses the addition only once
+`Version.feature_level` has reached it. Until then a new field stays `msgspec.UNSET`."""
+
+
+class TaskRecord(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """The committed task, as of version `revision`.
+
+    `encoded_tables` is MessagePack, so that a release with more keys passes it on unchanged.
+    `file_text` is the task file that the cluster adopted, against which edits are detected.
+    """
+
+    encoded_tables: bytes
+    code_digest: str
+    file_text: str
+    revision: int = 0
+
+    @property
+    def settings(self) -> Task:
+        return _decode_tables(self.encoded_tables)
+
+
+class SetTask(msgspec.Struct, frozen=True, tag=True, forbid_unknown_fields=True):
+    """Commit `task` if the current revision is still `task.revision`, which is 0 for no task."""
+
+    task: TaskRecord
+
+
+class RaiseFeatureLevel(msgspec.Struct, frozen=True, tag=True, forbid_unknown_fields=True):
+    level: int
+
+
+TaskCommand = SetTask | RaiseFeatureLevel
+
+
+def find_new_task(
+    current: TaskRecord | None, commands: Iterable[TaskCommand], number: int
+) -> TaskRecord | None:
+    """Return the task that `commands` give version `number`, or None if they change nothing."""
+    revision = current.revision if current else 0
+    for command in commands:
+        if isinstance(command, SetTask) and command.task.revision == revision:
+            return msgspec.structs.replace(command.task, revision=number)
+    return None
+
+
+def find_feature_level(current: int, commands: Iterable[TaskCommand]) -> int:
+    return max([current, *(each.level for each in commands if isinstance(each, RaiseFeatureLevel))])
+
+
+@functools.lru_cache(maxsize=8)
+def _decode_tables(encoded_tables: bytes) -> Task:
+    return convert_task(msgspec.msgpack.decode(encoded_tables))
