@@ -29,7 +29,7 @@ other names, where they are usually masks.
 An image gets the union of its rows. That alone would have added a misread: `image,finding,present`
 lists absent findings too, and would make everything positive. Such tables are refused, by a Boolean
 column that has a telling header or varies within an image, or because every image lists the same
-findings. A sparse table of scores is not recognized. `No Finding` beside a finding stays a conflict,
+findings. `No Finding` beside a finding stays a conflict,
 since choosing between readers is a policy; VinBigData has no such image.
 
 ## Loss of a class
@@ -43,7 +43,7 @@ since choosing between readers is a policy; VinBigData has no such image.
 
 A label that the task lacks has no class, so it is charged to the rarest one: NIH's Hernia is 0.2% of the
 rows, and another spelling would remove all of it. The limits (25%, 5 images) are judgements, not
-measurements. No option overrides the check, because it would stay in a service's command line and hide
+measurements. No option overrides the whole check, because it would stay in a service's command line and hide
 the next fault.
 
 ## VOI LUTs
@@ -52,14 +52,31 @@ Refusing a table that covers little of the stored range would be wrong: the 3,03
 Open-I's headers cover 14% to 100% of it, 53% at the median. So the test is the fraction of this
 image's pixels that is clipped, on a grid of about 128x128. It also covers windows and modality LUTs,
 which had the same fault. Every `.dcm` test file of `pydicom` and `pydicom-data` gives the same result as
-before. The limits (60%, 85%) have not been tried on a large set of real films. A file without a window
-whose LUT clips under 85% is still used.
+before.
 
 ## Variants and cost
 
 93 generated variants of two label files gave no wrong label beyond the stated policy for blanks. They
 showed one more fault: spreadsheet errors such as `#N/A` in the patient column counted as one patient.
-They are now placeholders. IDs that a spreadsheet rounded to `1.2E+15` are still taken as written.
+They are now placeholders.
 
-Reading and checking a table takes longer, in single runs on a busy machine: 6.6 against 4.8 s for NIH's
-112,120 rows, and 11.6 against 8.1 s for CheXpert's 223,414.
+## A second pass
+
+| Still silent after the first | Now |
+|---|---|
+| A sparse table of probabilities made every listed finding positive | Refused, by the column's header, or as the only column of fractions that varies within an image. Several such columns are boxes. One row per image under an unknown header still passes. |
+| One joined cell, or a single-label task, turned the check for a `present` column off | Checked |
+| IDs rounded to `1.2E+15` merged patients; in a workbook they looked like 16 exact digits | Refused |
+| A LUT without a window was used while it clipped up to 85% | The whole range replaces it from 30%. Skipping would refuse small bodies on large plates. |
+| Black and white were counted apart, so a window that left only those two passed | They are added |
+
+Real exports set the limit. Of 1,930 films and slices from `ieee8023/covid-chestxray-dataset` and
+`muhammedtalo/COVID-19`, 99% have under 31% of the image at black or white, but under 6% of its centre.
+So the measure is the smaller of the two. Four exceed 30%, which only selects another transform, and none
+exceeds 85%, which skips. These are 8-bit exports; no large set of DICOM films was at hand.
+
+A selection by class from a published table cannot be told from a directory that was half copied, so it
+stops by default. `--subset` excuses missing files alone; damaged files and unreadable labels still count.
+
+The first pass slowed reading, because it compared every cell of each skipped row with the known headers,
+and scanned every unused column.

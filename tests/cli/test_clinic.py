@@ -87,6 +87,18 @@ def test_loss_of_a_class_stops_every_command(tmp_path, dataset, state_directory,
     assert not (tmp_path / "model").exists()
 
 
+def test_subset_excuses_only_missing_files(dataset, state_directory):
+    command = ["train", "--check", "--state", state_directory, *dataset]
+    paths = sorted(dataset[1].iterdir())[:40:2]
+    for path in paths:
+        path.write_bytes(b"")
+    assert "20 as not_an_image" in run(*command, "--subset", exit_code=1).stderr
+    for path in paths:
+        path.unlink()
+    assert "pass --subset" in run(*command, exit_code=1).stderr
+    assert "usable_samples: 40" in run(*command, "--subset").stdout
+
+
 def test_output_replaces_only_an_earlier_output(tmp_path, dataset, state_directory):
     state, output = ["--state", state_directory], tmp_path / "predictions.csv"
     run("train", *state, *dataset, "--epochs", 1)

@@ -85,6 +85,12 @@ holdout_option = click.option(
 _DATASET_OPTIONS = (
     images_option,
     click.option("--labels", type=EXISTING_FILE, required=True, help="A CSV or XLSX file."),
+    click.option(
+        "--subset",
+        "is_subset",
+        is_flag=True,
+        help="--images is a selection from the label file, so missing files are no loss.",
+    ),
     click.option("--image-column", metavar="HEADER", help="[default: image]"),
     click.option("--label-column", metavar="HEADER", help="[default: label, or one per finding]"),
     click.option("--patient-column", metavar="HEADER", help="[default: patient, if present]"),
@@ -122,6 +128,7 @@ class DatasetSource:
     images: Path
     labels: Path
     label_options: LabelOptions
+    is_subset: bool = False
 
     @contextlib.contextmanager
     def open(
@@ -143,8 +150,9 @@ class DatasetSource:
             raise click.ClickException(
                 f"no row of {self.labels} has a valid label and a readable image in {self.images}"
             )
+        images = [i for i in inventory.listed_images if not (self.is_subset and i.is_missing)]
         if losses := describe_class_losses(
-            inventory.listed_images, description.class_names, description.is_multilabel
+            images, description.class_names, description.is_multilabel
         ):
             raise click.ClickException(
                 f"the skipped rows of {self.labels} remove over {MAX_LOST_FRACTION:.0%} of a "
@@ -157,9 +165,10 @@ def dataset_options(command: Command) -> Command:
     """Add the options that name a dataset, and pass them to `command` as `source`."""
 
     @functools.wraps(command)
-    def run_command(images: Path, labels: Path, **options: Any) -> None:
+    def run_command(images: Path, labels: Path, is_subset: bool, **options: Any) -> None:
         label_options = {field.name: options.pop(field.name) for field in fields(LabelOptions)}
-        command(source=DatasetSource(images, labels, LabelOptions(**label_options)), **options)
+        source = DatasetSource(images, labels, LabelOptions(**label_options), is_subset)
+        command(source=source, **options)
 
     decorated: Command = run_command
     for option in reversed(_DATASET_OPTIONS):

@@ -270,9 +270,9 @@ def create_truncated_lut():
 @pytest.mark.parametrize(
     ("lut", "reason"),
     [
-        (create_lut(np.arange(256, dtype="<u2") * 257, 0, 16), "blank"),
-        (create_lut(np.arange(256, dtype="<u2") * 257, 3800, 16), "blank"),
-        (create_lut(np.full(4096, 9, "<u2"), 0, 16), "blank"),
+        (create_lut(np.arange(256, dtype="<u2") * 257, 0, 16), None),
+        (create_lut(np.arange(256, dtype="<u2") * 257, 3800, 16), None),
+        (create_lut(np.full(4096, 9, "<u2"), 0, 16), None),
         (create_lut(np.arange(4096, dtype=">u2"), 0, 16, "OW"), "damaged"),
         (create_truncated_lut(), "damaged"),
     ],
@@ -280,8 +280,30 @@ def create_truncated_lut():
 def test_broken_voi_lut_gives_the_window_or_is_skipped(path, lut, reason):
     write_dicom(path, quantize(12), VOILUTSequence=lut, WindowCenter=2048, WindowWidth=4096)
     assert_decodes_to(path, RAMP)
-    failure = decode_image(write_dicom(path, quantize(12), VOILUTSequence=lut), SIZE)
-    assert failure.reason == reason and "VOI LUT" in failure.detail
+    result = decode_image(write_dicom(path, quantize(12), VOILUTSequence=lut), SIZE)
+    if reason:
+        assert result.reason == reason and "VOI LUT" in result.detail
+    else:
+        assert_decodes_to(path, RAMP)
+
+
+@pytest.mark.parametrize(("first_value", "entry_count"), [(0, 1024), (0, 2048), (1800, 512)])
+def test_whole_range_replaces_a_windowless_lut_that_clips(path, first_value, entry_count):
+    lut = create_lut(np.arange(entry_count, dtype="<u2"), first_value, 16)
+    assert_decodes_to(write_dicom(path, quantize(12), VOILUTSequence=lut), RAMP)
+
+
+def test_lut_may_clip_a_wide_background(path):
+    pixels = np.random.default_rng(0).integers(500, size=(SIZE, SIZE), dtype="u2")
+    pixels[8:24, 8:24] = quantize(12)[8:24, 8:24]
+    lut = create_lut(np.arange(3001, dtype="<u2"), 1000, 16)
+    write_dicom(path, pixels, VOILUTSequence=lut, WindowCenter=2048, WindowWidth=4096)
+    assert_decodes_to(path, np.clip((pixels - 1000.0) / 3000, 0, 1))
+
+
+def test_window_that_leaves_only_black_and_white_is_skipped(path):
+    write_dicom(path, quantize(12), WindowCenter=2048, WindowWidth=20)
+    assert "window clips 100%" in decode_image(path, SIZE).detail
 
 
 def test_saturating_window_or_modality_lut_is_skipped(path):

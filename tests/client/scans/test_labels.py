@@ -261,9 +261,13 @@ def test_equal_candidate_columns_need_no_option(read):
         ("image,finding,seen\na,Edema,1\na,Épanchement,0\n", "column 'seen'"),
         ("image,finding,seen\na,Edema,x\na,Épanchement,\n", "column 'seen'"),
         (
-            "image,finding,p\na,Edema,.9\na,Épanchement,.1\nb,Edema,.2\nb,Épanchement,.3\n",
+            "image,finding,grade\na,Edema,9\na,Épanchement,1\nb,Edema,2\nb,Épanchement,3\n",
             "every image has a row for each",
         ),
+        ("image,finding,p\na,Edema,.9\na,Épanchement,.1\nb,Edema,.2\n", "column 'p'"),
+        ("image;finding;Wert\na;Edema;0,9\na;Épanchement;1E-3\nb;Edema;1\n", "column 'Wert'"),
+        ("image,finding,Probability (%)\na,Edema,93\nb,Edema,2\n", "column 'Probability"),
+        ("image,finding,present\na,Edema|Épanchement,yes\nb,Edema,no\n", "column 'present'"),
     ],
 )
 def test_rows_of_absent_findings_are_refused(read, content, message):
@@ -274,3 +278,26 @@ def test_rows_of_absent_findings_are_refused(read, content, message):
 def test_boolean_property_of_an_image_is_no_presence_column(read):
     content = "image,finding,portable\na,Edema,0\na,Épanchement,0\nb,Edema,1\n"
     assert list_labels(read(content, is_multilabel=True)) == [(1, 0, 0), (0, 0, 1), (1, 0, 0)]
+
+
+def test_boxes_and_pixel_spacing_are_no_scores(read):
+    for cells in (("x,y", ".1,.2", ".3,.4", ".5,.6"), ("spacing", ".14", ".14", ".17")):
+        content = "image,finding,{}\na,Edema,{}\na,Épanchement,{}\nb,Edema,{}\n".format(*cells)
+        assert list_labels(read(content, is_multilabel=True)) == [(1, 0, 0), (0, 0, 1), (1, 0, 0)]
+
+
+def test_absent_class_of_a_single_label_task_is_refused(read):
+    with pytest.raises(ConfigurationError, match="column 'result'"):
+        read("image,label,result\na,Edema,positive\nb,Edema,negative\n")
+    assert list_labels(read("image,label,result\na,0,negative\nb,1,positive\n")) == [0, 1]
+
+
+def test_ids_that_a_spreadsheet_rounded_are_refused(read):
+    workbook = openpyxl.Workbook()
+    workbook.active.append(["image", "label", "patient"])
+    workbook.active.append(["a", "Edema", 8124495960591760.0])
+    header = "image;label;patient\n"
+    for content in (header + "a;Edema;1.2E+15\n", header + "8,12E+15;Edema;7\n", workbook):
+        with pytest.raises(ConfigurationError, match=r"row 2 has the ID .*E\+15.* as text"):
+            read(content)
+    assert list_rows(read(header + "1e15;Edema;12E34\n")) == [("1e15", 0, "12E34")]

@@ -25,6 +25,10 @@ class ListedImage:
     class_indices: set[int] = field(default_factory=set)
     problems: list[Problem] = field(default_factory=list)
 
+    @property
+    def is_missing(self) -> bool:
+        return not self.has_file and self.has_reason("missing_image")
+
     def has_reason(self, *reasons: str) -> bool:
         return any(problem.reason in reasons for problem in self.problems)
 
@@ -115,4 +119,5 @@ def _describe_loss(subject: str, lost: Sequence[ListedImage], usable_count: int)
     return (
         f"{len(lost)} of {len(lost) + usable_count} images {subject} are skipped, "
         f"{count} as {reason} (row {example.row}: {example.message})"
+        + ("; if they were left out on purpose, pass --subset" if reason == "missing_image" else "")
     )

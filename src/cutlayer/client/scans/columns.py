@@ -1,7 +1,8 @@
 """Checks that the columns of a label file have only one reading."""
 
-from collections import defaultdict
-from collections.abc import Sequence
+import re
+from collections import Counter, defaultdict
+from collections.abc import Callable, Sequence
 
 from cutlayer.client.scans.image_directory import IMAGE_EXTENSION
 from cutlayer.client.scans.label_values import POSITIVE, create_finding_values, normalize_text
@@ -13,12 +14,24 @@ _FINDING_VALUES = create_finding_values(blank="unknown", uncertain="unknown")
 _POSITIVE_KEYS = {"present", "pos", *(k for k, v in _FINDING_VALUES.items() if v == POSITIVE)}
 _PRESENCE_KEYS = {"absent", "neg", *_POSITIVE_KEYS, *_FINDING_VALUES}
 _MIN_PRESENCE_CELL_FRACTION = 0.9
+_SCORE_HEADER = re.compile(
+    r"prob(a|s?$)|conf(idence|$)|likelihood|certainty|logit|^(p|value|(ai|model|pred.*)?score)$"
+)
+_NUMBER = re.compile(r"[-+]?(\d+([.,]\d*)?|[.,]\d+)([eE]-?\d+)? ?%?")
+_FRACTION = re.compile(r"[01]|0?[.,]\d+|[\d.,]+(e-?\d+|%)")
+_ABSENT_FINDINGS_FIX = (
+    "keep only the rows of present findings and a `No Finding` row for each other image, "
+    "or write one column per finding"
+)
+
+NamedFindings = dict[int, tuple[str, str]]
+"""The image and the normalized label of each row that names a class or finding, by row number."""
 
 
 def find_file_name_columns(table: Table, image_column: int) -> list[int]:
     """Return the columns of file names, if `image_column` holds what may be row numbers."""
-    cells = [normalize_text(cell) for cell in table.get_column(image_column) if cell]
-    if 2 * sum(map(str.isdecimal, cells)) <= len(cells):
+    cells = list(filter(None, table.get_column(image_column)))
+    if 2 * sum(bool(_NUMBER.fullmatch(cell)) for cell in cells) <= len(cells):
         return []
     return [
         column
@@ -43,43 +56,64 @@ def require_equal_columns(table: Table, columns: Sequence[int], role: str) -> No
                 )
 
 
-def refuse_absent_findings(
+def refuse_presence_columns(
     table: Table,
-    findings: dict[int, tuple[str, str]],
+    findings: NamedFindings,
     unused_columns: Sequence[int],
-    has_healthy_rows: bool,
+    is_multilabel: bool,
+    has_row_per_finding: bool,
 ) -> None:
-    """Raise ConfigurationError if rows also name findings that their images do not have.
-
-    `findings` holds the image and the normalized label of each row that names a finding.
-    """
-    fix = "keep only the rows of present findings, or write one column per finding"
+    """Raise ConfigurationError if a column says whether, or how likely, a row's label applies."""
+    images, labels = ([pair[index] for pair in findings.values()] for index in (0, 1))
+    has_repeated_images = has_row_per_finding and len(set(images)) < len(images)
+    named_rows = Table(table.header, {number: table.rows[number] for number in findings})
+    suspects, fraction_columns = [], []
     for column in unused_columns:
-        cells = dict(zip(table.rows, table.get_column(column), strict=True))
-        pairs = [(image, cells[number]) for number, (image, _) in findings.items()]
-        if _is_presence_column(table.header[column], pairs):
-            raise ConfigurationError(
-                f"column {table.header[column]!r} has {sorted({c for _, c in pairs})[:5]}, which "
-                f"may say whether each row's finding is present; {fix}. If the column means "
-                "something else, delete it"
-            )
+        header = normalize_text(table.header[column])
+        has_score_header = has_row_per_finding and _SCORE_HEADER.search(header)
+        if not (has_repeated_images or has_score_header or header in _PRESENCE_HEADERS):
+            continue
+        keys = list(map(normalize_text, named_rows.get_column(column)))
+        if _has_mostly(keys, _PRESENCE_KEYS.__contains__):
+            if header in _PRESENCE_HEADERS or has_score_header:
+                # Beside a single class, a `result` column may only repeat the label.
+                is_suspect = is_multilabel or _varies_within(labels, keys)
+            else:
+                is_suspect = "2" not in keys and _varies_within(images, keys)  # Not a counter.
+            if is_suspect and not _POSITIVE_KEYS.issuperset(keys):
+                suspects.append(column)
+        elif has_score_header and _has_mostly(keys, _NUMBER.fullmatch):
+            suspects.append(column)
+        elif _has_mostly(keys, _FRACTION.fullmatch) and _varies_within(images, keys):
+            fraction_columns.append(column)
+    # Several columns of fractions are the coordinates of a point or a box.
+    for column in suspects + (fraction_columns if len(fraction_columns) == 1 else []):
+        examples = sorted(set(named_rows.get_column(column)))[:5]
+        raise ConfigurationError(
+            f"column {table.header[column]!r} has {examples}, "
+            f"which may say whether each row's finding is present; {_ABSENT_FINDINGS_FIX}. "
+            "If the column means something else, delete it"
+        )
+
+
+def refuse_uniform_findings(findings: NamedFindings) -> None:
+    """Raise ConfigurationError if all images have rows for the same findings."""
     labels_by_image = defaultdict(set)
     for image, label in findings.values():
         labels_by_image[image].add(label)
     label_sets = list(labels_by_image.values())
-    is_uniform = all(len(labels) > 1 and labels == label_sets[0] for labels in label_sets)
-    if is_uniform and len(label_sets) > 1 and not has_healthy_rows:
+    if len(label_sets) > 1 and all(len(s) > 1 and s == label_sets[0] for s in label_sets):
         raise ConfigurationError(
-            f"every image has a row for each of {sorted(label_sets[0])[:20]}; {fix}"
+            f"every image has a row for each of {sorted(label_sets[0])[:20]}; "
+            + _ABSENT_FINDINGS_FIX
         )
 
 
-def _is_presence_column(header: str, pairs: Sequence[tuple[str, str]]) -> bool:
-    """`pairs` holds each row's image and cell. A property of the image is equal in all its rows."""
-    keys = [normalize_text(cell) for _, cell in pairs if cell]
-    if sum(key in _PRESENCE_KEYS for key in keys) <= _MIN_PRESENCE_CELL_FRACTION * len(keys):
-        return False
-    if normalize_text(header) in _PRESENCE_HEADERS:
-        return sum(key in _POSITIVE_KEYS for key in keys) < len(pairs)
-    is_counter = "2" in keys
-    return not is_counter and len(set(pairs)) > len(dict(pairs))
+def _has_mostly(keys: Sequence[str], predicate: Callable[[str], object]) -> bool:
+    counts = Counter(filter(None, keys))
+    match_count = sum(count for key, count in counts.items() if predicate(key))
+    return match_count > _MIN_PRESENCE_CELL_FRACTION * counts.total()
+
+
+def _varies_within(groups: Sequence[str], keys: Sequence[str]) -> bool:
+    return len(set(zip(groups, keys, strict=True))) > len(set(groups))

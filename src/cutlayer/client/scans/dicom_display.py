@@ -9,11 +9,12 @@ from pydicom.pixels.processing import apply_modality_lut, apply_windowing
 
 _DECIMAL_KEYWORDS = ("RescaleSlope", "RescaleIntercept", "WindowCenter", "WindowWidth")
 _TRANSFORM_DEFAULTS = {"RescaleSlope": 1, "RescaleIntercept": 0, "VOILUTFunction": "LINEAR"}
-# Fractions of the pixels that a transform clips to black, or to white.
-_SUSPECT_CLIPPED_FRACTION = 0.6
+# Fractions of the pixels that a transform clips to black or white (journal/silent-misreads.md).
+_SUSPECT_CLIPPED_FRACTION = 0.3
 _MAX_CLIPPED_FRACTION = 0.85
 _CLIPPING_TOLERANCE = 1e-5
 _MAX_TABLE_VARIATION_RATIO = 1.5
+_WHOLE_RANGE = "modality LUT"
 
 
 class DisplayError(Exception):
@@ -25,7 +26,8 @@ def compute_brightness(
 ) -> NDArray[np.float32]:
     """Apply the modality LUT, the VOI LUT or window, and the polarity to every storable value.
 
-    The window replaces a VOI LUT that is malformed or clips most `pixels`. Raises DisplayError.
+    The window, or else the whole range, replaces a VOI LUT that clips many `pixels`.
+    Raises DisplayError.
     """
     for keyword in _DECIMAL_KEYWORDS:
         if "," in (text := str(np.ravel(dataset.get(keyword) or "")[0])):
@@ -34,7 +36,11 @@ def compute_brightness(
         if not dataset.get(keyword):  # Blank, absent, or a slope of 0.
             setattr(dataset, keyword, default)
     values = apply_modality_lut(stored_values, dataset)
-    brightness = _select_transform(values, dataset, _sample_foreground(pixels) - stored_values[0])
+    # A correct window may clip a wide background, or the lungs at the centre of a slice.
+    top, left = (size // 4 for size in pixels.shape)
+    regions = pixels, pixels[top : -top or None, left : -left or None]
+    region_indices = [_sample_foreground(region) - stored_values[0] for region in regions]
+    name, brightness = _select_transform(values, dataset, region_indices)
     # A MONOCHROME1 file that also says INVERSE describes one inversion, not two.
     is_inverted = (
         dataset.PhotometricInterpretation == "MONOCHROME1"
@@ -42,7 +48,7 @@ def compute_brightness(
     )
     if is_inverted or _has_descending_presentation_table(dataset):
         brightness = 1 - brightness
-    if not (_has_table(dataset, "VOILUTSequence") or _has_window(dataset)):
+    if name == _WHOLE_RANGE:
         # White padding around a film of low contrast would hide it after normalization.
         brightness[stored_values == dataset.get("PixelPaddingValue")] = 0
     return brightness
@@ -58,18 +64,19 @@ def _sample_foreground(pixels: NDArray[np.integer]) -> NDArray[np.int64]:
 
 
 def _select_transform(
-    values: NDArray[np.float64], dataset: pydicom.Dataset, pixel_indices: NDArray[np.int64]
-) -> NDArray[np.float32]:
+    values: NDArray[np.float64], dataset: pydicom.Dataset, region_indices: list[NDArray[np.int64]]
+) -> tuple[str, NDArray[np.float32]]:
     candidates = []
     for name, transformed in _generate_transforms(values, dataset):
         brightness = transformed.astype(np.float32)
-        shown = brightness.take(pixel_indices, mode="clip")
-        clipped_fraction = max(
-            np.count_nonzero(abs(shown - extreme) < _CLIPPING_TOLERANCE) / max(1, shown.size)
-            for extreme in (brightness.min(), brightness.max())
+        distances = np.minimum(brightness - brightness.min(), brightness.max() - brightness)
+        is_clipped = distances < _CLIPPING_TOLERANCE
+        clipped_fraction = min(
+            np.count_nonzero(is_clipped.take(indices, mode="clip")) / max(1, indices.size)
+            for indices in region_indices
         )
         if clipped_fraction <= _SUSPECT_CLIPPED_FRACTION:
-            return brightness
+            return name, brightness
         candidates.append((clipped_fraction, name, brightness))
     clipped_fraction, name, brightness = min(candidates, key=lambda candidate: candidate[0])
     if clipped_fraction > _MAX_CLIPPED_FRACTION:
@@ -78,14 +85,14 @@ def _select_transform(
             f"its {name} clips {clipped_fraction:.0%} of the image to black or white; "
             "export it again",
         )
-    return brightness
+    return name, brightness
 
 
 def _generate_transforms(
     values: NDArray[np.float64], dataset: pydicom.Dataset
 ) -> Iterator[tuple[str, NDArray[np.float64]]]:
     """Yield the name and the result, from 0 to 1, of each VOI transform in order of precedence."""
-    if has_table := _has_table(dataset, "VOILUTSequence"):
+    if _has_table(dataset, "VOILUTSequence"):
         if _is_valid_voi_table(dataset):
             entries = _apply_voi_table(values, dataset)
             yield "VOI LUT", entries / max(entries.max(), 1)
@@ -96,8 +103,8 @@ def _generate_transforms(
     if _has_window(dataset):
         black, white = apply_windowing(np.array([-np.inf, np.inf]), dataset)
         yield "DICOM window", (apply_windowing(values, dataset) - black) / (white - black)
-    elif not has_table:
-        yield "modality LUT", (values - values.min()) / (values.max() - values.min())
+    else:
+        yield _WHOLE_RANGE, (values - values.min()) / (values.max() - values.min())
 
 
 def _is_valid_voi_table(dataset: pydicom.Dataset) -> bool:

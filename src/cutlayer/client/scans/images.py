@@ -17,7 +17,7 @@ from cutlayer.client.scans.dicom_display import DisplayError, compute_brightness
 
 WHITE = 65535
 MAX_PIXEL_COUNT = 64_000_000
-DECODER_REVISION = 3
+DECODER_REVISION = 4
 """Raise it when the result of decode_image changes, so that cached images are decoded again."""
 
 _LUMA_WEIGHTS = np.array([0.299, 0.587, 0.114], dtype=np.float32)

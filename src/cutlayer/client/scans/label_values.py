@@ -86,6 +86,11 @@ class ClassNames:
     def find_index(self, text: str) -> int | None:
         return self._indices.get(normalize_text(text))
 
+    def find_named_classes(self, text: str) -> list[int]:
+        """Return the classes that a cell names, even if it is invalid as a whole."""
+        indices = map(self.find_index, [text, *self.split_findings(text)])
+        return [index for index in indices if index is not None]
+
     def means_no_finding(self, text: str) -> bool:
         return normalize_text(text) in _NO_FINDING_NAMES and self.find_index(text) is None
 

@@ -1,13 +1,16 @@
 """The label file: which columns mean what, and each row's label in the task's terms."""
 
+import functools
 import itertools
+import re
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
 
 from cutlayer.client.scans.columns import (
     find_file_name_columns,
-    refuse_absent_findings,
+    refuse_presence_columns,
+    refuse_uniform_findings,
     require_equal_columns,
 )
 from cutlayer.client.scans.label_values import (
@@ -28,6 +31,7 @@ _DEFAULT_HEADERS = {
     "label": ("label", "labels", "finding labels", "findings", "finding"),
     "patient": ("patient", "patient id"),
 }
+_ROUNDED_NUMBER = re.compile(r"\d([.,]\d+)?[eE]\+\d+")
 
 
 @dataclass(frozen=True)
@@ -131,6 +135,9 @@ class _RowParser:
         self._columns: dict[str, int | None] = {}
         self._finding_columns: dict[int, int] = {}
         self._no_finding_columns: list[int] = []
+        self._header_keys: set[str] = set()
+        self._parse_label = functools.cache(self._parse_label_cell)
+        self._find_named_classes = functools.cache(self._classes.find_named_classes)
 
     def is_header(self, cells: Cells) -> bool:
         return bool(
@@ -141,6 +148,7 @@ class _RowParser:
     def select_columns(self, table: Table) -> list[str]:
         """Prepare for the rows of `table`, and return notes for the user."""
         self._header = header = table.header
+        self._header_keys = set(map(normalize_text, (*header, *_DEFAULT_HEADERS["image"])))
         for role in _DEFAULT_HEADERS:
             columns = self._find_columns(header, role)
             self._columns[role] = columns[0] if columns else None
@@ -174,31 +182,33 @@ class _RowParser:
         return self._is_multilabel and self._columns["label"] is not None
 
     def check_named_findings(self, table: Table, rows: Sequence[LabelRow]) -> None:
-        """A row that names one finding must mean that the image has it."""
-        if max((row.finding_count for row in rows), default=0) != 1:
+        """A row that names a class or finding must mean that the image has it."""
+        if self._columns["label"] is None:
             return
         findings = {
             row.number: (row.image, normalize_text(self.get_cell(table.rows[row.number], "label")))
             for row in rows
-            if row.finding_count
+            if row.finding_count or not self._is_multilabel
         }
-        refuse_absent_findings(
-            table, findings, self._list_unused_columns(), has_healthy_rows=len(findings) < len(rows)
+        has_row_per_finding = max((row.finding_count for row in rows), default=0) == 1
+        refuse_presence_columns(
+            table, findings, self._list_unused_columns(), self._is_multilabel, has_row_per_finding
         )
+        if has_row_per_finding and len(findings) == len(rows):
+            refuse_uniform_findings(findings)
 
     def find_possible_classes(self, cells: Cells) -> set[int]:
         """Return the classes that a skipped row names, or whose cell is positive or unreadable."""
-        if self.is_header(cells):
+        if self._is_further_header(cells):
             return set()
-        text = self.get_cell(cells, "label")
-        indices = set(map(self._classes.find_index, [text, *self._classes.split_findings(text)]))
+        indices = set(self._find_named_classes(self.get_cell(cells, "label")))
         indices.update(
             index
             for column, index in self._finding_columns.items()
             if cells[column:]
             and self._values.get(normalize_text(cells[column])) in (POSITIVE, None)
         )
-        return {index for index in indices if index is not None}
+        return indices
 
     def get_cell(self, cells: Cells, role: str) -> str:
         column = self._columns[role]
@@ -206,14 +216,11 @@ class _RowParser:
 
     def refuse_other_header(self, number: int, cells: Cells) -> None:
         """The rows below a header with other columns would be read in the wrong order."""
-        known_headers = map(normalize_text, (*self._header, *_DEFAULT_HEADERS["image"]))
-        is_data = normalize_text(self.get_cell(cells, "image")) not in known_headers
-        is_repeated = all(
-            normalize_text(cell) == normalize_text(name)
+        if self._is_further_header(cells) and any(
+            normalize_text(cell) != normalize_text(name)
             for cell, name in itertools.zip_longest(cells, self._header, fillvalue="")
             if cell
-        )
-        if not (is_data or is_repeated) and self.is_header(cells):
+        ):
             raise ConfigurationError(
                 f"row {number} is a second header with other columns; give the table one header"
             )
@@ -230,6 +237,11 @@ class _RowParser:
         cells = cells + [""] * (len(self._header) - len(cells))
         image, text, patient = (self.get_cell(cells, role) for role in _DEFAULT_HEADERS)
         self._check_encoding(f"row {number}", image, text)
+        for cell in filter(_ROUNDED_NUMBER.fullmatch, (image, patient)):
+            raise ConfigurationError(
+                f"row {number} has the ID {cell!r}, whose last digits a spreadsheet has rounded "
+                "away; export the table again, with that column formatted as text"
+            )
         if not image:
             raise RowError("missing_image", "the image cell is empty")
         label: Label
@@ -238,13 +250,20 @@ class _RowParser:
             label = self._parse_finding_cells(cells)
         elif not text.strip("|;, "):
             raise RowError("missing_label", f"image {image!r} has no label")
-        elif self._is_multilabel:
-            label = self._classes.parse_joined_findings(text)
-            self._check_agreement(label, cells)
-            finding_count = self._classes.count_findings(text)
         else:
-            label = self._classes.parse_class(text)
+            label, finding_count = self._parse_label(text)
+            if isinstance(label, tuple):
+                self._check_agreement(label, cells)
         return LabelRow(number, image, label, patient, finding_count)
+
+    def _parse_label_cell(self, text: str) -> tuple[Label, int]:
+        if self._is_multilabel:
+            return self._classes.parse_joined_findings(text), self._classes.count_findings(text)
+        return self._classes.parse_class(text), 0
+
+    def _is_further_header(self, cells: Cells) -> bool:
+        image_key = normalize_text(self.get_cell(cells, "image"))
+        return image_key in self._header_keys and self.is_header(cells)
 
     def _check_encoding(self, location: str, *cells: str) -> None:
         for cell in cells:

@@ -4,7 +4,7 @@ import codecs
 import csv
 import io
 import itertools
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -15,6 +15,7 @@ from cutlayer.protocol.errors import ConfigurationError
 MAX_FILE_MIB = 256
 MAX_CELL_COUNT = 20_000_000
 _MAX_HEADER_ROW = 100
+_MIN_ROUNDED_NUMBER = 1e15  # Spreadsheets keep 15 significant digits.
 _DELIMITERS = ",;\t|"
 _WORKBOOK_SIGNATURES = (b"PK\x03\x04", b"\xd0\xcf\x11\xe0")
 
@@ -62,8 +63,8 @@ def read_table(
         candidates = [(delimiter, _parse_rows(text, delimiter)) for delimiter in _DELIMITERS]
     tables: dict[str, Table] = {}
     widest_row: Cells = []
-    for name, raw_rows in candidates:
-        rows = enumerate(([_format_cell(cell) for cell in row] for row in raw_rows), start=1)
+    for name, cell_rows in candidates:
+        rows = enumerate(cell_rows, start=1)
         for _, cells in itertools.islice(rows, _MAX_HEADER_ROW):
             if is_header(cells):
                 filled_rows = {number: row for number, row in rows if any(row)}
@@ -77,9 +78,7 @@ def read_table(
     return next(iter(tables.values()), Table(widest_row, {}))
 
 
-def _read_sheets(
-    content: bytes, sheet_name: str | None
-) -> list[tuple[str, Iterable[Iterable[object]]]]:
+def _read_sheets(content: bytes, sheet_name: str | None) -> list[tuple[str, Iterator[Cells]]]:
     try:
         workbook = CalamineWorkbook.from_filelike(io.BytesIO(content))
         if sheet_name is not None and sheet_name not in workbook.sheet_names:
@@ -100,7 +99,7 @@ def _read_sheets(
         ) from error
 
 
-def _read_sheet(workbook: CalamineWorkbook, name: str) -> Iterable[Iterable[object]]:
+def _read_sheet(workbook: CalamineWorkbook, name: str) -> Iterator[Cells]:
     """Return the cells. A cell that is merged over several rows has its value in each."""
     sheet = workbook.get_sheet_by_name(name, load_merged_cells=True)
     last_row, last_column = sheet.end or (0, 0)
@@ -114,7 +113,7 @@ def _read_sheet(workbook: CalamineWorkbook, name: str) -> Iterable[Iterable[obje
     for (top, column), (bottom, _) in sheet.merged_cell_ranges:
         for row in rows[top + 1 : bottom + 1]:
             row[column : column + 1] = rows[top][column : column + 1]
-    return rows
+    return (list(map(_format_cell, row)) for row in rows)
 
 
 def _decode_text(content: bytes, encoding: str, errors: str) -> str:
@@ -137,7 +136,7 @@ def _parse_rows(text: str, delimiter: str) -> Iterator[Cells]:
                 next(csv.reader(record, delimiter=delimiter, skipinitialspace=True, strict=True))
                 _check_ditto_marks(record, delimiter)
             first_line = reader.line_num
-            yield cells
+            yield list(map(str.strip, cells))
     except csv.Error as error:
         if delimiter in lines[first_line]:
             raise ConfigurationError(
@@ -156,5 +155,5 @@ def _format_cell(cell: object) -> str:
     if isinstance(cell, CellError):
         return cell.value
     if isinstance(cell, float) and cell.is_integer():
-        return str(int(cell))
+        return str(int(cell)) if abs(cell) < _MIN_ROUNDED_NUMBER else f"{cell:.14E}"
     return str(cell).strip()
