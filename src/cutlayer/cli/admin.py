@@ -131,6 +131,8 @@ def format_table(header: Sequence[str], rows: Sequence[Sequence[object]]) -> str
 def _describe_server_state(server: ServerStatus) -> str:
     if server.healthy:
         return "coordinator" if server.coordinator else "healthy"
+    if server.report and server.report.cache.missing_byte_count:
+        return "repairing"
     return "unavailable" if server.report else "down"
 
 

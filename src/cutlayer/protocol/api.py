@@ -7,6 +7,7 @@ from typing import Annotated
 
 import msgspec
 
+from cutlayer.protocol.cache_records import CacheHealth
 from cutlayer.protocol.records import ClientName, ClientState, ServerAddress
 from cutlayer.protocol.task import ClinicSettings, TaskSettings
 
@@ -119,11 +120,15 @@ class ServerReport(msgspec.Struct, frozen=True):
     latency_sum: float
     refusal_count: int
     drift: float
+    cache: CacheHealth = CacheHealth()
     task_warnings: tuple[str, ...] = ()
 
 
 class ServerStatus(msgspec.Struct, frozen=True):
-    """One server, as the answering server last heard of it."""
+    """One server, as the answering server last heard of it.
+
+    A `healthy` server takes batches, and holds every listed cache block and its key shares.
+    """
 
     address: str
     healthy: bool
@@ -138,7 +143,10 @@ class ServerStatus(msgspec.Struct, frozen=True):
 
 
 class ClientStatus(msgspec.Struct, frozen=True):
-    """One client's registry, ledger and cache entries."""
+    """One client's registry, ledger and cache entries.
+
+    `cache_exposed` says that `cached_samples` may not survive another lost disk.
+    """
 
     name: str
     state: ClientState
@@ -150,6 +158,8 @@ class ClientStatus(msgspec.Struct, frozen=True):
     loss: float
     seen_at: float
     certificate_expires_at: float
+    cache_exposed: bool = False
+    lost_samples: int = 0
 
 
 class StatusReply(msgspec.Struct, frozen=True):

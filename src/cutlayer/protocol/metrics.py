@@ -23,7 +23,7 @@ _CLUSTER_METRICS = (
     ("samples_total", "Committed samples.", "sample_count"),
 )
 _SERVER_METRICS = (
-    ("server_healthy", "1 if the server takes batches.", "healthy"),
+    ("server_healthy", "1 if the server takes batches and holds its cache.", "healthy"),
     ("server_coordinator", "1 if the server is the coordinator.", "coordinator"),
     ("server_version", "Latest version that the server has.", "version"),
     ("server_cache_bytes", "Size of the server's replay cache.", "cache_bytes"),
@@ -40,6 +40,7 @@ _CLIENT_METRICS = (
     ("client_loss", "Loss of the last step.", "loss"),
     ("client_last_step_seconds", "Unix time of the last step.", "seen_at"),
     ("client_cached_samples", "Samples in the replay cache.", "cached_samples"),
+    ("client_lost_samples", "Cached samples that no server can read.", "lost_samples"),
 )
 
 

@@ -2,7 +2,7 @@
 
 import asyncio
 import time
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 
 import msgspec
 import safetensors.torch
@@ -10,11 +10,13 @@ import safetensors.torch
 from cutlayer.commit.ledger import EMPTY_ENTRY
 from cutlayer.commit.version import Version
 from cutlayer.protocol import api
+from cutlayer.protocol.cache_records import CacheHealth
 from cutlayer.protocol.certificates import list_expiry_warnings
 from cutlayer.protocol.errors import UnavailableError
 from cutlayer.protocol.metrics import format_metrics
 from cutlayer.protocol.records import Identity
 from cutlayer.replay.quota import EMPTY_CACHE_ENTRY, Quota, get_quota
+from cutlayer.server.cache_status import find_exposed_clients, list_cache_warnings
 from cutlayer.server.node import Node
 
 REPORT_TIMEOUT_SECONDS = 0.5
@@ -22,7 +24,8 @@ _MAX_LISTED_NAMES = 5
 
 
 class Inspection:
-    def __init__(self, node: Node) -> None:
+    def __init__(self, node: Node, get_cache_health: Callable[[], CacheHealth]) -> None:
+        self._get_cache_health = get_cache_health
         self._node = node
         self._certificate_expires_at = node.directory.read_expiry_time()
         node.peers.register("report", self._answer_report)
@@ -51,6 +54,8 @@ class Inspection:
         servers = self._list_servers(reports)
         lifetime = 86400 * node.directory.config.client_certificate_days
         quota = get_quota(node.task.replay, version.clients)
+        healths = {index: report.cache for index, report in reports.items()}
+        exposed = find_exposed_clients(version, healths)
         return api.StatusReply(
             can_commit=not problem,
             problem=problem,
@@ -58,8 +63,14 @@ class Inspection:
             batch_count=version.batch_count,
             sample_count=version.sample_count,
             servers=tuple(servers),
-            clients=tuple(_describe_client(version, name, quota) for name in version.clients),
-            warnings=(*_list_server_warnings(servers), *_list_client_warnings(version, lifetime)),
+            clients=tuple(
+                _describe_client(version, name, quota, name in exposed) for name in version.clients
+            ),
+            warnings=(
+                *_list_server_warnings(servers),
+                *list_cache_warnings(version, healths),
+                *_list_client_warnings(version, lifetime),
+            ),
             servers_revision=version.servers_revision,
             feature_level=version.feature_level,
         )
@@ -77,6 +88,7 @@ class Inspection:
             latency_sum=statistics.latency_sum,
             refusal_count=statistics.refusal_count,
             drift=statistics.drift,
+            cache=self._get_cache_health(),
             task_warnings=self._node.task_warnings,
         )
 
@@ -103,16 +115,19 @@ class Inspection:
         for index, address in enumerate(node.driver.version.servers):
             heartbeat = heartbeats.get(index)
             gauges = heartbeat.gauges if heartbeat else {}
+            # A report can be late behind cache blocks, and a heartbeat cannot.
+            report = reports.get(index)
+            has_cache = report.cache.is_complete if report else gauges.get("cache_complete")
             servers.append(
                 api.ServerStatus(
                     address=str(address),
-                    healthy=weights[index] > 0,
+                    healthy=weights[index] > 0 and bool(has_cache),
                     coordinator=index == machine.election.coordinator,
                     version=heartbeat.number if heartbeat else 0,
                     digest=heartbeat.digest.hex() if heartbeat else "",
                     cache_bytes=int(gauges.get("cache_bytes", 0)),
                     gauges=gauges,
-                    report=reports.get(index),
+                    report=report,
                     supported_feature_level=feature_levels[index],
                     refusal=node.peers.handshake.refusals.get(index, ""),
                 )
@@ -136,7 +151,7 @@ def _list_server_warnings(servers: Sequence[api.ServerStatus]) -> Iterator[str]:
             yield f"{name} is refused: {server.refusal}"
         elif report and report.problem:
             yield f"{name}: {report.problem}"
-        elif not server.healthy:
+        elif not server.healthy and (report is None or report.cache.is_complete):
             yield f"{name} is stopping or has no worker" if report else f"{name} is unreachable"
         if report:
             yield from (f"{name}: {warning}" for warning in report.task_warnings)
@@ -159,7 +174,9 @@ def _list_client_warnings(version: Version, lifetime: float) -> Iterator[str]:
         )
 
 
-def _describe_client(version: Version, name: str, quota: Quota) -> api.ClientStatus:
+def _describe_client(
+    version: Version, name: str, quota: Quota, is_exposed: bool
+) -> api.ClientStatus:
     record = version.clients[name]
     entry = version.ledger.get(name, EMPTY_ENTRY)
     cached = version.cache.get(name, EMPTY_CACHE_ENTRY)
@@ -174,5 +191,7 @@ def _describe_client(version: Version, name: str, quota: Quota) -> api.ClientSta
         clipped_count=entry.clipped_count,
         loss=entry.loss,
         seen_at=entry.seen_at,
+        cache_exposed=is_exposed,
+        lost_samples=cached.lost_row_count,
         certificate_expires_at=record.certificate_expires_at,
     )

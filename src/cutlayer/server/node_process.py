@@ -87,10 +87,10 @@ async def _serve(
     node = Node(directory, data_directory, listen_host, device)
     node.pool.forked_processes += workers
     Enrollment(node)
-    Inspection(node)
     Administration(node)
     configuration = Configuration(node)
     cache_host = NodeCacheHost(node)
+    Inspection(node, lambda: cache_host.health)
     ErasureApi(node.api, cache_host)
     cache = NodeCache(cache_host, data_directory / "cache")
     gc.freeze()

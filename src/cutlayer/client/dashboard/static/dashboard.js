@@ -26,6 +26,7 @@ function roundUp(value) {
 }
 
 function getState(row) {
+  if (row.report?.cache.missing_byte_count) return "repairing";
   return row.state ?? (row.healthy ? (row.coordinator ? "coordinator" : "healthy") : "down");
 }
 
