@@ -1,0 +1,37 @@
+"""A fixed set of the cache's schedules. `python -m tests.simulation.cache` runs more."""
+
+import pytest
+
+from tests.simulation.cache.planted_bugs import PLANTED_BUGS
+from tests.simulation.cache.world import World
+from tests.simulation.checker import ViolationError
+
+# The search for a schedule that shows a planted bug starts at a seed that has shown it.
+FIRST_SEEDS = {}
+
+
+@pytest.mark.parametrize("seed", [*range(6), 22, 49])
+def test_schedule_keeps_rows_and_erases_keys(seed):
+    world = World(seed)
+    world.run()
+    assert world.statistics["commits"] > world.server_count
+
+
+def test_a_seed_determines_its_schedule():
+    first, second = World(1), World(1)
+    first.run()
+    second.run()
+    assert first.history == second.history
+
+
+@pytest.mark.parametrize("name", PLANTED_BUGS)
+def test_planted_bug_violates_its_invariant(name):
+    bug, violations = PLANTED_BUGS[name], set()
+    seeds = iter(range(FIRST_SEEDS.get(name, 0), 200))
+    with bug.plant():
+        while bug.check not in violations and (seed := next(seeds, None)) is not None:
+            try:
+                World(seed).run()
+            except ViolationError as violation:
+                violations.add(violation.check)
+    assert bug.check in violations
