@@ -172,6 +172,7 @@ class NodeCache:
         self._host.update_gauges(
             {
                 "cache_bytes": local.byte_count,
+                "cache_complete": float(self._monitor.health.is_complete),
                 "cache_keys": local.key_count,
                 "cache_queued_bytes": local.queue.byte_count,
             }
