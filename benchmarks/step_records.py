@@ -20,9 +20,10 @@ async def record_step(steps: UnresolvedSteps, step_id: int) -> float:
     """Make the calls of one `train_step`, and return their duration in seconds."""
     started_at, key = time.perf_counter(), StepKey(step_id, os.urandom(16))
     steps.confirm_results()
-    for _ in range(3):
+    for _ in range(2):
         steps.list_step_ids(key.digest)
-    await steps.record_send(key)
+    steps.record_send(key)
+    await steps.sync_records()
     steps.record_acknowledgement(key, is_duplicate=False)
     return time.perf_counter() - started_at
 
@@ -39,7 +40,9 @@ async def measure_steps(directory: Path, client_count: int, rate: float, duratio
         await record_step(steps, 1)
     durations: list[float] = []
     cpu_started_at = time.process_time()
-    await asyncio.wait([asyncio.create_task(run_client(each)) for each in clients], timeout=duration)
+    await asyncio.wait(
+        [asyncio.create_task(run_client(each)) for each in clients], timeout=duration
+    )
     cpu_milliseconds = 1000 * (time.process_time() - cpu_started_at) / len(durations)
     median, p99 = 1000 * np.percentile(durations, [50, 99])
     click.echo(

@@ -108,3 +108,19 @@ Upload chunks of 64 KiB, 256 KiB and 4 MiB were within noise of each other. The 
 are mostly the event loop and the copies in its TLS layer and in aiohttp's reader. Removing them
 needs a hand-written HTTP client with CONNECT support, which was not built. The blocking client uses
 asyncio's loop, which exists on every platform; the load generator uses uvloop.
+
+## Failures that a retry cannot end
+
+Three faults looked like a lost connection, and were retried until the timeout.
+
+- **Valid replies.** The size limit forgot int8's scales, which for the shape (2048, 1, 1) are one a
+  value. Requests and replies now share one formula. One scale a row would be smaller, but clients of
+  0.3.0 would reject it. Predictions had to have rows; now the tail alone decides their shape.
+- **Unusable replies.** A call ends at the third from one server. A limit on the total was rejected:
+  one faulty server among healthy ones must only cause a failover. A stale version does not count,
+  because a server catches up.
+- **A certificate outside its validity by the server's clock.** In TLS 1.3 that is a disconnect
+  after the handshake. Checking the start date by the clinic's clock would miss a clinic whose own
+  clock is wrong, and renewing after every disconnect would add a commit to each link drop. So after
+  8 disconnects from one server the client reads that server's time without a certificate, and
+  renews there if the time explains them.

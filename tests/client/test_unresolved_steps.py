@@ -137,14 +137,14 @@ async def test_crashed_step_is_dropped_if_the_program_resumes_elsewhere(
 
 
 async def test_concurrent_windows_are_stored_and_a_torn_slot_loses_no_other(tmp_path):
-    async def record_window(first_step_id):
+    def record_window(first_step_id):
         steps = UnresolvedSteps(state)
         for step_id in range(first_step_id, first_step_id + MAX_PENDING_STEPS):
-            await steps.record_send(StepKey(step_id, bytes(16)))
+            steps.record_send(StepKey(step_id, bytes(16)))
 
     state, step_ids = StateDirectory(tmp_path), list(range(1, 3 * MAX_PENDING_STEPS + 1))
-    windows = map(record_window, step_ids[::MAX_PENDING_STEPS])
-    await asyncio.gather(*(asyncio.to_thread(asyncio.run, window) for window in windows))
+    first_ids = step_ids[::MAX_PENDING_STEPS]
+    await asyncio.gather(*(asyncio.to_thread(record_window, each) for each in first_ids))
     assert UnresolvedSteps(state).list_step_ids(bytes(16)) == step_ids
     content = bytearray(state.steps_file.read_bytes())
     content[step_file.SLOT_SIZE] ^= 1

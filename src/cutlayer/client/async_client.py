@@ -264,9 +264,9 @@ class AsyncClient:
         self, batch: EncodedBatch, key: StepKey, call: Call
     ) -> StepResult:
         call.description = f"step {key.step_id}"
-        self._find_unresolved_step(key.digest, key.step_id, call)
+        call.may_be_applied = self._unresolved_steps.record_send(key)
         try:
-            await self._unresolved_steps.record_send(key)
+            await self._unresolved_steps.sync_records()
             result, gradient = await self._send_batch(batch, key, call)
         except errors.StepConflictError:
             call.may_be_applied = False

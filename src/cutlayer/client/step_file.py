@@ -9,9 +9,10 @@ import enum
 import itertools
 import os
 import struct
+import time
 from collections.abc import Iterator
 from pathlib import Path
-from typing import NamedTuple
+from typing import BinaryIO, NamedTuple
 
 import filelock
 import xxhash
@@ -26,6 +27,7 @@ _EMPTY_SLOT = bytes(SLOT_SIZE)
 _HEADER_LINE = b"cutlayer steps, format_version 1\n"
 _INITIAL_FILE_SIZE = 8192
 _LOCK_TIMEOUT_SECONDS = 5.0
+_LOCK_POLL_SECONDS = 0.001
 
 # fsync would also commit the modification time to the file system's journal.
 _sync_data = getattr(os, "fdatasync", os.fsync)
@@ -57,38 +59,54 @@ class StepFile:
 
     def __init__(self, path: Path) -> None:
         self.path = path
-        self._lock = filelock.FileLock(
-            path.with_name(f".{path.name}.lock"), _LOCK_TIMEOUT_SECONDS, mode=0o600
-        )
 
     def read_records(self) -> dict[StepKey, StepRecord]:
-        return self._parse_slots(self.path.read_bytes())[0] if self.path.exists() else {}
+        with self._open_locked_file() as file:
+            return self._parse_slots(file.read())[0]
 
     @contextlib.contextmanager
     def edit_records(self) -> Iterator[dict[StepKey, StepRecord]]:
         """Yield the records under a lock, and write their changes without syncing them."""
-        with self._lock.acquire(poll_interval=0.001):
-            if not self.path.exists():
-                write_atomically(self.path, _HEADER_LINE.ljust(_INITIAL_FILE_SIZE, b"\0"))
-            with self.path.open("r+b") as file:
-                stored_records, offsets = self._parse_slots(file.read())
-                records = dict(stored_records)
-                yield records
-                slots = {offsets.pop(key): _EMPTY_SLOT for key in stored_records.keys() - records}
-                free_offsets = itertools.filterfalse(
-                    set(offsets.values()).__contains__, itertools.count(SLOT_SIZE, SLOT_SIZE)
-                )
-                for key, record in records.items() - stored_records.items():
-                    fields = _FIELDS.pack(*key, *record)
-                    offset = offsets.get(key) or next(free_offsets)
-                    slots[offset] = fields + xxhash.xxh3_64_digest(fields)
-                for offset, slot in slots.items():
-                    file.seek(offset)
-                    file.write(slot)
+        with self._open_locked_file() as file:
+            stored_records, offsets = self._parse_slots(file.read())
+            records = dict(stored_records)
+            yield records
+            slots = {offsets.pop(key): _EMPTY_SLOT for key in stored_records.keys() - records}
+            free_offsets = itertools.filterfalse(
+                set(offsets.values()).__contains__, itertools.count(SLOT_SIZE, SLOT_SIZE)
+            )
+            for key, record in records.items() - stored_records.items():
+                fields = _FIELDS.pack(*key, *record)
+                offset = offsets.get(key) or next(free_offsets)
+                slots[offset] = fields + xxhash.xxh3_64_digest(fields)
+            for offset, slot in slots.items():
+                file.seek(offset)
+                file.write(slot)
 
     def sync_records(self) -> None:
         with self.path.open("r+b", buffering=0) as file:
             _sync_data(file.fileno())
+
+    @contextlib.contextmanager
+    def _open_locked_file(self) -> Iterator[BinaryIO]:
+        if not self.path.exists():
+            self._create_file()
+        deadline = time.monotonic() + _LOCK_TIMEOUT_SECONDS
+        with self.path.open("r+b", buffering=0) as file:
+            while not filelock.lock_descriptor(file.fileno(), blocking=False):
+                if time.monotonic() > deadline:
+                    raise filelock.Timeout(str(self.path))
+                time.sleep(_LOCK_POLL_SECONDS)
+            try:
+                yield file
+            finally:
+                filelock.unlock_descriptor(file.fileno())
+
+    def _create_file(self) -> None:
+        lock_path = self.path.with_name(f".{self.path.name}.lock")
+        with filelock.FileLock(lock_path, _LOCK_TIMEOUT_SECONDS, mode=0o600):
+            if not self.path.exists():
+                write_atomically(self.path, _HEADER_LINE.ljust(_INITIAL_FILE_SIZE, b"\0"))
 
     def _parse_slots(self, content: bytes) -> tuple[dict[StepKey, StepRecord], dict[StepKey, int]]:
         """Return the records and their offsets. A torn slot counts as empty."""
@@ -98,9 +116,8 @@ class StepFile:
                 f"{_HEADER_LINE!r}. Use the release that wrote it, or delete it if it is damaged"
             )
         records, offsets = {}, {}
-        for offset in range(SLOT_SIZE, len(content), SLOT_SIZE):
-            if (slot := content[offset : offset + SLOT_SIZE]) == _EMPTY_SLOT:
-                continue
+        for offset in range(SLOT_SIZE, len(content.rstrip(b"\0")), SLOT_SIZE):
+            slot = content[offset : offset + SLOT_SIZE]
             if xxhash.xxh3_64_digest(slot[: _FIELDS.size]) == slot[_FIELDS.size :]:
                 step_id, digest, state, *process = _FIELDS.unpack_from(slot)
                 key = StepKey(step_id, digest)

@@ -37,19 +37,19 @@ class UnresolvedSteps:
         """Return the IDs of the steps that a payload with `digest` repeats, in ascending order."""
         with self._convert_file_error():
             records = self._file.read_records()
-        return sorted(
-            key.step_id
-            for key, record in records.items()
-            if key.digest == digest
-            and (record.state != StepState.ACKNOWLEDGED or not self._is_process_running(record))
-        )
+        keys = [key for key in records if key.digest == digest]
+        return sorted(key.step_id for key in keys if self._is_repeatable(records[key]))
 
-    async def record_send(self, key: StepKey) -> None:
-        """Return once the record of `key` is durable. Raises ConfigurationError."""
+    def record_send(self, key: StepKey) -> bool:
+        """Return whether `key` repeats a step. Await `sync_records` before sending it."""
+        with self._convert_file_error(), self._file.edit_records() as records:
+            is_repeat = key in records and self._is_repeatable(records[key])
+            self._remove_obsolete_records(records)
+            records[key] = StepRecord(StepState.SENT, *self._process)
+        return is_repeat
+
+    async def sync_records(self) -> None:
         with self._convert_file_error():
-            with self._file.edit_records() as records:
-                self._remove_obsolete_records(records)
-                records[key] = StepRecord(StepState.SENT, *self._process)
             await asyncio.to_thread(self._file.sync_records)
 
     def record_acknowledgement(self, key: StepKey, *, is_duplicate: bool) -> None:
@@ -97,6 +97,9 @@ class UnresolvedSteps:
         if len(records) >= MAX_RECORD_COUNT:
             acknowledged = [key for key in records if records[key].state == StepState.ACKNOWLEDGED]
             del records[min(acknowledged or records)]
+
+    def _is_repeatable(self, record: StepRecord) -> bool:
+        return record.state != StepState.ACKNOWLEDGED or not self._is_process_running(record)
 
     def _is_skipped(self, key: StepKey, record: StepRecord) -> bool:
         """Return whether this program followed a crashed one, and did not resume at `key`."""
