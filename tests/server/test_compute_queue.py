@@ -1,6 +1,8 @@
 import asyncio
+import random
 import threading
-from functools import partial
+import time
+from functools import partial, wraps
 from pathlib import Path
 from unittest.mock import Mock
 
@@ -10,16 +12,31 @@ import torch
 
 from cutlayer.protocol.errors import InvalidBatchError, UnavailableError
 from cutlayer.protocol.task import load_task
-from cutlayer.server import compute_queue
+from cutlayer.server import compute_queue, compute_runner
 from cutlayer.server.compute_queue import ComputeQueue
+from cutlayer.server.compute_runner import ComputeRunner
 from cutlayer.server.stage_times import StageTimes
 from cutlayer.tail.bound_module import BoundModule
 from cutlayer.tail.replica import Replica
 
 
-async def test_a_device_error_rejects_one_batch_and_no_other(make_batch, monkeypatch):
+@pytest.fixture
+def runner():
+    return ComputeRunner()
+
+
+def use_runner(test):
+    @wraps(test)
+    def run_test(runner, **fixtures):
+        runner.run(test(runner, **fixtures))
+
+    return run_test
+
+
+@use_runner
+async def test_a_device_error_rejects_one_batch_and_no_other(runner, make_batch, monkeypatch):
     replica = Replica(load_task(), Path(__file__).parent)
-    queue = ComputeQueue(replica, Mock(stage_times=StageTimes()), Mock(), np.empty((1, 1)))
+    queue = ComputeQueue(replica, Mock(stage_times=StageTimes()), Mock(), np.empty((1, 1)), runner)
     error = torch.AcceleratorError("device-side assert triggered")
     monkeypatch.setattr(BoundModule, "forward", Mock(side_effect=error))
     predict = partial(Replica.predict, activations=make_batch()[0])
@@ -30,10 +47,11 @@ async def test_a_device_error_rejects_one_batch_and_no_other(make_batch, monkeyp
     assert queue.device_error is error
 
 
-async def test_a_failed_rebase_is_repeated(make_batch):
+@use_runner
+async def test_a_failed_rebase_is_repeated(runner, make_batch):
     replica = Mock(rebase=Mock(side_effect=[torch.OutOfMemoryError(), None]))
     weights = Mock(read=lambda reference, copy: copy(reference) or True)
-    queue = ComputeQueue(replica, Mock(stage_times=StageTimes()), weights, np.empty((1, 1)))
+    queue = ComputeQueue(replica, Mock(stage_times=StageTimes()), weights, np.empty((1, 1)), runner)
     arguments = (Mock(), "clinic", 1, Mock(activations=make_batch()[0]), (), Mock())
     with pytest.raises(UnavailableError, match="out of memory"):
         await queue.train(*arguments)
@@ -46,15 +64,17 @@ def start_step(queue, draw_replay_batch=lambda row_count: None):
     return asyncio.create_task(queue.train(Mock(), "clinic", 1, batch, (), draw_replay_batch))
 
 
-@pytest.fixture
-async def queue():
-    """A queue that expects short computations."""
-    queue = ComputeQueue(Mock(), Mock(stage_times=StageTimes()), Mock(), np.empty((8, 1)))
+async def create_queue(runner):
+    """Return a queue that expects short computations."""
+    queue = ComputeQueue(Mock(), Mock(stage_times=StageTimes()), Mock(), np.empty((8, 1)), runner)
     await start_step(queue)
     return queue
 
 
-async def test_event_loop_runs_during_a_slow_computation_or_cache_read(queue):
+@use_runner
+async def test_event_loop_runs_during_a_slow_computation_or_cache_read(runner):
+    queue = await create_queue(runner)
+
     def wait_for_event_loop(argument):
         event = threading.Event()
         loop.call_soon_threadsafe(event.set)
@@ -65,7 +85,9 @@ async def test_event_loop_runs_during_a_slow_computation_or_cache_read(queue):
     await start_step(queue, wait_for_event_loop)
 
 
-async def test_overdue_computation_completes_and_other_requests_fail_over(queue, monkeypatch):
+@use_runner
+async def test_overdue_computation_completes_and_other_requests_fail_over(runner, monkeypatch):
+    queue = await create_queue(runner)
     monkeypatch.setattr(compute_queue, "MIN_OVERDUE_SECONDS", 0.01)
     may_finish = threading.Event()
     slow_step = start_step(queue, lambda row_count: may_finish.wait(10))
@@ -81,8 +103,10 @@ async def test_overdue_computation_completes_and_other_requests_fail_over(queue,
 
 
 @pytest.mark.parametrize("iteration_count", range(compute_queue.IO_ITERATIONS_PER_TURN + 3))
-async def test_cancelled_waiter_does_not_block_the_queue(queue, iteration_count):
+@use_runner
+async def test_cancelled_waiter_does_not_block_the_queue(runner, iteration_count):
     """One of the cancellations falls between the grant of the turn and its use."""
+    queue = await create_queue(runner)
     await queue.run_committed(1, id)
     waiter = asyncio.create_task(queue.run_committed(1, id))
     for _ in range(iteration_count):
@@ -90,3 +114,22 @@ async def test_cancelled_waiter_does_not_block_the_queue(queue, iteration_count)
     waiter.cancel()
     result, _ = await asyncio.wait_for(queue.run_committed(1, lambda replica: "computed"), 10)
     assert result == "computed"
+
+
+@use_runner
+async def test_computations_keep_their_order_while_the_loop_changes_threads(runner, monkeypatch):
+    def compute(index):
+        time.sleep(generator.uniform(0, 0.002))
+        computed_indexes.append(index)
+        return index
+
+    monkeypatch.setattr(compute_runner, "MAX_BLOCKING_SECONDS", 0.001)
+    generator, computed_indexes = random.Random(0), []
+    for index in range(500):
+        future = runner.submit(partial(compute, index), is_short=index % 3 > 0)
+        if index % 5:
+            assert await future == index
+        else:
+            await asyncio.sleep(0)
+            future.cancel()
+    assert computed_indexes == list(range(500))

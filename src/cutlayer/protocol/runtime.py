@@ -7,13 +7,15 @@ import torch
 
 _M_TRIM_THRESHOLD = -1
 _M_MMAP_THRESHOLD = -3
+_M_ARENA_MAX = -8
 
 
-def tune_process() -> None:
+def tune_process(*, uses_one_arena: bool = False) -> None:
     """Use one torch thread, and keep freed batch-sized buffers in glibc's heap.
 
     With the default thresholds every batch is mapped, faulted in and unmapped again, which costs
-    a third of a core's throughput (journal/transport.md).
+    a third of a core's throughput (journal/transport.md). Only the main arena keeps more than
+    64 MiB, so pass `uses_one_arena` if another thread moves the batches.
     """
     torch.set_num_threads(1)
     if platform.libc_ver()[0] == "glibc":
@@ -21,3 +23,5 @@ def tune_process() -> None:
         libc.mallopt(_M_MMAP_THRESHOLD, 1 << 25)  # glibc before 2.35 refuses the next call.
         libc.mallopt(_M_MMAP_THRESHOLD, 1 << 30)
         libc.mallopt(_M_TRIM_THRESHOLD, 1 << 28)
+        if uses_one_arena:
+            libc.mallopt(_M_ARENA_MAX, 1)

@@ -7,7 +7,6 @@ import itertools
 import logging
 import time
 from collections.abc import AsyncIterator, Callable
-from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from typing import NamedTuple, TypeVar
 
@@ -16,6 +15,7 @@ import torch
 from cutlayer.commit.ledger import Step
 from cutlayer.protocol.errors import InvalidBatchError, UnavailableError
 from cutlayer.protocol.tensors import Batch
+from cutlayer.server.compute_runner import MAX_BLOCKING_SECONDS, ComputeRunner
 from cutlayer.server.node_link import NodeLink, PendingRequest
 from cutlayer.server.shared_memory import WeightsRing
 from cutlayer.server.worker_messages import Computed, NewVersion, WeightsRef
@@ -24,7 +24,6 @@ from cutlayer.tail.model import FlatArray
 from cutlayer.tail.replay_loss import ReplayBatch
 from cutlayer.tail.replica import Replica, StepOutput
 
-MAX_BLOCKING_SECONDS = 0.1
 MIN_OVERDUE_SECONDS = 1.0
 FIRST_OVERDUE_SECONDS = 10.0
 OVERDUE_FACTOR = 4
@@ -47,8 +46,6 @@ class _Waiter(NamedTuple):
 class ComputeQueue:
     """Turns go by arrival time plus expected cost, so small batches pass large ones briefly.
 
-    Every computation runs in one thread. The event loop blocks for up to MAX_BLOCKING_SECONDS on
-    a short one, so that they do not compete for the GIL, and then resumes its progress frames.
     A computation `is_overdue` after OVERDUE_FACTOR times its expected duration. It continues, and
     other requests are refused, so that they fail over (journal/slow-batches.md).
 
@@ -57,7 +54,12 @@ class ComputeQueue:
     """
 
     def __init__(
-        self, replica: Replica, link: NodeLink, weights: WeightsRing, slots: FlatArray
+        self,
+        replica: Replica,
+        link: NodeLink,
+        weights: WeightsRing,
+        slots: FlatArray,
+        runner: ComputeRunner,
     ) -> None:
         self.busy_since: float | None = None
         self.is_overdue = False
@@ -75,7 +77,7 @@ class ComputeQueue:
         self._arrivals = itertools.count()
         self._is_taken = False
         self._seconds_per_row: float | None = None
-        self._thread = ThreadPoolExecutor(1, "compute", initializer=torch.init_num_threads)
+        self._runner = runner
         link.on_step_end = self._release_slot
 
     async def train(
@@ -172,7 +174,7 @@ class ComputeQueue:
         started_at = self.busy_since = time.monotonic()
         estimate = self._seconds_per_row
         try:
-            result = await self._run_in_thread(compute, estimate and estimate * row_count)
+            result = await self._watch_computation(compute, estimate and estimate * row_count)
         except torch.OutOfMemoryError as error:
             logger.error("%d rows did not fit the device; lower --workers: %s", row_count, error)
             raise UnavailableError("not applied: this worker's device is out of memory") from None
@@ -189,19 +191,16 @@ class ComputeQueue:
             self._seconds_per_row = observed
         return result
 
-    async def _run_in_thread(
+    async def _watch_computation(
         self, compute: Callable[[], ResultT], expected_seconds: float | None
     ) -> ResultT:
-        future = self._thread.submit(compute)
-        overdue_seconds = FIRST_OVERDUE_SECONDS
+        overdue_seconds, is_short = FIRST_OVERDUE_SECONDS, False
         if expected_seconds is not None:
             overdue_seconds = max(MIN_OVERDUE_SECONDS, OVERDUE_FACTOR * expected_seconds)
-            if expected_seconds < MAX_BLOCKING_SECONDS:
-                with contextlib.suppress(TimeoutError):
-                    return future.result(MAX_BLOCKING_SECONDS)
+            is_short = expected_seconds < MAX_BLOCKING_SECONDS
         timer = asyncio.get_running_loop().call_later(overdue_seconds, self._refuse_waiters)
         try:
-            return await asyncio.wrap_future(future)
+            return await self._runner.submit(compute, is_short=is_short)
         finally:
             timer.cancel()
             self.is_overdue = False

@@ -147,12 +147,16 @@ class HttpApi:
             self._cache.add_committed_step(client, batch, entry)
         elif step_id:
             recompute = partial(Replica.recompute, batch=batch, label_counts=entry.label_counts)
-            output, version = await self._queue.run_committed(row_count, recompute)
+            output, version = await self._queue.run_committed(
+                row_count, recompute, is_retryable=True
+            )
             loss = output.loss
             await reply.send_tensors(encode_tensor("gradient", output.gradient, batch.wire_format))
         else:
             predict = partial(Replica.predict, activations=batch.activations)
-            outputs, version = await self._queue.run_committed(row_count, predict)
+            outputs, version = await self._queue.run_committed(
+                row_count, predict, is_retryable=True
+            )
             await reply.send_tensors(encode_tensor("outputs", outputs, "float32"))
         return api.BatchResult(
             step_id=step_id,

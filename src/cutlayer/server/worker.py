@@ -13,7 +13,6 @@ from pathlib import Path
 
 import numpy as np
 import torch
-import uvloop
 
 from cutlayer.protocol.deployment import ServerDirectory
 from cutlayer.protocol.errors import CutlayerError, InvalidBatchError
@@ -23,6 +22,7 @@ from cutlayer.protocol.tensors import Batch
 from cutlayer.server.cache_worker import WorkerCache
 from cutlayer.server.channel import Channel
 from cutlayer.server.compute_queue import ComputeQueue
+from cutlayer.server.compute_runner import ComputeRunner
 from cutlayer.server.http_api import HttpApi
 from cutlayer.server.http_server import HttpServer
 from cutlayer.server.logs import configure_logging
@@ -43,7 +43,11 @@ logger = logging.getLogger("cutlayer.server.worker")
 
 class Worker:
     def __init__(
-        self, options: WorkerOptions, channel: Channel[ToWorker], update: TaskUpdate
+        self,
+        options: WorkerOptions,
+        channel: Channel[ToWorker],
+        update: TaskUpdate,
+        runner: ComputeRunner,
     ) -> None:
         directory = ServerDirectory(options.server_directory)
         task = update.task
@@ -56,6 +60,7 @@ class Worker:
             self._link,
             WeightsRing(options.weights_descriptor, replica.layout.size),
             map_arrays(options.slots_descriptor, replica.layout.slot_size),
+            runner,
         )
         self._cache = WorkerCache(
             task,
@@ -107,7 +112,8 @@ class Worker:
             if self._queue.device_error:
                 logger.error("the device failed: %s; exiting", self._queue.device_error)
                 os._exit(1)
-            self._link.send(Alive(self._api.request_count, self._link.stage_times.take_all()))
+            stage_seconds = self._link.stage_times.take_all()
+            self._link.send(Alive(self._api.request_count, stage_seconds, self._queue.is_overdue))
             await asyncio.sleep(ALIVE_SECONDS)
 
     def _take_connection(self) -> None:
@@ -145,14 +151,14 @@ def _warm_up(replica: Replica, task: TaskSettings, device: str) -> None:
         replica.train(batch, (), np.empty(replica.layout.slot_size, np.float32))
 
 
-async def _run_worker(options: WorkerOptions) -> None:
+async def _create_worker(options: WorkerOptions, runner: ComputeRunner) -> Worker:
     connection = socket.socket(fileno=options.channel_descriptor)
     channel: Channel[ToWorker] = await Channel.open(connection, ToWorker)
     update = await channel.receive()
     if not isinstance(update, TaskUpdate):
-        return  # The node has exited.
+        os._exit(0)  # The node has exited.
     try:
-        worker = Worker(options, channel, update)
+        worker = Worker(options, channel, update, runner)
     except CutlayerError as error:
         logger.error("%s", error)
         os._exit(1)
@@ -164,10 +170,13 @@ async def _run_worker(options: WorkerOptions) -> None:
         os._exit(1)
     # A full collection of torch's objects would pause every request for tens of milliseconds.
     gc.freeze()
-    await worker.run()
+    return worker
 
 
 def run_worker(options: WorkerOptions) -> None:
     configure_logging(f"worker-{os.getpid()}")
-    tune_process()
-    uvloop.run(_run_worker(options))
+    tune_process(uses_one_arena=True)
+    runner = ComputeRunner()
+    # The tail's code is imported in the main thread, where it may install signal handlers.
+    worker = runner.loop.run_until_complete(_create_worker(options, runner))
+    runner.run(worker.run())

@@ -31,6 +31,7 @@ class Alive(_Message, frozen=True):
 
     request_count: int
     stage_seconds: dict[str, list[float]]
+    is_overdue: bool
 
 
 class AdmissionRequest(_Message, frozen=True):

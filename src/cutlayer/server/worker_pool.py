@@ -15,7 +15,7 @@ from cutlayer.protocol.task import Task
 from cutlayer.server import shared_memory
 from cutlayer.server.channel import Channel
 from cutlayer.server.processes import stop_child
-from cutlayer.server.worker_messages import Retire, TaskUpdate, ToNode
+from cutlayer.server.worker_messages import Alive, Retire, TaskUpdate, ToNode
 from cutlayer.server.worker_process import WorkerProcess, spawn_worker
 from cutlayer.tail.model import FlatArray, Layout
 
@@ -50,6 +50,8 @@ class WorkerHandle:
     is_obsolete: bool = False
     has_successor: bool = False
     is_retiring: bool = False
+    is_overdue: bool = False
+    is_stalled: bool = False
     heard_at: float | None = None
     request_count: int = 0
     uncomputed_request_ids: set[int] = field(default_factory=set)
@@ -63,7 +65,8 @@ def _get_startup_settings(task: Task) -> tuple[object, ...]:
 class WorkerPool:
     """`on_start` is called when a worker is ready, and `on_stall` when it is stuck or dead.
 
-    The pool uses up `forked_processes` before it spawns any.
+    The pool uses up `forked_processes` before it spawns any. A worker with an overdue computation
+    keeps its steps, but is among the `responsive` ones only if there is no other.
     """
 
     def __init__(
@@ -224,8 +227,13 @@ class WorkerPool:
     def _handle_message(self, worker: WorkerHandle, message: ToNode) -> None:
         is_first = worker.heard_at is None
         worker.heard_at = time.monotonic()
+        worker.is_stalled = False
+        if isinstance(message, Alive):
+            worker.is_overdue = message.is_overdue
         if not worker.is_retiring:
             self.responsive[worker.index] = worker
+            if worker.is_overdue and len(self.responsive) > 1:
+                del self.responsive[worker.index]
         if is_first:
             for predecessor in self.workers.values():
                 if predecessor.index == worker.index:
@@ -247,8 +255,9 @@ class WorkerPool:
                 # Time in which this process did not run is not held against the worker.
                 worker.heard_at = min(now, (worker.heard_at or now) + now - checked_at - interval)
                 silence = now - worker.heard_at
-                if silence > STALL_SECONDS and self.responsive.get(worker.index) is worker:
-                    del self.responsive[worker.index]
+                if silence > STALL_SECONDS and not (worker.is_stalled or worker.is_retiring):
+                    worker.is_stalled = True
+                    self.responsive.pop(worker.index, None)
                     logger.warning("worker %d has stalled", worker.index)
                     self.on_stall(worker)
                 if silence > (STALL_SECONDS if worker.is_retiring else KILL_SECONDS):
