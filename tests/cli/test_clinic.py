@@ -10,6 +10,7 @@ import subprocess
 import sys
 
 import pytest
+import torch
 from click.testing import CliRunner
 from PIL import Image
 from safetensors.torch import save_file
@@ -17,7 +18,9 @@ from safetensors.torch import save_file
 from cutlayer import Client
 from cutlayer.bench.cluster import LocalCluster, wait_until
 from cutlayer.cli.main import main
-from cutlayer.client.checkpoint import CheckpointStore
+from cutlayer.client.checkpoint import Checkpoint, CheckpointStore, load_initial_head
+from cutlayer.client.task_description import TaskDescription
+from cutlayer.protocol.errors import ConfigurationError
 from cutlayer.reference.model import build_tail
 from tests.scan_files import write_report, write_scans
 
@@ -97,6 +100,20 @@ def test_subset_excuses_only_missing_files(dataset, state_directory):
         path.unlink()
     assert "pass --subset" in run(*command, exit_code=1).stderr
     assert "usable_samples: 40" in run(*command, "--subset").stdout
+
+
+def test_new_head_starts_from_the_checkpoint_of_another_cluster(tmp_path, client):
+    description = TaskDescription.from_session(client.get_session())
+    store = CheckpointStore(tmp_path)
+    head = store.build_head(description, None)
+    path, optimizer = tmp_path / "training/head.safetensors", torch.optim.Adam(head.parameters())
+    with store.lock():
+        store.save_head(Checkpoint(description, 9, 9), head, optimizer)
+        loaded_head = load_initial_head(path, description, None)
+        torch.testing.assert_close(loaded_head.state_dict(), head.state_dict())
+        store.save_head(Checkpoint(description, 9, 9, layer_types=("GELU",)), head, optimizer)
+    with pytest.raises(ConfigurationError, match="--head"):
+        load_initial_head(path, description, None)
 
 
 def test_output_replaces_only_an_earlier_output(tmp_path, dataset, state_directory):

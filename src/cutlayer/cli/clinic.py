@@ -14,7 +14,7 @@ from torch import nn
 from cutlayer.cli import clinic_input
 from cutlayer.cli.clinic_input import EXISTING_FILE, DatasetSource
 from cutlayer.cli.options import json_option, proxy_option
-from cutlayer.client.checkpoint import Checkpoint, CheckpointStore
+from cutlayer.client.checkpoint import Checkpoint, CheckpointStore, load_initial_head
 from cutlayer.client.models import build_tail, list_layer_types, load_weights
 from cutlayer.client.offline_model import ModelHeader, OfflineModel, finetune_head, is_model_file
 from cutlayer.client.scans.dataset import ScanDataset
@@ -103,7 +103,7 @@ def train_command(
             unused = ", not from --head-weights" if head_weights else ""
             click.echo(f"The head continues from step {checkpoint.step_id}{unused}", err=True)
         elif head_weights:
-            load_weights(head_module, read_safetensors(head_weights)[1], "head", head_weights)
+            head_module = load_initial_head(head_weights, description, head)
         _tune_process_for(head_module)
         trainer = Trainer(client, head_module, timeout=math.inf)
         with source.open(state, description) as (inventory, cache):

@@ -2,6 +2,7 @@
 
 import importlib
 import os
+import sys
 
 import click
 
@@ -27,6 +28,15 @@ _COMMANDS_BY_MODULE = {
 _MODULE_BY_COMMAND = {
     command: module for module, commands in _COMMANDS_BY_MODULE.items() for command in commands
 }
+_SERVER_MODULES = ("cluster", "trust_disk", "demo", "bench")
+IS_WINDOWS = sys.platform == "win32"
+
+
+@click.command(context_settings={"ignore_unknown_options": True, "allow_extra_args": True})
+@click.pass_context
+def _refuse_server_command(context: click.Context) -> None:
+    """Not available on Windows."""
+    raise click.ClickException(f"`cutlayer {context.info_name}` needs Linux")
 
 
 class _LazyGroup(click.Group):
@@ -36,6 +46,8 @@ class _LazyGroup(click.Group):
     def get_command(self, ctx: click.Context, cmd_name: str) -> click.Command | None:
         if cmd_name not in _MODULE_BY_COMMAND:
             return None
+        if IS_WINDOWS and _MODULE_BY_COMMAND[cmd_name] in _SERVER_MODULES:
+            return _refuse_server_command
         if _MODULE_BY_COMMAND[cmd_name].startswith("clinic"):
             # Read when torch is imported. Threads that spin halve a head's speed on a machine
             # that runs other programs too (journal/clinic-input.md).

@@ -12,7 +12,7 @@ from torch import nn
 from cutlayer.client.models import build_head, load_weights
 from cutlayer.client.schedule import Schedule
 from cutlayer.client.task_description import TaskDescription
-from cutlayer.client.tensor_file import read_tensor_file, write_tensor_file
+from cutlayer.client.tensor_file import read_safetensors, read_tensor_file, write_tensor_file
 from cutlayer.protocol.errors import ConfigurationError
 
 
@@ -27,6 +27,26 @@ class Checkpoint(msgspec.Struct, frozen=True):
     update_count: int
     label_counts: tuple[int, ...] = ()
     layer_types: tuple[str, ...] = ()
+
+
+class _HeadHeader(msgspec.Struct, frozen=True):
+    """What the headers of a checkpoint and of an offline model share."""
+
+    layer_types: tuple[str, ...] = ()
+
+
+def load_initial_head(
+    path: Path, description: TaskDescription, own_function: str | None
+) -> nn.Module:
+    """Build a head from a checkpoint, an offline model, or a plain safetensors state dict."""
+    metadata, weights = read_safetensors(path)
+    header = _HeadHeader()
+    if {"format_version", "header"} <= metadata.keys():
+        header, sections = read_tensor_file(path, _HeadHeader)
+        weights = sections.get("head", {})
+    head = build_head(description, own_function, header.layer_types)
+    load_weights(head, weights, "head", path)
+    return head
 
 
 class CheckpointStore:

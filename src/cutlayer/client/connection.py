@@ -152,19 +152,25 @@ def _create_socket(address_info: aiohttp.AddrInfoType) -> socket.socket:
 class _Upload(aiohttp.Payload):
     """A request body that its Connection writes."""
 
-    _autoclose = True
-
     def __init__(self, body: bytes, connection: "Connection") -> None:
         super().__init__(body)
-        self._size = len(body)
+        self._body = body
         self._connection = connection
 
+    @property
+    def size(self) -> int:
+        return len(self._body)
+
+    @property
+    def autoclose(self) -> bool:
+        return True
+
     def decode(self, encoding: str = "utf-8", errors: str = "strict") -> str:
-        return str(self._value, encoding, errors)
+        return str(self._body, encoding, errors)
 
     async def write(self, writer: AbstractStreamWriter) -> None:
         assert isinstance(writer, StreamWriter)
-        await self._connection.write_body(self._value, writer)
+        await self._connection.write_body(self._body, writer)
 
 
 class Connection:

@@ -4,6 +4,10 @@ import os
 import tempfile
 from pathlib import Path
 
+import tenacity
+
+LOCKED_FILE_TIMEOUT_SECONDS = 30
+
 
 def sync_directory(directory: Path) -> None:
     """Make the creations, renames and deletions in `directory` durable."""
@@ -24,7 +28,13 @@ def write_atomically(path: Path, content: bytes) -> None:
             file.write(content)
             file.flush()
             os.fsync(descriptor)
-        os.replace(temporary_name, path)
+        # On Windows, a virus scanner or backup program that has either file open prevents this.
+        tenacity.Retrying(
+            retry=tenacity.retry_if_exception_type(PermissionError),
+            wait=tenacity.wait_exponential(0.01, max=1),
+            stop=tenacity.stop_after_delay(LOCKED_FILE_TIMEOUT_SECONDS),
+            reraise=True,
+        )(os.replace, temporary_name, path)
     except BaseException as error:
         Path(temporary_name).unlink(missing_ok=True)
         if isinstance(error, OSError) and error.errno:

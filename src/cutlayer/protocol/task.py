@@ -74,6 +74,7 @@ class ClinicSettings(Settings, frozen=True):
     # It is off because gradients come one update late, the head needs twice the memory, and it
     # cannot be TorchScript. Turn it on for a large head (journal/clinic-input.md).
     overlap_steps: Tunable[bool] = False
+    views: Tunable[tuple[str, ...]] = ()  # Such as ("PA", "AP"). Empty means every view.
 
 
 class MergeSettings(Settings, frozen=True):

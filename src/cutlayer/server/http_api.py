@@ -190,9 +190,8 @@ class HttpApi:
         """Memory is charged as bytes arrive, so a stalled upload holds only what it has sent."""
         chunks = []
         try:
-            if request.headers.get("Expect", "").lower() == "100-continue":
-                await request.writer.write(b"HTTP/1.1 100 Continue\r\n\r\n")
-                request.writer.output_size = 0
+            if request.headers.get("Expect", "").lower() == "100-continue" and request.transport:
+                request.transport.write(b"HTTP/1.1 100 Continue\r\n\r\n")
             while not request.content.at_eof():
                 async with asyncio.timeout(UPLOAD_STALL_SECONDS):
                     chunk, _ = await request.content.readchunk()

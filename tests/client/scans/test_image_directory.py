@@ -63,3 +63,16 @@ def test_other_references_are_refused(directory, tmp_path, reference, reason):
     with pytest.raises(RowError) as error:
         directory.find_name(reference.format(root=tmp_path / "train"))
     assert error.value.reason == reason
+
+
+def test_unreadable_directory_is_reported(directory, tmp_path, monkeypatch):
+    def scan_directory(path, scandir=os.scandir):
+        if path.name == "p1":
+            raise PermissionError
+        return scandir(path)
+
+    with monkeypatch.context() as patch:
+        patch.setattr(os, "scandir", scan_directory)
+        listing = ImageDirectory(tmp_path / "train")
+    assert listing.unreadable_directories == ["p1"]
+    assert directory.paths.keys() - listing.paths.keys() == {"p1/view.jpg"}

@@ -1,7 +1,9 @@
 import io
 import struct
 import zlib
+from functools import partial
 
+import imagecodecs
 import numpy as np
 import pydicom
 import pytest
@@ -15,6 +17,19 @@ from tests.scan_files import create_dicom, write_dicom, write_report
 
 SIZE = 32
 RAMP = np.tile(np.linspace(0, 1, SIZE), (SIZE, 1))
+ENCODERS = {
+    uid.JPEGLSLossless: imagecodecs.jpegls_encode,
+    uid.JPEGLosslessSV1: partial(imagecodecs.jpeg8_encode, lossless=True, bitspersample=12),
+    uid.JPEGExtended12Bit: partial(imagecodecs.jpeg8_encode, level=100, bitspersample=12),
+}
+
+
+def compress(dataset, syntax):
+    if syntax in ENCODERS:
+        dataset.PixelData = encapsulate([bytes(ENCODERS[syntax](dataset.pixel_array))])
+        dataset.file_meta.TransferSyntaxUID = syntax
+    else:
+        dataset.compress(syntax)
 
 
 def quantize(bit_count, dtype="u2"):
@@ -76,7 +91,7 @@ def test_uniform_image_is_skipped(path):
 def test_pixels_above_bits_stored_are_never_wrapped(path, syntax, bit_count):
     dataset = create_dicom(quantize(bit_count), bits_stored=bit_count)
     if syntax:
-        dataset.compress(syntax)
+        compress(dataset, syntax)
     dataset.BitsStored, dataset.HighBit = 12, 11
     dataset.save_as(path, enforce_file_format=True)
     detail = f"BitsStored is 12, but its pixels reach {2**bit_count - 1}"
@@ -162,15 +177,30 @@ def test_truncated_jpeg_within_a_complete_dicom_file_is_damaged(path):
     assert "truncated" in decode_image(path, SIZE).detail
 
 
-def test_modality_lut(path):
-    lut = create_lut(np.linspace(65535, 0, 4096).astype("u2"), 0, 16)
+def test_12_bit_jpeg_with_a_wrong_scan_header(path):
+    dataset = create_dicom(quantize(12))
+    compress(dataset, uid.JPEGExtended12Bit)
+    content = bytearray(dataset.PixelData)
+    content[content.index(b"\xff\xda") + 8] = 0  # The end of the spectral selection, 63.
+    dataset.PixelData = bytes(content)
+    dataset.save_as(path, enforce_file_format=True)
+    assert_decodes_to(path, RAMP)
+
+
+@pytest.mark.parametrize(
+    ("bit_count", "dtype", "value_representation"),
+    [(16, "<u2", "US"), (12, "<u2", "OW"), (8, "<u2", "US"), (8, "u1", "OW")],
+)
+def test_modality_lut(path, bit_count, dtype, value_representation):
+    entries = np.rint(np.linspace(2**bit_count - 1, 0, 4096)).astype(dtype)
+    lut = create_lut(entries, 0, bit_count, value_representation)
     assert_decodes_to(write_dicom(path, quantize(12), ModalityLUTSequence=lut), 1 - RAMP)
 
 
-@pytest.mark.parametrize("syntax", [uid.RLELossless, uid.JPEGLSLossless, uid.JPEG2000Lossless])
+@pytest.mark.parametrize("syntax", [uid.RLELossless, uid.JPEG2000Lossless, *ENCODERS])
 def test_compressed_dicom(path, syntax):
     dataset = create_dicom(quantize(12))
-    dataset.compress(syntax)
+    compress(dataset, syntax)
     dataset.save_as(path, enforce_file_format=True)
     assert_decodes_to(path, RAMP)
 

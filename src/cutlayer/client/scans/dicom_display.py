@@ -5,7 +5,7 @@ from collections.abc import Iterator
 import numpy as np
 import pydicom
 from numpy.typing import NDArray
-from pydicom.pixels.processing import apply_modality_lut, apply_windowing
+from pydicom.pixels.processing import apply_windowing
 
 _DECIMAL_KEYWORDS = ("RescaleSlope", "RescaleIntercept", "WindowCenter", "WindowWidth")
 _TRANSFORM_DEFAULTS = {"RescaleSlope": 1, "RescaleIntercept": 0, "VOILUTFunction": "LINEAR"}
@@ -15,6 +15,7 @@ _MAX_CLIPPED_FRACTION = 0.85
 _CLIPPING_TOLERANCE = 1e-5
 _MAX_TABLE_VARIATION_RATIO = 1.5
 _WHOLE_RANGE = "modality LUT"
+_INVALID_TABLE_DETAIL = "is shorter than LUTDescriptor states, or is not monotonic"
 
 
 class DisplayError(Exception):
@@ -35,7 +36,12 @@ def compute_brightness(
     for keyword, default in _TRANSFORM_DEFAULTS.items():
         if not dataset.get(keyword):  # Blank, absent, or a slope of 0.
             setattr(dataset, keyword, default)
-    values = apply_modality_lut(stored_values, dataset)
+    if _has_table(dataset, "ModalityLUTSequence"):
+        if not _is_valid_table(dataset.ModalityLUTSequence[0], dataset):
+            raise DisplayError("damaged", f"its modality LUT {_INVALID_TABLE_DETAIL}")
+        values = _apply_table(stored_values, dataset.ModalityLUTSequence[0], dataset)
+    else:
+        values = stored_values * float(dataset.RescaleSlope) + float(dataset.RescaleIntercept)
     # A correct window may clip a wide background, or the lungs at the centre of a slice.
     top, left = (size // 4 for size in pixels.shape)
     regions = pixels, pixels[top : -top or None, left : -left or None]
@@ -93,13 +99,11 @@ def _generate_transforms(
 ) -> Iterator[tuple[str, NDArray[np.float64]]]:
     """Yield the name and the result, from 0 to 1, of each VOI transform in order of precedence."""
     if _has_table(dataset, "VOILUTSequence"):
-        if _is_valid_voi_table(dataset):
-            entries = _apply_voi_table(values, dataset)
+        if _is_valid_table(dataset.VOILUTSequence[0], dataset):
+            entries = _apply_table(values, dataset.VOILUTSequence[0], dataset)
             yield "VOI LUT", entries / max(entries.max(), 1)
         elif not _has_window(dataset):
-            raise DisplayError(
-                "damaged", "its VOI LUT is shorter than LUTDescriptor states, or is not monotonic"
-            )
+            raise DisplayError("damaged", f"its VOI LUT {_INVALID_TABLE_DETAIL}")
     if _has_window(dataset):
         black, white = apply_windowing(np.array([-np.inf, np.inf]), dataset)
         yield "DICOM window", (apply_windowing(values, dataset) - black) / (white - black)
@@ -107,9 +111,8 @@ def _generate_transforms(
         yield _WHOLE_RANGE, (values - values.min()) / (values.max() - values.min())
 
 
-def _is_valid_voi_table(dataset: pydicom.Dataset) -> bool:
+def _is_valid_table(item: pydicom.Dataset, dataset: pydicom.Dataset) -> bool:
     """The steps of a monotonic table add up to its range; swapped bytes give far more."""
-    item = dataset.VOILUTSequence[0]
     entries = _read_table_entries(item, dataset)
     if entries.size < (item.LUTDescriptor[0] or 1 << 16):
         return False
@@ -132,9 +135,10 @@ def _has_window(dataset: pydicom.Dataset) -> bool:
     return dataset.get("WindowCenter") is not None and float(np.ravel(width)[0]) >= 1
 
 
-def _apply_voi_table(values: NDArray[np.float64], dataset: pydicom.Dataset) -> NDArray[np.float64]:
-    """Look `values` up in the VOI LUT. pydicom's apply_voi wraps indices of 8-bit tables at 256."""
-    item = dataset.VOILUTSequence[0]
+def _apply_table(
+    values: NDArray[np.float64 | np.int64], item: pydicom.Dataset, dataset: pydicom.Dataset
+) -> NDArray[np.float64]:
+    """Look `values` up in a LUT. pydicom's functions fail on tables of 8 or 12 bits."""
     first_value = item.LUTDescriptor[1]
     if first_value >= 1 << 15 and values.max() < 1 << 15:  # Implicit VR does not record its sign.
         first_value -= 1 << 16

@@ -65,9 +65,9 @@ class ImageDirectory:
         for entry in entries:
             name, path = prefix + entry.name, directory / entry.name
             if entry.is_dir(follow_symlinks=False):
-                if os.access(path, os.R_OK | os.X_OK):  # lost+found, System Volume Information
+                try:
                     self._list_files(path, name + "/")
-                else:
+                except OSError:  # lost+found, System Volume Information
                     self.unreadable_directories.append(name)
             elif entry.is_symlink() and not Path(os.path.realpath(path)).is_relative_to(self._root):
                 self.external_links.add(name)

@@ -14,6 +14,7 @@ from pydicom.pixels.processing import apply_color_lut
 from pydicom.pixels.utils import pixel_array
 
 from cutlayer.client.scans.dicom_display import DisplayError, compute_brightness
+from cutlayer.client.scans.jpeg_plugin import select_plugin
 
 WHITE = 65535
 MAX_PIXEL_COUNT = 64_000_000
@@ -170,7 +171,10 @@ def _get_lowest_value(dataset: pydicom.Dataset) -> int:
 
 def _read_stored_values(dataset: pydicom.Dataset) -> NDArray[np.integer]:
     """Return the pixels without the bits above BitsStored, which may hold overlays or garbage."""
-    words: NDArray[np.integer] = pixel_array(dataset, correct_unused_bits=False)
+    plugin = select_plugin(dataset)
+    words: NDArray[np.integer] = pixel_array(
+        dataset, decoding_plugin=plugin, correct_unused_bits=False
+    )
     lowest, value_count = _get_lowest_value(dataset), 1 << dataset.BitsStored
     if lowest <= int(words.min()) and int(words.max()) < lowest + value_count:
         return words
@@ -179,7 +183,7 @@ def _read_stored_values(dataset: pydicom.Dataset) -> NDArray[np.integer]:
         raise _SkippedFileError(
             "damaged", f"BitsStored is {dataset.BitsStored}, but its pixels reach {words.max()}"
         )
-    return dataset.pixel_array
+    return pixel_array(dataset, decoding_plugin=plugin)
 
 
 def _is_wrapped(values: NDArray[np.integer], words: NDArray[np.integer]) -> bool:
