@@ -55,7 +55,8 @@ the damaged member counts as healthy. But in 90 runs of the test's schedule on 0
 were kept were *intact*. The test killed etcd as soon as the value appeared in the database file. bbolt
 writes pages before it commits them, so the test could damage an uncommitted page, and etcd replayed the
 value from its WAL. The test now waits for a later transaction's pages. Its timeout and assertions are
-unchanged. The original failure left no evidence that tells the two causes apart.
+unchanged, and the member was replaced in 90 of 90 runs.
+The original failure left no evidence that tells the two causes apart.
 
 **Such a member could vote and answer.** Its Raft votes are right, because they depend on the WAL, which
 has checksums. Its answers were not. Raft replicates a transaction, and every member evaluates it on its
