@@ -13,12 +13,12 @@ import torch
 from msgspec.structs import replace
 
 from cutlayer.protocol.errors import InvalidBatchError, UnavailableError
-from cutlayer.protocol.records import LedgerEntry
+from cutlayer.protocol.records import LedgerEntry, Restore
 from cutlayer.protocol.task import Task
 from cutlayer.protocol.tensors import Batch
 from cutlayer.replay import sampling
 from cutlayer.replay.admission import Demand, NewBlock, RowCollector
-from cutlayer.replay.block_queue import is_block_accepted
+from cutlayer.replay.block_queue import REFRESH_BYTE_COUNT, is_block_accepted
 from cutlayer.replay.block_store import TAG_SIZE, BlockStore
 from cutlayer.replay.quota import Quota
 from cutlayer.replay.rows import Floats, RowCodec, Rows
@@ -38,6 +38,8 @@ from cutlayer.tail.replica import Replica
 from cutlayer.tail.schedule import REFERENCE_BATCH_SIZE
 
 _POLL_SECONDS = 0.1
+_RESEAL_BYTE_COUNT = 2 * REFRESH_BYTE_COUNT
+"""Stale blocks fill the node's queue up to this length, so they take precedence over refreshes."""
 _INSTRUCTION_DECODER = msgspec.msgpack.Decoder(NodeInstruction)
 
 logger = logging.getLogger(__name__)
@@ -67,6 +69,8 @@ class WorkerCache:
         self._quota = Quota(0, 0)
         self._queued_byte_count = 0
         self._owed_row_count = 0.0
+        self._restores: tuple[Restore, ...] = ()
+        self._stale_blocks: dict[str, list[sampling.ReadableBlock]] = {}
         link.on_cache_message = self._handle_instruction
 
     async def run(self, is_drained: Callable[[], bool]) -> None:
@@ -85,6 +89,7 @@ class WorkerCache:
                     client, self._get_demand(client), time.monotonic()
                 ):
                     await self._seal_block(client, *taken)
+            await self._reseal_stale_block()
 
     def draw_replay_batch(self, row_count: int) -> ReplayBatch | None:
         """Return the rows to replay beside a live batch of `row_count` rows, if they are due."""
@@ -106,6 +111,7 @@ class WorkerCache:
             targets=torch.from_numpy(rows.targets),
             owner_label_counts=torch.tensor([owner.label_counts for owner in owners]).float(),
             weights=torch.tensor(weights) / (self._ratio * REFERENCE_BATCH_SIZE),
+            is_teacher_stale=torch.tensor(list(map(self._is_rolled_back, rows.teacher_versions))),
         )
 
     def add_committed_step(self, client: str, batch: Batch, entry: LedgerEntry) -> None:
@@ -128,6 +134,7 @@ class WorkerCache:
             self._clients |= instruction.clients
             for client, cache in instruction.clients.items():
                 self._sampler.set_blocks(client, cache.readable_blocks if cache else ())
+                self._update_stale_blocks(client)
                 if cache is None:
                     self._collector.discard_client(client)
         else:
@@ -145,10 +152,47 @@ class WorkerCache:
         )
         return Demand(row_limit, missing_count, cache.block_count, is_accepting)
 
-    async def _seal_block(self, client: str, step_id: int, rows: Rows) -> None:
+    def _is_rolled_back(self, version_number: int) -> bool:
+        return any(each.has_rolled_back(version_number) for each in self._link.version.restores)
+
+    def _update_stale_blocks(self, client: str) -> None:
+        self._stale_blocks.pop(client, None)
+        if self._restores and (cache := self._clients[client]):
+            for readable in cache.readable_blocks:
+                if self._is_rolled_back(readable.block.teacher_version):
+                    self._stale_blocks.setdefault(client, []).append(readable)
+
+    async def _reseal_stale_block(self) -> None:
+        """Replace a block whose teacher was rolled back with the same rows under new outputs.
+
+        Absent clients come first. Workers choose at random, and the first replacement is listed.
+        """
+        if self._restores != self._link.version.restores:
+            self._restores = self._link.version.restores
+            for client in self._clients:
+                self._update_stale_blocks(client)
+        if self._queued_byte_count > _RESEAL_BYTE_COUNT:
+            return
+        candidates = [
+            (cache.is_absent, self._generator.random(), client)
+            for client, blocks in self._stale_blocks.items()
+            if blocks and (cache := self._clients[client]) and not cache.queued_row_count
+        ]
+        if candidates:
+            *_, client = max(candidates)
+            blocks = self._stale_blocks[client]
+            # If the replacement is not listed, the client's next update adds the block again.
+            stale = blocks.pop(self._generator.integers(len(blocks)))
+            rows = await asyncio.to_thread(self._sampler.read_rows, client, stale)
+            if rows is not None:
+                await self._seal_block(client, stale.block.step_id, rows, stale.block.block_id)
+
+    async def _seal_block(
+        self, client: str, step_id: int, rows: Rows, replaced_block_id: str = ""
+    ) -> None:
         """Add the committed tail's outputs, and hand the block to the node."""
         try:
-            await self._queue.run_committed(len(rows), partial(self._add_views, rows))
+            _, version = await self._queue.run_committed(len(rows), partial(self._add_views, rows))
         except (InvalidBatchError, UnavailableError) as error:
             logger.warning("skipped a cache block of %r: %s", client, error)
             return
@@ -157,7 +201,17 @@ class WorkerCache:
             self._clients[client] = replace(cache, queued_row_count=queued_row_count)
             self._queued_byte_count += rows.nbytes
             offset = self._row_file.append(rows.tobytes())
-            self._send_report(NewBlock(client, step_id, len(rows), offset, rows.nbytes))
+            self._send_report(
+                NewBlock(
+                    client,
+                    step_id,
+                    len(rows),
+                    offset,
+                    rows.nbytes,
+                    version.number,
+                    replaced_block_id,
+                )
+            )
 
     def _add_views(self, rows: Rows, replica: Replica) -> None:
         def predict(activations: Floats) -> Floats:

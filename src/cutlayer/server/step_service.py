@@ -10,6 +10,7 @@ from cutlayer.commit.admission import Request
 from cutlayer.commit.ledger import EMPTY_ENTRY
 from cutlayer.commit.version import Tensors, Version
 from cutlayer.protocol.errors import CutlayerError, ErrorReply, UnavailableError
+from cutlayer.protocol.records import Restore
 from cutlayer.server.commit_driver import Answer, CommitDriver
 from cutlayer.server.receipts import create_receipt, read_receipt
 from cutlayer.server.routing import Gauges, Router
@@ -168,6 +169,8 @@ class StepService:
             sample_count=version.sample_count,
             weights=weights,
             training_weights=training_weights,
+            # Release 0.3.0 recorded only the number of its last restore.
+            restores=version.restores or (Restore(0, version.restored_number),),
         )
 
 
