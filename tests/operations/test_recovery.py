@@ -1,12 +1,14 @@
 """What a cluster that is recovered from an older backup knows of later events (P1, P7)."""
 
+import contextlib
 import shutil
+from pathlib import Path
 
 import msgspec
 import pytest
 
 from cutlayer import AuthenticationError, Client
-from cutlayer.bench.cluster import LocalCluster
+from cutlayer.bench.cluster import LocalCluster, wait_until
 from cutlayer.client.blocking import run_blocking
 from cutlayer.protocol.errors import InvalidRequestError
 from cutlayer.protocol.operations import RevokeRequest
@@ -115,6 +117,7 @@ def test_state_directory_repeats_a_leave_that_the_cluster_lost(cluster, make_bat
     running_client.train_step(*make_batch())
     running_client.leave()
     cluster.wipe(0)
+    (cluster.get_server_directory(0) / "recovery").unlink(missing_ok=True)
     recover_cluster(cluster, tmp_path / "backup", tmp_path / "recovered")
     for client in (running_client, Client(restarted), Client(removed)):
         name = client.name
@@ -123,3 +126,33 @@ def test_state_directory_repeats_a_leave_that_the_cluster_lost(cluster, make_bat
             client.train_step(*make_batch())
         status = get_client_status(cluster, name)
         assert (status.state, status.last_step_id) == ("left", 0)
+
+
+def test_no_file_of_an_idle_server_keeps_label_counts_after_a_leave(
+    cluster, client, make_batch, tmp_path
+):
+    client.train_step(*make_batch(64))
+    marker = msgspec.msgpack.encode(client.get_session().label_counts)
+    run_command(cluster, "backup", tmp_path / "backup")
+    recover_cluster(cluster, tmp_path / "backup", tmp_path / "recovered")
+
+    def list_files_with_marker():
+        """Return None if the server deleted a file during the search."""
+        paths = filter(Path.is_file, cluster.get_server_directory(0).rglob("*"))
+        with contextlib.suppress(FileNotFoundError):
+            return {path.name for path in paths if marker in path.read_bytes()}
+
+    wait_until(lambda: list_files_with_marker() == {"recovery", "snapshot"})
+    client.leave()
+    wait_until(lambda: list_files_with_marker() == set())
+    cluster.kill(0)
+    cluster.start(0)
+    cluster.wait_until_healthy()
+    assert get_client_status(cluster, client.name).state == "left"
+
+    # The rewritten file proves that versions are missing, so the leave is not silently undone.
+    cluster.wipe(0)
+    cluster.start(0)
+    wait_until(lambda: "ALARM" in cluster.admin.get_status(timeout=60).problem)
+    recover_cluster(cluster, tmp_path / "backup", tmp_path / "again")
+    assert get_client_status(cluster, client.name).state == "left"

@@ -13,6 +13,7 @@ from cutlayer.protocol.membership import Membership
 from cutlayer.protocol.records import Identity
 from cutlayer.server.backup import Backup, describe_membership
 from cutlayer.server.node import Node
+from cutlayer.server.recovery_file import RecoveryFileEraser
 
 logger = logging.getLogger(__name__)
 
@@ -22,6 +23,7 @@ class Administration:
         self._node = node
         self._driver = node.driver
         node.driver.version_listeners.append(self._store_addresses)
+        node.driver.version_listeners.append(RecoveryFileEraser(node.directory).observe_version)
         node.api.add_route("GET", "/admin/invitations", "admin", self._list_invitations)
         node.api.add_route("GET", "/admin/membership", "admin", self._get_membership)
         node.api.add_route("GET", "/admin/backup", "admin", self._create_backup)
@@ -134,4 +136,10 @@ class Administration:
         backup.check_history(version)
         command = registry.RestoreTail(backup.version.tensors, number, request.seen_version)
         version = await self._submit(command, backup_version=number)
-        return operations.RestoreReply(number, version.restored_number)
+        for restore in version.restores:
+            if restore.backup_number == number and restore.number > request.seen_version:
+                return operations.RestoreReply(number, restore.number)
+        raise InvalidRequestError(
+            f"the backup of version {number} was not restored, because another restore committed "
+            f"version {version.restored_number} meanwhile; try again to replace that tail"
+        )

@@ -133,13 +133,13 @@ class Backup(msgspec.Struct, frozen=True):
         return replace(self, version=version, first_record=None)
 
 
-def read_recovered_version(directory: ServerDirectory, tensors: Tensors) -> Version | None:
-    """Return the version that `cutlayer recover` put in `directory`; `tensors` are the task's."""
+def read_recovery_file(directory: ServerDirectory, tensors: Tensors) -> Backup | None:
+    """Return the backup that `cutlayer recover` put in `directory`; `tensors` are the task's."""
     if not directory.recovery_file.exists():
         return None
     backup = Backup.decode(directory.recovery_file.read_bytes(), directory.config.cluster_id)
     backup.check_task(directory.task, tensors)
-    return backup.version
+    return backup
 
 
 def create_first_record(version: Version) -> CommitRecord:
@@ -161,7 +161,9 @@ def describe_membership(version: Version) -> Membership:
 
 
 def _strip_version(version: Version) -> Version:
-    return replace(version, cache={}, invitations={}, cursors={})
+    return replace(
+        version, cache={}, invitations={}, cursors={}, escrow_keys={}, state_checksum=None
+    )
 
 
 def _summarize_task(task: Task, tensors: Tensors) -> str:

@@ -16,7 +16,7 @@ import safetensors.torch
 from cutlayer.commit.actions import Context
 from cutlayer.commit.embedded_log import EmbeddedLog
 from cutlayer.commit.etcd_log import EtcdLog
-from cutlayer.commit.log import CommitLog, CommitRecord
+from cutlayer.commit.log import CommitLog
 from cutlayer.commit.machine import CommitMachine
 from cutlayer.commit.store import VersionStore
 from cutlayer.commit.task_state import SUPPORTED_FEATURE_LEVEL
@@ -25,7 +25,7 @@ from cutlayer.protocol.deployment import ServerDirectory
 from cutlayer.protocol.errors import ConfigurationError, CutlayerError
 from cutlayer.protocol.task import Task
 from cutlayer.replay.quota import QuotaPolicy
-from cutlayer.server.backup import read_recovered_version
+from cutlayer.server.backup import create_first_record, read_recovery_file
 from cutlayer.server.commit_driver import CommitDriver
 from cutlayer.server.control_api import ControlApi
 from cutlayer.server.etcd_member import DiskReport, EtcdMember
@@ -77,14 +77,12 @@ class Node:
         first = create_first_version(
             config.cluster_id, self.merge_rule.create_state(weights), config.servers
         )
-        first = read_recovered_version(directory, first.tensors) or first
-        # Recovery changes a backup's version, whose content the backup's own digest covers.
-        first = msgspec.structs.replace(first, state_checksum=None)
+        initial = create_first_record(first)
+        if recovered := read_recovery_file(directory, first.tensors):
+            first, initial = recovered.version, recovered.get_first_record()
         local_task.check_committed(first)
         local_task.check_tensors((snapshot or first).tensors, first.tensors)
-        # The epoch of a recovered cluster, like its number, is above any of the lost one.
-        initial = CommitRecord(first.number, first.number, first.digest, coordinator=-1)
-        if snapshot and snapshot.number < first.number:
+        if snapshot and snapshot.number < initial.number:
             raise ConfigurationError(f"{data_directory} is from before the recovery; delete it")
         context = Context(
             index=self.index,
