@@ -1,7 +1,6 @@
 """Real NodeCaches with real files, on fake nodes that commit instantly."""
 
 import asyncio
-import os
 
 import msgspec
 
@@ -20,7 +19,7 @@ from cutlayer.server.cache_host import compare_versions
 from cutlayer.server.cache_messages import CacheUpdate, NodeInstruction
 from cutlayer.server.cache_node import NodeCache
 from cutlayer.server.control_api import ControlApi
-from cutlayer.server.shared_memory import RowFile
+from cutlayer.server.row_file import RowFile, create_memory_file
 from cutlayer.server.worker_messages import ControlRequest, Failed
 
 ROW_SIZE = 100
@@ -46,8 +45,7 @@ class FakeNode:
         self.index = index
         self.data_directory = cluster.directory / str(index)
         self.connected_peers = range(9)
-        self.replacement_count = 0
-        self.rows = RowFile(os.memfd_create("rows"))
+        self.rows = RowFile(create_memory_file())
         self.version = cluster.version
         self.is_connected = self.answers_peers = True
         self.start()
@@ -74,9 +72,6 @@ class FakeNode:
 
     def attach_listener(self, listener):
         self.cache = listener
-
-    def replace_workers(self):
-        self.replacement_count += 1
 
     def publish_health(self, health):
         self.health = health

@@ -120,7 +120,6 @@ async def test_server_without_a_majority_drops_its_keys(create_cluster, monkeypa
     await wait_until(lambda: node.gauges["cache_keys"] == node.gauges["cache_queued_bytes"] == 0)
     assert node.count_readable_blocks("a") == 0
     await asyncio.sleep(2 * cache_node.KEY_RETENTION_SECONDS)
-    assert node.replacement_count == 1
     node.is_connected = True
     await cluster.wait_until_readable("a")
 

@@ -4,6 +4,7 @@ import pytest
 
 from cutlayer import Client, OutcomeUnknownError, UnavailableError
 from cutlayer.bench.cluster import LocalCluster, wait_until
+from tests.server.process_roles import list_processes
 
 
 @pytest.fixture(scope="module")
@@ -14,7 +15,7 @@ def own_cluster(tmp_path_factory):
 
 def list_workers(cluster):
     wait_until(lambda: cluster.admin.get_status().servers[0].gauges["workers"] == 2)
-    return cluster.list_processes(0)[1:]
+    return list_processes(cluster, "worker")
 
 
 def test_steps_go_on_past_a_stuck_worker_and_a_dead_one(own_cluster, client_name, make_batch):

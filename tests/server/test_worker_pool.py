@@ -15,6 +15,7 @@ from cutlayer.server.task_code import compute_code_digest
 from cutlayer.server.worker_messages import TaskUpdate
 from cutlayer.server.worker_process import WorkerProcess
 from cutlayer.tail.model import Layout, build_tail
+from tests.server.process_roles import list_processes
 
 FORKING_PARENT_SOURCE = """
 import os, time, numpy, torch
@@ -79,13 +80,15 @@ def test_forked_workers_are_independent_and_die_with_their_parent():
     wait_until(lambda: all(map(has_exited, workers)), 10)
 
 
-def test_a_worker_shares_only_memory_with_its_node(tmp_path):
+def test_a_worker_shares_only_memory_and_the_cache_inbox_with_its_node(tmp_path):
     # A leave replaces the forked workers, so a shared cluster may have none.
     with LocalCluster(tmp_path) as cluster:
-        node, worker = cluster.list_processes(0)
+        (node,), (worker,) = list_processes(cluster, "node"), list_processes(cluster, "worker")
         assert worker.cmdline() == node.cmdline(), "the worker was not forked"
         shared_files = list_open_files(worker) & list_open_files(node)
+    (cache_inbox,) = (name for name in shared_files if name.startswith("socket:"))
     assert {name for name in shared_files if not name.startswith("anon_inode:")} <= {
         "/memfd:cutlayer (deleted)",
         "/dev/null",
+        cache_inbox,
     }

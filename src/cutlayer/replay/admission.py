@@ -1,14 +1,17 @@
 """Which rows enter the cache, and in which order their blocks are replicated. No I/O."""
 
+from __future__ import annotations
+
 from collections import deque
 from dataclasses import dataclass, field
-from typing import Any, NamedTuple
+from typing import TYPE_CHECKING, Any, NamedTuple
 
 import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from cutlayer.replay.rows import Floats, RowCodec, Rows
+if TYPE_CHECKING:  # The cache process imports this module, and must not import torch.
+    from cutlayer.replay.rows import Floats, RowCodec, Rows
 
 BLOCK_ROW_COUNT = 32
 REFRESH_PROBABILITY = 0.05

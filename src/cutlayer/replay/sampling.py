@@ -1,14 +1,18 @@
 """Draws replay rows uniformly by client, then by row, then by view."""
 
+from __future__ import annotations
+
 import contextlib
-from typing import NamedTuple
+from typing import TYPE_CHECKING, NamedTuple
 
 import msgspec
 import numpy as np
 
 from cutlayer.protocol.cache_records import BlockRef
 from cutlayer.replay.block_store import BlockStore
-from cutlayer.replay.rows import Floats, RowCodec, Rows
+
+if TYPE_CHECKING:  # The cache process imports this module, and must not import torch.
+    from cutlayer.replay.rows import Floats, RowCodec, Rows
 
 MAX_ABSENCE_BATCH_COUNT = 2000
 ABSENCE_BATCHES_PER_CLIENT = 50

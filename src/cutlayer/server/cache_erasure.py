@@ -12,7 +12,7 @@ from cutlayer.protocol.records import Identity
 from cutlayer.replay.key_shares import get_threshold
 from cutlayer.replay.quota import EMPTY_CACHE_ENTRY
 from cutlayer.server.cache_escrow import EscrowManager
-from cutlayer.server.cache_host import CacheHost
+from cutlayer.server.cache_host import VersionSource
 from cutlayer.server.cache_local import LocalCache
 from cutlayer.server.cache_peers import CachePeers
 from cutlayer.server.control_api import ControlApi
@@ -80,7 +80,7 @@ class Eraser:
 class ErasureApi:
     """The routes of a leave. They handle no key."""
 
-    def __init__(self, api: ControlApi, host: CacheHost) -> None:
+    def __init__(self, api: ControlApi, host: VersionSource) -> None:
         self._host = host
         api.add_route("POST", "/leave", "client", self._leave)
         api.add_route("POST", "/admin/remove", "admin", self._remove_client, ErasureRequest)

@@ -21,7 +21,7 @@ class ChangedClients(msgspec.Struct, frozen=True):
 
 
 class RowSource(Protocol):
-    """The plaintext of a worker's new blocks. `shared_memory.RowFile` implements it."""
+    """The plaintext of a worker's new blocks. `row_file.RowFile` implements it."""
 
     def take(self, offset: int, byte_count: int) -> AbstractContextManager[memoryview]: ...
 
@@ -40,15 +40,25 @@ class CacheListener(Protocol):
         """Answer another server's `call_peer`. Raises CutlayerError."""
 
 
-class CacheHost(Protocol):
-    """Everything that the cache needs from its server. Peer and worker payloads contain keys."""
-
-    @property
-    def index(self) -> int: ...
+class VersionSource(Protocol):
+    """Reads and commits of the replicated state."""
 
     @property
     def version(self) -> Version:
         """The newest committed version that this server knows."""
+
+    async def read_version(self) -> None:
+        """Return once the listener has observed every earlier commit. Raises CutlayerError."""
+
+    async def submit_command(self, command: Command) -> None:
+        """Return once the listener has observed the commit of `command`. Raises CutlayerError."""
+
+
+class CacheHost(VersionSource, Protocol):
+    """Everything that the cache needs from its server. Peer and worker payloads contain keys."""
+
+    @property
+    def index(self) -> int: ...
 
     @property
     def settings(self) -> ReplaySettings: ...
@@ -58,19 +68,11 @@ class CacheHost(Protocol):
 
     def attach_listener(self, listener: CacheListener) -> None: ...
 
-    async def read_version(self) -> None:
-        """Return once the listener has observed every earlier commit. Raises CutlayerError."""
-
-    async def submit_command(self, command: Command) -> None:
-        """Return once the listener has observed the commit of `command`. Raises CutlayerError."""
-
     async def call_peer(self, index: int, payload: bytes, timeout: float) -> bytes:
         """Call `answer_peer` on server `index`, at most once. Raises CutlayerError."""
 
     def send_to_workers(self, payload: bytes, serial: int | None = None) -> None:
         """Send `payload` to worker `serial`, or to every worker if `serial` is None."""
-
-    def replace_workers(self) -> None: ...
 
     def publish_health(self, health: CacheHealth) -> None: ...
 

@@ -1,4 +1,4 @@
-"""The node's side of the replay cache: it follows the versions and informs the workers."""
+"""A server's side of the replay cache: it follows the versions and informs the workers."""
 
 import asyncio
 import contextlib
@@ -98,7 +98,6 @@ class NodeCache:
 
     async def _watch_majority(self) -> None:
         """Drop the keys and plaintext when this server may be missing a tombstone."""
-        has_majority = True
         while True:
             try:
                 async with asyncio.timeout(KEY_RETENTION_SECONDS - CONFIRMATION_INTERVAL_SECONDS):
@@ -108,11 +107,7 @@ class NodeCache:
                 logger.warning("no majority for %d s; holding no cache key", KEY_RETENTION_SECONDS)
                 self._local.drop_keys()
                 self._send_instruction(DiscardRows())
-                if has_majority:
-                    self._host.replace_workers()
-                has_majority = False
             else:
-                has_majority = True
                 await asyncio.sleep(CONFIRMATION_INTERVAL_SECONDS)
 
     def observe_version(self, version: Version, changed: ChangedClients) -> None:
@@ -131,11 +126,6 @@ class NodeCache:
             self._quota = get_quota(self._settings, version.clients)
             self._observe_registry(clients)
             self._send_changes()
-            if any(
-                local.has_left(client) and version.clients[client] != previous.clients.get(client)
-                for client in clients
-            ):
-                self._host.replace_workers()
 
     def _observe_registry(self, clients: Iterable[str]) -> None:
         for client in clients:

@@ -20,7 +20,7 @@ from cutlayer.replay import sampling
 from cutlayer.replay.admission import Demand, NewBlock, RowCollector
 from cutlayer.replay.block_queue import REFRESH_BYTE_COUNT, is_block_accepted
 from cutlayer.replay.block_store import TAG_SIZE, BlockStore
-from cutlayer.replay.quota import Quota
+from cutlayer.replay.quota import get_quota
 from cutlayer.replay.rows import Floats, RowCodec, Rows
 from cutlayer.server.cache_messages import (
     CacheUpdate,
@@ -29,10 +29,9 @@ from cutlayer.server.cache_messages import (
     UnreadableRows,
     WorkerReport,
 )
+from cutlayer.server.cache_process.worker_link import CacheLink
 from cutlayer.server.compute_queue import ComputeQueue
 from cutlayer.server.node_link import NodeLink
-from cutlayer.server.shared_memory import RowFile
-from cutlayer.server.worker_messages import CacheMessage
 from cutlayer.tail.replay_loss import ReplayBatch
 from cutlayer.tail.replica import Replica
 from cutlayer.tail.schedule import REFERENCE_BATCH_SIZE
@@ -53,28 +52,31 @@ class WorkerCache:
         link: NodeLink,
         queue: ComputeQueue,
         replica: Replica,
-        row_file: RowFile,
+        cache_link: CacheLink,
     ) -> None:
         output_shape = _find_output_shape(task, replica) if task.replay.ratio else None
         self._ratio = 0.0 if output_shape is None else task.replay.ratio
         self._link = link
         self._queue = queue
-        self._row_file = row_file
+        self._cache_link = cache_link
         self._generator = np.random.default_rng()
         self._codec = RowCodec(task.task, output_shape or ())
         self._collector = RowCollector(self._codec, task.task.loss == "multilabel", self._generator)
         store = BlockStore(data_directory / "cache")
         self._sampler = sampling.ReplaySampler(self._codec, store, self._generator)
         self._clients: dict[str, ClientCache | None] = {}
-        self._quota = Quota(0, 0)
+        # Rows are collected, but not sealed, until the cache process sends the real quota.
+        self._quota = get_quota(task.replay, {})
+        self._has_update = asyncio.Event()
         self._queued_byte_count = 0
         self._owed_row_count = 0.0
         self._restores: tuple[Restore, ...] = ()
         self._stale_blocks: dict[str, list[sampling.ReadableBlock]] = {}
-        link.on_cache_message = self._handle_instruction
+        cache_link.on_message = self._handle_instruction
 
     async def run(self, is_drained: Callable[[], bool]) -> None:
-        """Run until the worker is drained, and the node has the rows that the quotas lack."""
+        """Run until the worker is drained, and has sent the rows that the quotas lack."""
+        await self._has_update.wait()
         while True:
             await asyncio.sleep(_POLL_SECONDS)
             if clients := self._sampler.take_unreadable_clients():
@@ -132,6 +134,7 @@ class WorkerCache:
         if isinstance(instruction, CacheUpdate):
             self._quota, self._queued_byte_count = instruction.quota, instruction.queued_byte_count
             self._clients |= instruction.clients
+            self._has_update.set()
             for client, cache in instruction.clients.items():
                 self._sampler.set_blocks(client, cache.readable_blocks if cache else ())
                 self._update_stale_blocks(client)
@@ -190,7 +193,7 @@ class WorkerCache:
     async def _seal_block(
         self, client: str, step_id: int, rows: Rows, replaced_block_id: str = ""
     ) -> None:
-        """Add the committed tail's outputs, and hand the block to the node."""
+        """Add the committed tail's outputs, and hand the block to the cache process."""
         try:
             _, version = await self._queue.run_committed(len(rows), partial(self._add_views, rows))
         except (InvalidBatchError, UnavailableError) as error:
@@ -200,7 +203,7 @@ class WorkerCache:
             queued_row_count = cache.queued_row_count + len(rows)
             self._clients[client] = replace(cache, queued_row_count=queued_row_count)
             self._queued_byte_count += rows.nbytes
-            offset = self._row_file.append(rows.tobytes())
+            offset = self._cache_link.rows.append(rows.tobytes())
             self._send_report(
                 NewBlock(
                     client,
@@ -223,7 +226,7 @@ class WorkerCache:
         self._codec.add_views(rows, predict, self._generator)
 
     def _send_report(self, report: WorkerReport) -> None:
-        self._link.send(CacheMessage(msgspec.msgpack.encode(report)))
+        self._cache_link.send(msgspec.msgpack.encode(report))
 
 
 def _find_output_shape(task: Task, replica: Replica) -> tuple[int, ...] | None:

@@ -1,17 +1,21 @@
 """Length-prefixed MessagePack messages on a stream, between nodes and within a node."""
 
 import asyncio
+import contextlib
 import socket
+import ssl
 import struct
 from typing import Any, Generic, TypeVar
 
 import msgspec
 
 STREAM_BUFFER_BYTES = 4 << 20
+LISTEN_BACKLOG = 4096
 _LENGTH = struct.Struct(">Q")
 _encoder = msgspec.msgpack.Encoder()
 
 MessageT = TypeVar("MessageT")
+Streams = tuple[asyncio.StreamReader, asyncio.StreamWriter]
 
 
 def encode_frame(message: object) -> bytearray:
@@ -26,6 +30,22 @@ def set_stall_timeout(connection: socket.socket, seconds: float) -> None:
     connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, int(seconds * 1000))
 
 
+def create_listener(host: str, port: int) -> socket.socket:
+    family = socket.AF_INET6 if ":" in host else socket.AF_INET
+    listener = socket.create_server((host, port), family=family, backlog=LISTEN_BACKLOG)
+    listener.setblocking(False)
+    return listener
+
+
+async def accept_tls_stream(connection: socket.socket, ssl_context: ssl.SSLContext) -> Streams:
+    """Complete the server's side of the handshake. Raises OSError, and closes `connection`."""
+    loop, reader = asyncio.get_running_loop(), asyncio.StreamReader(STREAM_BUFFER_BYTES)
+    transport, protocol = await loop.connect_accepted_socket(
+        lambda: asyncio.StreamReaderProtocol(reader), connection, ssl=ssl_context
+    )
+    return reader, asyncio.StreamWriter(transport, protocol, reader, loop)
+
+
 class Channel(Generic[MessageT]):
     """Receives messages of `message_type`, a union of tagged structs."""
 
@@ -34,6 +54,7 @@ class Channel(Generic[MessageT]):
     ) -> None:
         self._reader = reader
         self._writer = writer
+        self._has_sent_eof = False
         self._decoder: msgspec.msgpack.Decoder[MessageT] = msgspec.msgpack.Decoder(message_type)
 
     @classmethod
@@ -41,9 +62,19 @@ class Channel(Generic[MessageT]):
         streams = await asyncio.open_connection(sock=connection, limit=STREAM_BUFFER_BYTES)
         return cls(*streams, message_type)
 
+    @property
+    def is_open(self) -> bool:
+        return not (self._reader.at_eof() or self._writer.is_closing())
+
     def send(self, message: object) -> None:
-        if not self._writer.is_closing():
+        if not (self._has_sent_eof or self._writer.is_closing()):
             self._writer.write(encode_frame(message))
+
+    def send_eof(self) -> None:
+        """End this direction of a stream without TLS. Later messages are dropped."""
+        if not (self._has_sent_eof or self._writer.is_closing()):
+            self._has_sent_eof = True
+            self._writer.write_eof()
 
     async def receive(self) -> MessageT | None:
         """Return the next message, or None once the connection has ended."""
@@ -52,6 +83,11 @@ class Channel(Generic[MessageT]):
             return self._decoder.decode(await self._reader.readexactly(length))
         except (OSError, asyncio.IncompleteReadError):
             return None
+
+    async def flush_and_close(self) -> None:
+        self._writer.close()
+        with contextlib.suppress(OSError):
+            await self._writer.wait_closed()
 
     def close(self) -> None:
         self._writer.transport.abort()

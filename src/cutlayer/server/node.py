@@ -5,9 +5,7 @@ import contextlib
 import functools
 import itertools
 import secrets
-import socket
 import time
-from collections.abc import Callable
 from pathlib import Path
 
 import msgspec
@@ -26,6 +24,7 @@ from cutlayer.protocol.errors import ConfigurationError, CutlayerError
 from cutlayer.protocol.task import Task
 from cutlayer.replay.quota import QuotaPolicy
 from cutlayer.server.backup import create_first_record, read_recovery_file
+from cutlayer.server.channel import create_listener
 from cutlayer.server.commit_driver import CommitDriver
 from cutlayer.server.control_api import ControlApi
 from cutlayer.server.etcd_member import DiskReport, EtcdMember
@@ -35,7 +34,7 @@ from cutlayer.server.peers import PeerNetwork
 from cutlayer.server.receipts import read_receipt
 from cutlayer.server.step_service import StepService
 from cutlayer.server.step_statistics import StepStatistics
-from cutlayer.server.worker_messages import Alive, CacheMessage, ControlRequest, TaskUpdate, ToNode
+from cutlayer.server.worker_messages import Alive, ControlRequest, TaskUpdate, ToNode
 from cutlayer.server.worker_pool import WorkerHandle, WorkerPool
 from cutlayer.tail.merge import create_merge_rule
 from cutlayer.tail.model import Layout, build_tail
@@ -44,11 +43,10 @@ GAUGE_SECONDS = 0.1
 LEADER_CHECK_SECONDS = 2.0
 DISK_REPORT_TIMEOUT_SECONDS = 0.5
 DRAIN_SECONDS = 5.0
-LISTEN_BACKLOG = 4096
 
 
 class Node:
-    """Features attach through `api`, `driver`, `peers`, `gauges` and the two worker callbacks."""
+    """Features attach through `api`, `driver`, `peers`, `pool` and `gauges`."""
 
     def __init__(
         self, directory: ServerDirectory, data_directory: Path, listen_host: str, device: str
@@ -66,8 +64,6 @@ class Node:
         self.layout = Layout(build_tail(task, local_task.code.directory))
         self.merge_rule = create_merge_rule(task, self.layout)
         self.api = ControlApi()
-        self.on_worker_start: Callable[[WorkerHandle], None] = lambda worker: None
-        self.on_cache_message: Callable[[WorkerHandle, bytes], None] = lambda worker, payload: None
         self._listen_host = listen_host
         self._tasks = asyncio.TaskGroup()
 
@@ -139,12 +135,7 @@ class Node:
 
     async def run(self, worker_count: int) -> None:
         """Serve until cancelled. Any part's failure ends the node."""
-        listener = socket.create_server(
-            (self._listen_host, self.servers[self.index].port),
-            family=socket.AF_INET6 if ":" in self._listen_host else socket.AF_INET,
-            backlog=LISTEN_BACKLOG,
-        )
-        listener.setblocking(False)
+        listener = create_listener(self._listen_host, self.servers[self.index].port)
         choose_worker = functools.partial(self._steps.router.choose_worker, self.pool.responsive)
         try:
             async with self._tasks as tasks:
@@ -212,13 +203,10 @@ class Node:
 
     def _start_worker(self, worker: WorkerHandle) -> None:
         self._steps.send_version(worker)
-        self.on_worker_start(worker)
 
     def _handle_worker_message(self, worker: WorkerHandle, message: ToNode) -> None:
         if isinstance(message, ControlRequest):
             self._tasks.create_task(self._answer_control_request(worker, message))
-        elif isinstance(message, CacheMessage):
-            self.on_cache_message(worker, message.payload)
         elif isinstance(message, Alive):
             worker.request_count = message.request_count
             self.driver.stage_times.add_all(message.stage_seconds)

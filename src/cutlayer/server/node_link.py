@@ -10,7 +10,6 @@ from cutlayer.server.channel import Channel
 from cutlayer.server.stage_times import StageTimes
 from cutlayer.server.worker_messages import (
     Admitted,
-    CacheMessage,
     ControlReply,
     Failed,
     NewVersion,
@@ -50,7 +49,6 @@ class NodeLink:
 
     def __init__(self, channel: Channel[ToWorker], first_request_id: int) -> None:
         self.version: NewVersion
-        self.on_cache_message: Callable[[bytes], None] = lambda payload: None
         self.on_step_end: Callable[[int], None] = lambda request_id: None
         self.on_task: Callable[[Task], None] = lambda task: None
         self.is_retiring = asyncio.Event()
@@ -79,9 +77,7 @@ class NodeLink:
     async def run(self) -> None:
         """Dispatch the node's messages. Returns when the node has gone."""
         while message := await self._channel.receive():
-            if isinstance(message, CacheMessage):
-                self.on_cache_message(message.payload)
-            elif isinstance(message, TaskUpdate):
+            if isinstance(message, TaskUpdate):
                 self.on_task(message.task)
             elif isinstance(message, Retire):
                 self.is_retiring.set()

@@ -15,9 +15,8 @@ from cutlayer.protocol.errors import CutlayerError
 from cutlayer.protocol.files import sync_directory
 from cutlayer.protocol.runtime import tune_process
 from cutlayer.server.administration import Administration
-from cutlayer.server.cache_adapter import NodeCacheHost
 from cutlayer.server.cache_erasure import ErasureApi
-from cutlayer.server.cache_node import NodeCache
+from cutlayer.server.cache_process.supervisor import CacheSupervisor
 from cutlayer.server.configuration import Configuration
 from cutlayer.server.disk_identity import lock_data_directory
 from cutlayer.server.enrollment import Enrollment
@@ -89,10 +88,9 @@ async def _serve(
     Enrollment(node)
     Administration(node)
     configuration = Configuration(node)
-    cache_host = NodeCacheHost(node)
-    Inspection(node, lambda: cache_host.health)
-    ErasureApi(node.api, cache_host)
-    cache = NodeCache(cache_host, data_directory / "cache")
+    cache = CacheSupervisor(node)
+    Inspection(node, lambda: cache.health)
+    ErasureApi(node.api, cache)
     gc.freeze()
     logger.info("serving %s with %d workers", node.servers[node.index], len(workers))
     async with asyncio.TaskGroup() as tasks:

@@ -1,7 +1,7 @@
 """The connections between nodes, on mutual TLS. Delivery is best effort.
 
 Each node opens four connections to each peer, so that heartbeats and acknowledgements never
-queue behind weights, nor weights behind cache blocks, nor relayed pieces behind a snapshot.
+queue behind weights, nor weights behind calls, nor relayed pieces behind a snapshot.
 """
 
 import asyncio
@@ -9,6 +9,7 @@ import contextlib
 import itertools
 import logging
 import secrets
+import socket
 from collections import deque
 from collections.abc import Awaitable, Callable, Collection, Iterable, Sequence
 from typing import TypeVar
@@ -21,8 +22,15 @@ from cutlayer.protocol.certificates import SERVER_NAME
 from cutlayer.protocol.deployment import ServerDirectory
 from cutlayer.protocol.errors import CutlayerError, ErrorReply, OutcomeUnknownError
 from cutlayer.protocol.records import ServerAddress
-from cutlayer.server.channel import STREAM_BUFFER_BYTES, Channel, encode_frame, set_stall_timeout
+from cutlayer.server.channel import (
+    Channel,
+    Streams,
+    create_listener,
+    encode_frame,
+    set_stall_timeout,
+)
 from cutlayer.server.handshake import Handshake, Hello, Lane
+from cutlayer.server.peer_listener import serve_peer_port
 from cutlayer.server.relay import MAX_PIECE_COUNT, Piece, PieceRequest, Relay, RelayMessage
 
 # Smaller deltas go directly to each peer, which saves a one-way trip (journal/merge-path.md).
@@ -78,6 +86,7 @@ class PeerNetwork:
 
     def __init__(self, directory: ServerDirectory, servers: Sequence[ServerAddress]) -> None:
         self.on_message: Callable[[int, Message], None] = lambda sender, message: None
+        self.on_cache_connection: Callable[[socket.socket], object] = lambda connection: None
         self.sent_bytes = 0
         self.handshake = Handshake()
         self._directory = directory
@@ -99,19 +108,12 @@ class PeerNetwork:
         self._tasks = asyncio.TaskGroup()
 
     async def run(self, listen_host: str) -> None:
-        async with self._tasks:
-            server = await asyncio.start_server(
-                self._accept,
-                listen_host,
-                self._servers[self._index].peer_port,
-                ssl=self._directory.create_peer_server_context(),
-                ssl_handshake_timeout=STALL_TIMEOUT_SECONDS,
-                limit=STREAM_BUFFER_BYTES,
-            )
-            for peer, lane in self._outboxes:
-                self._tasks.create_task(self._keep_connected(peer, lane))
-            with contextlib.closing(server):
-                await asyncio.Future()
+        context = self._directory.create_peer_server_context()
+        with create_listener(listen_host, self._servers[self._index].peer_port) as listener:
+            async with self._tasks:
+                for peer, lane in self._outboxes:
+                    self._tasks.create_task(self._keep_connected(peer, lane))
+                await serve_peer_port(listener, context, self._accept, self.on_cache_connection)
 
     def set_servers(self, servers: Sequence[ServerAddress]) -> None:
         for (peer, _), outbox in self._outboxes.items():
@@ -231,8 +233,8 @@ class PeerNetwork:
                     outbox.has_frames.clear()
                     await outbox.has_frames.wait()
 
-    def _accept(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
-        self._tasks.create_task(self._receive(Channel(reader, writer, _Frame)))
+    def _accept(self, streams: Streams) -> None:
+        self._tasks.create_task(self._receive(Channel(*streams, _Frame)))
 
     async def _receive(self, channel: Channel[_Frame]) -> None:
         with contextlib.closing(channel):

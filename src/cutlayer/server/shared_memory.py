@@ -1,32 +1,18 @@
 """Arrays that a node shares with its workers. They vanish with the last process that maps them."""
 
-import contextlib
-import ctypes
 import mmap
 import os
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 
 import numpy as np
 import xxhash
 
+from cutlayer.server.row_file import create_memory_file
 from cutlayer.server.worker_messages import WeightsRef
 from cutlayer.tail.model import FlatArray
 
 RING_LENGTH = 8
 SLOT_BYTES_PER_WORKER = 1 << 30
-_MFD_CLOEXEC = 1
-_LIBC = ctypes.CDLL(None, use_errno=True)
-
-
-def create_memory_file() -> int:
-    """Return the descriptor of an empty file in memory.
-
-    A Python that was built against an old C library, such as conda-forge's, lacks os.memfd_create.
-    """
-    descriptor: int = _LIBC.memfd_create(b"cutlayer", _MFD_CLOEXEC)
-    if descriptor < 0:
-        raise OSError(ctypes.get_errno(), os.strerror(ctypes.get_errno()), "memfd_create")
-    return descriptor
 
 
 def create_arrays(array_count: int, size: int) -> int:
@@ -44,35 +30,6 @@ def map_arrays(descriptor: int, size: int) -> FlatArray:
 def get_slot_count(slot_size: int) -> int:
     """Return how many unmerged steps a worker may have."""
     return min(128, max(4, SLOT_BYTES_PER_WORKER // (4 * slot_size)))
-
-
-class RowFile:
-    """Carries cache rows from a worker to its node, whose heap thus holds no plaintext (P7).
-
-    It is a sparse file in memory: the worker appends, and the node discards what it has read.
-    """
-
-    def __init__(self, descriptor: int) -> None:
-        self._descriptor = descriptor
-        self._end = 0
-
-    def append(self, content: bytes) -> int:
-        """Return the offset of `content`."""
-        offset = self._end
-        self._end += len(content) + -len(content) % mmap.PAGESIZE
-        os.pwrite(self._descriptor, content, offset)
-        return offset
-
-    @contextlib.contextmanager
-    def take(self, offset: int, byte_count: int) -> Iterator[memoryview]:
-        pages = mmap.mmap(self._descriptor, byte_count, offset=offset)
-        try:
-            yield memoryview(pages)
-        finally:
-            pages.madvise(mmap.MADV_REMOVE)
-
-    def close(self) -> None:
-        os.close(self._descriptor)
 
 
 class WeightsRing:

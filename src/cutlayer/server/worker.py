@@ -19,6 +19,7 @@ from cutlayer.protocol.errors import CutlayerError, InvalidBatchError
 from cutlayer.protocol.runtime import tune_process
 from cutlayer.protocol.task import Task, TaskSettings
 from cutlayer.protocol.tensors import Batch
+from cutlayer.server.cache_process.worker_link import CacheLink
 from cutlayer.server.cache_worker import WorkerCache
 from cutlayer.server.channel import Channel
 from cutlayer.server.compute_queue import ComputeQueue
@@ -27,7 +28,7 @@ from cutlayer.server.http_api import HttpApi
 from cutlayer.server.http_server import HttpServer
 from cutlayer.server.logs import configure_logging
 from cutlayer.server.node_link import NodeLink
-from cutlayer.server.shared_memory import RowFile, WeightsRing, map_arrays
+from cutlayer.server.shared_memory import WeightsRing, map_arrays
 from cutlayer.server.task_code import check_code_copy
 from cutlayer.server.worker_messages import Alive, TaskUpdate, ToWorker, WorkerOptions
 from cutlayer.tail.replica import Replica
@@ -62,13 +63,14 @@ class Worker:
             map_arrays(options.slots_descriptor, replica.layout.slot_size),
             runner,
         )
+        self._cache_link = CacheLink(socket.socket(fileno=options.cache_inbox_descriptor))
         self._cache = WorkerCache(
             task,
             Path(options.data_directory),
             self._link,
             self._queue,
             replica,
-            RowFile(options.rows_descriptor),
+            self._cache_link,
         )
         self._api = HttpApi(directory, task.task, self._link, self._queue, self._cache)
         self._http_server = HttpServer(directory.create_client_port_context(), self._api.handle)
@@ -92,7 +94,10 @@ class Worker:
     async def _start_serving(self) -> None:
         await self._link.wait_for_version_after(None)
         asyncio.get_running_loop().add_reader(self._connections, self._take_connection)
+        link_task = self._tasks.create_task(self._cache_link.run(self._link.version.number))
         await self._cache.run(self._tasks.create_task(self._drain()).done)
+        self._cache_link.close()
+        await link_task
         os._exit(0)
 
     async def _drain(self) -> None:

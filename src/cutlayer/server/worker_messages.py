@@ -23,7 +23,7 @@ class WorkerOptions(msgspec.Struct, frozen=True):
     connections_descriptor: int
     weights_descriptor: int
     slots_descriptor: int
-    rows_descriptor: int
+    cache_inbox_descriptor: int
 
 
 class Alive(_Message, frozen=True):
@@ -63,12 +63,6 @@ class ControlRequest(_Message, frozen=True):
     path: str
     body: bytes
     receipt: str
-
-
-class CacheMessage(_Message, frozen=True):
-    """Passed between NodeCache and WorkerCache."""
-
-    payload: bytes
 
 
 class Admitted(_Message, frozen=True):
@@ -123,5 +117,5 @@ class ControlReply(_Message, frozen=True):
     body: bytes
 
 
-ToNode = Alive | AdmissionRequest | Computed | Abandoned | ControlRequest | CacheMessage
-ToWorker = Admitted | Failed | NewVersion | ControlReply | CacheMessage | Retire | TaskUpdate
+ToNode = Alive | AdmissionRequest | Computed | Abandoned | ControlRequest
+ToWorker = Admitted | Failed | NewVersion | ControlReply | Retire | TaskUpdate

@@ -13,6 +13,7 @@ from pathlib import Path
 from cutlayer.protocol.errors import ConfigurationError
 from cutlayer.protocol.task import Task
 from cutlayer.server import shared_memory
+from cutlayer.server.cache_process.inbox import create_inbox
 from cutlayer.server.channel import Channel
 from cutlayer.server.processes import stop_child
 from cutlayer.server.worker_messages import Alive, Retire, TaskUpdate, ToNode
@@ -45,7 +46,6 @@ class WorkerHandle:
     process: WorkerProcess
     channel: Channel[ToNode]
     slots: FlatArray
-    rows: shared_memory.RowFile
     initial_task: Task
     is_obsolete: bool = False
     has_successor: bool = False
@@ -79,6 +79,7 @@ class WorkerPool:
     ) -> None:
         self.workers: dict[int, WorkerHandle] = {}
         self.responsive: dict[int, WorkerHandle] = {}
+        self.cache_inbox = create_inbox()
         self.forked_processes: list[WorkerProcess] = []
         self.on_message: Callable[[WorkerHandle, ToNode], None] = lambda worker, message: None
         self.on_start: Callable[[WorkerHandle], None] = lambda worker: None
@@ -187,7 +188,6 @@ class WorkerPool:
                 if self.responsive.get(index) is worker:
                     del self.responsive[index]
                 worker.channel.close()
-                worker.rows.close()
                 worker.process.connections.close()
                 await stop_child(worker.process.child)
             if not self._has_started:
@@ -206,7 +206,6 @@ class WorkerPool:
         channel, worker_channel = socket.socketpair()
         slot_count = shared_memory.get_slot_count(self._slot_size)
         slots_descriptor = shared_memory.create_arrays(slot_count, self._slot_size)
-        rows_descriptor = shared_memory.create_memory_file()
         with worker_channel:
             process.send_options(
                 (*self._paths, self._device, serial << REQUEST_ID_BITS),
@@ -214,15 +213,14 @@ class WorkerPool:
                     worker_channel.fileno(),
                     self._weights_descriptor,
                     slots_descriptor,
-                    rows_descriptor,
+                    self.cache_inbox.sending_end.fileno(),
                 ),
             )
         slots = shared_memory.map_arrays(slots_descriptor, self._slot_size)
         os.close(slots_descriptor)
-        rows = shared_memory.RowFile(rows_descriptor)
         node_channel: Channel[ToNode] = await Channel.open(channel, ToNode)
         node_channel.send(self._task)
-        return WorkerHandle(index, serial, process, node_channel, slots, rows, self._task.task)
+        return WorkerHandle(index, serial, process, node_channel, slots, self._task.task)
 
     def _handle_message(self, worker: WorkerHandle, message: ToNode) -> None:
         is_first = worker.heard_at is None

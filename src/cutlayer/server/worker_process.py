@@ -31,7 +31,7 @@ class WorkerProcess:
     connections: socket.socket
 
     def send_options(self, settings: _Settings, descriptors: tuple[int, int, int, int]) -> None:
-        """`settings` starts WorkerOptions; `descriptors` are the channel, weights, slots, rows."""
+        """`settings` starts WorkerOptions; `descriptors` are channel, weights, slots, inbox."""
         self.connections.setblocking(False)
         # The pool learns of a dead worker from its closed channel.
         with contextlib.suppress(ConnectionError):
@@ -71,8 +71,8 @@ def _receive_options_and_run(connections: socket.socket) -> None:
     message, descriptors, _, _ = socket.recv_fds(connections, _MAX_MESSAGE_SIZE, 4)
     if message:
         settings = msgspec.json.decode(message, type=_Settings)
-        channel, weights, slots, rows = descriptors
-        run_worker(WorkerOptions(*settings, channel, connections.detach(), weights, slots, rows))
+        channel, weights, slots, inbox = descriptors
+        run_worker(WorkerOptions(*settings, channel, connections.detach(), weights, slots, inbox))
 
 
 if __name__ == "__main__":

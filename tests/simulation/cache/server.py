@@ -111,9 +111,6 @@ class SimulatedServer:
     def send_to_workers(self, payload, serial=None):
         pass
 
-    def replace_workers(self):
-        pass
-
     def update_gauges(self, gauges):
         pass
 
