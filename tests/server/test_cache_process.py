@@ -182,7 +182,17 @@ def test_queued_blocks_survive_a_replacement_and_a_killed_process_is_restarted(
             wait_until(lambda: count_cached_rows() == 7 * 32)
 
             (cache,) = list_processes(cluster, "cache")
+            unreadable_file = cluster.get_data_directory(0) / "cache/blocks/owner-block.v999"
+            unreadable_file.touch()
             cache.kill()
-            wait_until(lambda: has_exited(cache))
-            client.train_step(*make_batch(32))
+            wait_until(lambda: "cannot restart" in cluster.get_log_file(0).read_text())
+            client.train_step(*make_batch(32), timeout=60)
+            unreadable_file.unlink()
             wait_until(lambda: count_cached_rows() == 8 * 32)
+
+        # The same error stops a server that is starting.
+        cluster.kill(0)
+        unreadable_file.touch()
+        cluster.start(0)
+        wait_until(lambda: not cluster.is_running(0))
+        assert "has format 999" in cluster.get_log_file(0).read_text().splitlines()[-1]

@@ -170,6 +170,8 @@ class CacheSupervisor:
                 self._node.peers.sent_bytes += message.sent_byte_count
             case HealthReport():
                 self.health = message.health
+            case StartFailure() if self._has_started:
+                logger.error("the cache cannot restart: %s", message.reason)
             case StartFailure():
                 raise ConfigurationError(f"the cache cannot start: {message.reason}")
 
