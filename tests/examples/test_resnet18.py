@@ -30,6 +30,7 @@ def test_example_trains_from_initial_weights_and_scores_14_findings(tmp_path):
     source = resnet.build_head().to(memory_format=torch.contiguous_format).state_dict()
     source |= resnet.build_stage(256, 512).state_dict(prefix="layer4.")
     source["conv1.weight"] = source["conv1.weight"].repeat(1, 3, 1, 1)
+    source["layer4.0.bn1.running_mean"].normal_(std=0.1)
     save_file(source, tmp_path / "imagenet")
     subprocess.check_call([sys.executable, example / "split_weights.py", tmp_path / "imagenet"])
     task_file = example / "task.toml"
@@ -48,7 +49,8 @@ def test_example_trains_from_initial_weights_and_scores_14_findings(tmp_path):
     tail = load_file(tmp_path / "tail")
     weight, mean = "layer4.0.conv1.weight", "layer4.0.bn1.running_mean"
     assert torch.cosine_similarity(tail[weight].flatten(), source[weight].flatten(), 0) > 0.9
-    assert not torch.equal(tail[weight], source[weight]) and tail[mean].any()
+    assert not torch.equal(tail[weight], source[weight])
+    assert torch.equal(tail[mean], source[mean])
     assert len(online["auroc"]) == 14
     assert [name for name, auroc in online["auroc"].items() if auroc is not None] == [
         "Edema",

@@ -30,6 +30,79 @@ def build_batch_norm():
     )
 
 
+def build_instance_norm():
+    return nn.Sequential(nn.InstanceNorm2d(4, track_running_stats=True), *build_lazy())
+
+
+def build_batch_norm_without_buffers():
+    return nn.Sequential(nn.BatchNorm2d(4, track_running_stats=False), *build_lazy())
+
+
+def build_spectral_norm():
+    return nn.Sequential(nn.Flatten(), nn.utils.spectral_norm(nn.Linear(144, CLASS_COUNT)))
+
+
+class RunningScale(nn.Module):
+    """A user's own normalization layer."""
+
+    def __init__(self, dtype, persistent):
+        super().__init__()
+        self.register_buffer("scale", torch.ones((), dtype=dtype), persistent)
+
+    def forward(self, activations):
+        if not self.training:
+            return activations / self.scale
+        self.scale = 0.9 * self.scale + 0.1 * activations.detach().std()
+        return activations / activations.std()
+
+
+def build_running_scale(dtype=torch.float32, persistent=True):
+    return nn.Sequential(RunningScale(dtype, persistent), *build_lazy())
+
+
+def build_float64_scale():
+    return build_running_scale(dtype=torch.float64)
+
+
+def build_unsaved_scale():
+    return build_running_scale(persistent=False)
+
+
+class RunningMaximumTail(nn.Linear):
+    """Only extreme batches update its buffer, in evaluation mode too."""
+
+    def __init__(self):
+        super().__init__(144, CLASS_COUNT)
+        self.register_buffer("maximum", torch.tensor(1e3))
+
+    def forward(self, activations):
+        self.maximum.clamp_(min=activations.detach().max())
+        return super().forward(activations.flatten(1) * 1e3 / self.maximum)
+
+
+class StructuredTail(nn.Linear):
+    def __init__(self):
+        super().__init__(144, CLASS_COUNT)
+
+    def forward(self, activations):
+        logits = super().forward(activations.flatten(1))
+        return {"logits": logits, "auxiliary": (logits.sum(dim=1), logits.mean(), None)}
+
+
+def compute_structured_loss(outputs, labels):
+    return nn.functional.cross_entropy(outputs["logits"], labels)
+
+
+class OversizedTail(nn.Linear):
+    """Allocates more than any address space holds."""
+
+    def __init__(self):
+        super().__init__(1, 1)
+
+    def forward(self, activations):
+        return activations.new_empty(1 << 58)
+
+
 def build_dropout():
     return nn.Sequential(nn.Flatten(), nn.Dropout(0.5), nn.Linear(144, CLASS_COUNT))
 

@@ -3,7 +3,6 @@ import torch
 from torch.nn import functional
 
 from cutlayer.tail.losses import create_loss
-from cutlayer.tail.replay_loss import compute_replay_loss
 from tests.tail.harness import (
     TASK_DIRECTORY,
     Harness,
@@ -70,12 +69,14 @@ def test_distillation_is_minimal_at_the_teachers_outputs(name):
     ("name", "count_length"), [("cross_entropy", 3), ("multilabel", 6), ("torch:dist", 0)]
 )
 def test_replay_weights_multiply_each_rows_loss(name, count_length):
+    task = create_task(loss=name, balance_labels=True, max_gradient_norm=torch.inf)
+    batch = create_batch(labels=None if name == "cross_entropy" else torch.eye(8, 3))
     replay = create_replay_batch(2, count_length=count_length)
-    gradients = []
-    for weights in ([1.0, 1.0], [3.0, 0.0]):
+
+    def compute_gradient(*weights):
         replay.weights.copy_(torch.tensor(weights))
-        outputs = torch.zeros(2, 3, requires_grad=True)
-        compute_replay_loss(create_balanced_loss(name), outputs, replay).backward()
-        gradients.append(outputs.grad)
-    assert gradients[0].all()
-    torch.testing.assert_close(gradients[1], gradients[0] * replay.weights[:, None])
+        return Harness(task).train(batch, replay)[1] - Harness(task).train(batch)[1]
+
+    first, second = compute_gradient(1, 0), compute_gradient(0, 1)
+    assert min(abs(first).max(), abs(second).max(), abs(first - second).max()) > 0.01
+    torch.testing.assert_close(compute_gradient(3, 2), 3 * first + 2 * second)

@@ -71,15 +71,14 @@ def test_mean_rule_averages_the_replicas_weights():
 
 @pytest.mark.parametrize("rule", RULES)
 def test_buffers_are_averaged_by_row_count_and_never_optimized(rule):
-    harness = Harness(create_task("build_batch_norm", rule=rule))
-    batches, slots = [create_batch(8, seed=1), create_batch(24, seed=2)], []
+    harness = Harness(create_task("build_spectral_norm", rule=rule, local_learning_rate=0.0))
+    batches, vectors = [create_batch(8, seed=1), create_batch(24, seed=2)], []
     for batch in batches:
-        slots.append(harness.train(batch)[1])
-        harness.rebase()
-    harness.merge(slots, replica_count=2)
-    channel_means = torch.cat([batch.activations for batch in batches]).mean(dim=(0, 2, 3))
-    torch.testing.assert_close(harness.export()["0.running_mean"], 0.1 * channel_means)
-    assert harness.export()["0.num_batches_tracked"] == 2
+        harness.module(batch.activations)
+        vectors.append(harness.module[1].weight_u.clone())
+    harness.run_round(*batches)
+    assert not torch.allclose(*vectors)
+    torch.testing.assert_close(harness.export()["1.weight_u"], (vectors[0] + 3 * vectors[1]) / 4)
 
 
 @pytest.mark.parametrize("rule", RULES)
@@ -90,7 +89,7 @@ def test_frozen_unused_and_constant_tensors_never_change(rule):
         harness.run_round(create_batch(7, seed), create_batch(3, seed))
     final = harness.export()
     changed = {name.split(".")[0] for name in final if not torch.equal(final[name], initial[name])}
-    assert changed == {"first", "second", "embedding", "gain", "output", "last_mean"}
+    assert changed == {"first", "second", "embedding", "gain", "output"}
     assert torch.equal(final["first.weight"], final["second.weight"])
 
 

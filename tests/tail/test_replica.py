@@ -1,3 +1,5 @@
+import contextlib
+import dataclasses
 import math
 
 import numpy as np
@@ -30,7 +32,7 @@ EXACT_SGD = {
 @pytest.mark.parametrize("tail", DETERMINISTIC_TAILS)
 def test_local_steps_and_merge_match_sequential_sgd(tail, device):
     harness = Harness(create_task(tail, **EXACT_SGD), device)
-    module, slots = harness.module, []
+    module, slots = harness.module.eval(), []
     tolerance = {"atol": 1e-5, "rtol": 1e-3} if device == "cpu" else {"atol": 1e-3, "rtol": 1e-2}
     for seed in range(3):
         batch = create_batch(seed=seed)
@@ -95,14 +97,6 @@ def test_dropout_is_active_in_training_only():
     assert torch.equal(harness.replica.predict(batch.activations), outputs)
 
 
-def test_batch_of_one_does_not_leave_batch_norm_in_evaluation_mode():
-    harness = Harness(create_task("build_batch_norm"))
-    expected_output, _ = harness.train(create_batch())
-    harness.train(create_batch(1))
-    harness.rebase()
-    assert torch.equal(harness.train(create_batch())[0].gradient, expected_output.gradient)
-
-
 def test_clipping_bounds_the_slot_but_not_the_clients_gradient():
     batch = create_batch(32)
     output, slot = Harness(create_task(max_gradient_norm=0.01)).train(batch)
@@ -136,11 +130,11 @@ def test_overflowing_replay_does_not_fail_the_live_batch():
 @pytest.mark.parametrize(
     ("tail", "bad_batch"),
     [
-        ("IrregularTail", create_batch(scale=1e30, labels=torch.zeros(8, 3))),
+        ("build_running_scale", create_batch(scale=1e30, labels=torch.zeros(8, 3))),
         ("build_batch_norm", create_batch(labels=torch.full((8, 3), 3e38))),
         ("build_batch_norm", create_batch(labels=torch.zeros(8, 7))),
     ],
-    ids=["buffer_overflow", "loss_overflow", "loss_raises"],
+    ids=["output_overflow", "loss_overflow", "loss_raises"],
 )
 def test_rejected_batch_leaves_the_replica_unchanged(tail, bad_batch):
     task = create_task(tail, "sample_tails:compute_squared_error")
@@ -150,23 +144,42 @@ def test_rejected_batch_leaves_the_replica_unchanged(tail, bad_batch):
     assert np.array_equal(harness.train(batch)[1], Harness(task).train(batch)[1])
 
 
-def test_huge_finite_batch_does_not_ruin_running_statistics():
-    harness = Harness(create_task("build_batch_norm"))
-    for seed in range(30):
-        harness.run_round(create_batch(32, seed))
-    test_batch = create_batch(256, seed=100)
-    classes = harness.replica.predict(test_batch.activations).argmax(dim=1)
-    harness.run_round(create_batch(512, scale=1e5))
-    assert harness.export()["0.running_var"].max() < 2
-    new_classes = harness.replica.predict(test_batch.activations).argmax(dim=1)
-    assert (new_classes == classes).float().mean() > 0.7
+def test_every_accepted_gradient_can_be_merged_without_clipping():
+    task = create_task(
+        "CountingTail", "sample_tails:compute_linear_loss", max_gradient_norm=math.inf
+    )
+    accepted_exponents = []
+    for exponent in range(30, 66):
+        harness, batch = Harness(task), create_batch(32, scale=0)
+        batch.activations[0, 0, 0, 0] = 2.0**exponent
+        with contextlib.suppress(InvalidBatchError):
+            _, slot = harness.train(batch)
+            accepted_exponents.append(exponent)
+            assert harness.compute_update([slot * 640_000]) is not None
+    assert accepted_exponents == list(range(30, 40))
 
 
-def test_running_statistics_reach_a_distant_scale():
-    harness = Harness(create_task("build_batch_norm"))
-    for seed in range(60):
-        harness.run_round(create_batch(32, seed, scale=100))
-    assert harness.export()["0.running_var"].mean() == pytest.approx(1e4, rel=0.15)
+@pytest.mark.parametrize("precision", ["float32", "bfloat16"])
+def test_structured_outputs_are_concatenated_for_predictions_and_replay(precision):
+    task = create_task("StructuredTail", "sample_tails:compute_structured_loss")
+    task, batch = replace(task, task=replace(task.task, precision=precision)), create_batch()
+    harness = Harness(task)
+    logits = harness.module(batch.activations)["logits"]
+    expected = torch.cat([logits, logits.sum(dim=1, keepdim=True)], dim=1)
+    outputs = harness.replica.predict(batch.activations)
+    torch.testing.assert_close(outputs, expected, atol=0.03, rtol=0)
+    replay = dataclasses.replace(create_replay_batch(), teacher_outputs=outputs)
+    assert not np.allclose(harness.train(batch, replay)[1], Harness(task).train(batch)[1])
+
+
+def test_failed_cpu_allocation_is_not_an_invalid_batch():
+    harness, batch = Harness(create_task("OversizedTail")), create_batch()
+    with pytest.raises(torch.OutOfMemoryError):
+        harness.train(batch)
+    with pytest.raises(torch.OutOfMemoryError):
+        harness.replica.predict(batch.activations)
+    with pytest.raises(torch.OutOfMemoryError):
+        harness.replica.recompute(batch, ())
 
 
 def test_unavailable_device_is_a_configuration_error():

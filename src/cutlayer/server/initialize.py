@@ -11,7 +11,6 @@ from pathlib import Path
 import msgspec
 import safetensors
 import safetensors.torch
-import torch
 
 from cutlayer.protocol.certificates import Authority, encode_certificate, encode_key
 from cutlayer.protocol.deployment import (
@@ -25,9 +24,10 @@ from cutlayer.protocol.deployment import (
 from cutlayer.protocol.errors import ConfigurationError
 from cutlayer.protocol.files import sync_directory, write_atomically
 from cutlayer.protocol.records import ServerAddress
-from cutlayer.protocol.task import REFERENCE_TASK_FILE, Task, TaskSettings, load_task
+from cutlayer.protocol.task import REFERENCE_TASK_FILE, Task, load_task
 from cutlayer.tail.model import Layout, build_tail
-from cutlayer.tail.replica import Replica
+from cutlayer.tail.normalization import calibrate_statistics
+from cutlayer.tail.validation import report_tail_failure, validate_task
 
 ROLES = ("server", "admin", "client")
 
@@ -42,8 +42,9 @@ def create_cluster_directory(
     """
     check_addresses(addresses)
     task_file = (task_file or REFERENCE_TASK_FILE).absolute()
-    initial_weights = _build_initial_weights(load_task(task_file), task_file.parent)
-    task_files = _read_task_files(task_file)
+    task, task_files = load_task(task_file), _read_task_files(task_file)
+    with _copy_task_files(task_files) as task_directory:
+        initial_weights = _build_initial_weights(task, task_directory, task_file.parent)
     with stage_cluster_directory(directory) as staging_directory:
         admin = AdminDirectory(staging_directory / "admin")
         _write_admin_directory(admin, addresses)
@@ -98,38 +99,40 @@ def _read_task_files(task_file: Path) -> dict[Path, bytes]:
     return files
 
 
-def _build_initial_weights(task: Task, task_directory: Path) -> bytes:
+@contextlib.contextmanager
+def _copy_task_files(task_files: Mapping[Path, bytes]) -> Iterator[Path]:
+    """Yield a temporary directory with only the files that the servers get."""
+    with tempfile.TemporaryDirectory() as directory:
+        _write_files(Path(directory), task_files)
+        try:
+            yield Path(directory)
+        except ConfigurationError as error:
+            if isinstance(error.__cause__, FileNotFoundError | ModuleNotFoundError):
+                raise ConfigurationError(
+                    f"{str(error).replace(directory, 'TASK_DIRECTORY')}; the servers get only the "
+                    "task file and the Python modules and packages beside it, so put settings in "
+                    "a module and tensors in initial_weights"
+                ) from error
+            raise
+
+
+def _build_initial_weights(task: Task, task_directory: Path, weights_directory: Path) -> bytes:
     tail = build_tail(task, task_directory)
     layout, state = Layout(tail), tail.state_dict()
     if task.task.initial_weights is not None:
-        path = task_directory / task.task.initial_weights
+        path = weights_directory / task.task.initial_weights
         try:
             state = safetensors.torch.load_file(path)
         except (OSError, safetensors.SafetensorError) as error:
             raise ConfigurationError(
                 f"initial_weights {path} is not the tail's state_dict as safetensors: {error}"
-            ) from error
-    state = layout.build_state_dict(layout.flatten_state(state), batch_count=0)
-    _check_forward_pass(tail, task.task)
-    Replica(task, task_directory)  # Raises what a worker would, for example for the loss.
-    return safetensors.torch.save(state)
-
-
-def _check_forward_pass(tail: torch.nn.Module, task: TaskSettings) -> None:
-    activations = torch.ones(2, *task.activation_shape)
-    try:
-        outputs = tail.eval()(activations)
-    except Exception as error:
-        raise ConfigurationError(
-            f"tail {task.tail!r} fails on activation_shape {list(task.activation_shape)}: {error}"
-        ) from error
-    expected_shape = (2, task.class_count)
-    shape = tuple(outputs.shape) if isinstance(outputs, torch.Tensor) else type(outputs).__name__
-    if task.loss in ("cross_entropy", "multilabel") and shape != expected_shape:
-        raise ConfigurationError(
-            f"tail {task.tail!r} returns {shape} for 2 rows; loss {task.loss!r} with class_count "
-            f"{task.class_count} expects {expected_shape}"
-        )
+            ) from None
+    else:
+        with report_tail_failure(task.task, "to predict"):
+            calibrate_statistics(tail, task.task.activation_shape)
+    weights = layout.flatten_state(state)
+    validate_task(task, task_directory, weights)
+    return safetensors.torch.save(layout.build_state_dict(weights, batch_count=0))
 
 
 def _write_admin_directory(admin: AdminDirectory, addresses: Sequence[ServerAddress]) -> None:

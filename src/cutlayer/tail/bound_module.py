@@ -1,33 +1,53 @@
 """A tail whose tensors are views of one flat array."""
 
-from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import AbstractContextManager
 from pathlib import Path
 
 import numpy as np
 import torch
 from torch import Tensor, nn
-from torch.nn.modules.batchnorm import _BatchNorm, _NormBase
+from torch.utils._pytree import tree_leaves, tree_map_only
 
 from cutlayer.protocol.task import Task
+from cutlayer.tail.buffers import find_buffer_updates, find_owner, restore_buffers
 from cutlayer.tail.model import MATRIX_LAYERS, FlatArray, Layout, build_tail
-
-# The most that one batch may change running statistics (journal/merge-rule.md).
-MAX_VARIANCE_GROWTH = 1.5
-MAX_MEAN_SHIFT_IN_DEVIATIONS = 0.5
+from cutlayer.tail.normalization import add_input_clamp, find_running_statistics
 
 
 class BoundModule:
-    """One instance of the tail. Writing to `flat` changes its weights."""
+    """One instance of the tail. Writing to `flat` changes its weights.
+
+    No batch changes a buffer: a module that would update one from its batch stays in evaluation
+    mode. Only the updates of `merged_buffer_names`, which depend on no batch, outlast a pass.
+    """
 
     def __init__(self, task: Task, task_directory: Path, device: torch.device) -> None:
-        # The fixed seed makes state outside the state_dict the same in every replica.
-        with torch.random.fork_rng(devices=[]):
+        def build_module() -> nn.Module:
+            # The fixed seed makes state outside the state_dict the same in every replica.
             torch.default_generator.manual_seed(0)
-            self.module = build_tail(task, task_directory)
+            return build_tail(task, task_directory)
+
+        with torch.random.fork_rng(devices=[]):
+            self.module = build_module()
+            self._frozen_modules = set(find_running_statistics(self.module))
+            names = [
+                name
+                for name, _ in self.module.named_buffers(remove_duplicate=False)
+                if find_owner(self.module, name)[0] not in self._frozen_modules
+            ]
+            updates = find_buffer_updates(build_module, names, task.task.activation_shape)
+        self._frozen_modules |= {
+            find_owner(self.module, name)[0] for name in updates.batch_dependent
+        }
+        self.merged_buffer_names = updates.batch_independent
+        # A buffer outside the state_dict that depends on no batch is the tail's own cache.
+        cache_names = updates.batch_independent - self.module.state_dict().keys()
+        self._buffer_names = [name for name in names if name not in cache_names]
+        add_input_clamp(self.module)
         self.layout = layout = Layout(self.module)
         self.flat = torch.tensor(layout.flatten_state(self.module.state_dict()), device=device)
-        self.module.to(device).train()
+        self.module.to(device)
+        self._is_training: bool | None = None
         self.parameters = [self.module.get_parameter(entry.names[0]) for entry in layout.parameters]
         self._may_change_inputs = _may_change_inputs(self.module)
         self._uses_bfloat16 = task.task.precision == "bfloat16"
@@ -37,15 +57,10 @@ class BoundModule:
         for entry in layout.entries:
             tensor = entry.read(self.flat)
             for name in entry.names:
-                owner, attribute = self._find_owner(name)
+                owner, attribute = find_owner(self.module, name)
                 getattr(owner, attribute).data = tensor
-                if entry in layout.buffers:
+                if name in self.merged_buffer_names and entry in layout.buffers:
                     self._buffer_views.append((owner, attribute, getattr(owner, attribute)))
-        self._norm_layers = [m for m in self.module.modules() if isinstance(m, _NormBase)]
-        self._layers_in_fallback: list[nn.Module] = []
-        for layer in self._norm_layers:
-            if isinstance(layer, _BatchNorm):
-                layer.register_forward_pre_hook(self._handle_single_value)
 
     def load(self, weights: FlatArray) -> None:
         """Copy `weights` into the module."""
@@ -55,52 +70,29 @@ class BoundModule:
             self.flat.copy_(torch.tensor(weights))
         for entry in self._byte_entries:
             for name in entry.names:
-                getattr(*self._find_owner(name)).data = entry.read(self.flat)
+                getattr(*find_owner(self.module, name)).data = entry.read(self.flat)
 
     def forward(self, activations: Tensor, *, training: bool) -> Tensor:
-        """Run the tail. `activations` stay unchanged, even if its first layer works in place."""
-        if self.module.training != training:
+        """Run the tail. `activations` stay unchanged, even if its first layer works in place.
+
+        In training, a tuple or dict of outputs is returned as it is, for a custom loss.
+        """
+        if self._is_training != training:
+            self._is_training = training
             self.module.train(training)
+            for module in self._frozen_modules:
+                module.training = False
         inputs = activations.to(self.flat.device)
-        try:
-            with torch.autocast(inputs.device.type, torch.bfloat16, enabled=self._uses_bfloat16):
-                outputs: Tensor = self.module(inputs.clone() if self._may_change_inputs else inputs)
-            return outputs.float() if self._uses_bfloat16 else outputs
-        finally:
-            while self._layers_in_fallback:
-                self._layers_in_fallback.pop().training = True
-            self._rebind_buffers()
+        with torch.autocast(inputs.device.type, torch.bfloat16, enabled=self._uses_bfloat16):
+            outputs: Tensor = self.module(inputs.clone() if self._may_change_inputs else inputs)
+        self._rebind_buffers()
+        if self._uses_bfloat16:
+            outputs = tree_map_only(Tensor, Tensor.float, outputs)
+        return outputs if training else _concatenate_outputs(outputs, len(inputs))
 
-    @contextmanager
-    def preserve_buffers(self) -> Iterator[Tensor]:
-        """Yield a copy of the buffers, and restore them from it on exit."""
-        previous_buffers = self.buffers.clone()
-        try:
-            yield previous_buffers
-        finally:
-            self.buffers.copy_(previous_buffers)
-
-    def limit_running_statistics(self, previous_buffers: Tensor) -> None:
-        """Bound the change of running statistics, so that one extreme batch cannot ruin them."""
-
-        def get_previous_value(buffer: Tensor) -> Tensor:
-            start = int(buffer.storage_offset()) - self.layout.parameter_count
-            return previous_buffers[start : start + buffer.numel()]
-
-        for layer in self._norm_layers:
-            if layer.running_mean is not None and layer.running_var is not None:
-                mean = get_previous_value(layer.running_mean)
-                variance = get_previous_value(layer.running_var) + layer.eps
-                max_variance = variance * MAX_VARIANCE_GROWTH
-                # The further a batch exceeds the variance bound, the less its mean counts.
-                confidence = (max_variance / layer.running_var).clamp_(max=1.0)
-                max_shift = (variance * confidence).sqrt() * MAX_MEAN_SHIFT_IN_DEVIATIONS
-                layer.running_mean.clamp_(mean - max_shift, mean + max_shift)
-                layer.running_var.clamp_(max=max_variance)
-
-    def _find_owner(self, name: str) -> tuple[nn.Module, str]:
-        path, _, attribute = name.rpartition(".")
-        return self.module.get_submodule(path), attribute
+    def preserve_buffers(self) -> AbstractContextManager[None]:
+        """Undo the block's changes to buffers, also to those outside the `state_dict`."""
+        return restore_buffers(self.module, self._buffer_names)
 
     def _rebind_buffers(self) -> None:
         """Move buffers that the forward pass replaced by assignment back into `flat`."""
@@ -109,11 +101,22 @@ class BoundModule:
                 setattr(owner, attribute, view)
                 view.data.copy_(buffer.detach())
 
-    def _handle_single_value(self, layer: nn.Module, inputs: tuple[Tensor, ...]) -> None:
-        """Use running statistics where a batch has one value per channel, and so no variance."""
-        if layer.training and inputs[0].numel() == inputs[0].shape[1]:
-            layer.training = False
-            self._layers_in_fallback.append(layer)
+
+def _concatenate_outputs(outputs: object, row_count: int) -> Tensor:
+    """Return a tensor as it is. Of a tuple or dict, flatten and join the tensors that have rows."""
+    if isinstance(outputs, Tensor):
+        return outputs
+    columns = [
+        leaf.reshape(row_count, -1)
+        for leaf in tree_leaves(outputs)
+        if isinstance(leaf, Tensor) and leaf.shape[:1] == (row_count,)
+    ]
+    if not columns:
+        raise TypeError(
+            f"the tail returned {type(outputs).__name__}; return a tensor, or a tuple or dict of "
+            "tensors with one row per sample"
+        )
+    return torch.cat(columns, dim=1)
 
 
 def _may_change_inputs(module: nn.Module) -> bool:

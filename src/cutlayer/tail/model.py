@@ -25,12 +25,16 @@ def build_tail(task: Task, task_directory: Path) -> nn.Module:
         module = build_module()
         if not isinstance(module, nn.Module):
             raise TypeError(f"it returned {type(module).__name__}, not a torch.nn.Module")
+        if isinstance(module, torch.jit.ScriptModule):
+            raise TypeError("it returned TorchScript; remove torch.jit.script or torch.jit.trace")
         if any(map(nn.parameter.is_lazy, [*module.parameters(), *module.buffers()])):
             with torch.no_grad():
                 module.eval()(torch.zeros(2, *task.task.activation_shape))
-            module.train()
+        module.train()
     except Exception as error:
-        raise ConfigurationError(f"tail {task.task.tail!r} failed: {error!r}") from error
+        raise ConfigurationError(
+            f"tail {task.task.tail!r} failed: {type(error).__name__}: {error}"
+        ) from error
     return module
 
 

@@ -34,9 +34,13 @@ class ReplayBatch:
     weights: Tensor
     is_teacher_stale: Tensor | None = None
 
+    def select_rows(self, mask: Tensor) -> "ReplayBatch":
+        columns = {name: value[mask] for name, value in vars(self).items() if value is not None}
+        return ReplayBatch(**columns)
 
-def compute_replay_loss(loss: Loss, outputs: Tensor, replay: ReplayBatch) -> Tensor:
-    """Return the weighted sum over rows of the distillation term and the label term."""
+
+def compute_replay_losses(loss: Loss, outputs: Tensor, replay: ReplayBatch) -> Tensor:
+    """Return each row's distillation term plus its label term, without its weight."""
     device = outputs.device
     distillation = loss.compute_distillation(outputs, replay.teacher_outputs.to(device))
     label_loss = loss.compute_soft_label_loss(
@@ -45,4 +49,4 @@ def compute_replay_loss(loss: Loss, outputs: Tensor, replay: ReplayBatch) -> Ten
     row_losses = distillation + LABEL_WEIGHT * label_loss
     if replay.is_teacher_stale is not None:
         row_losses = torch.where(replay.is_teacher_stale.to(device), label_loss, row_losses)
-    return torch.dot(replay.weights.to(device), row_losses)
+    return row_losses

@@ -2,6 +2,7 @@
 
 import logging
 import math
+import re
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 from dataclasses import dataclass
@@ -10,6 +11,7 @@ from pathlib import Path
 import numpy as np
 import torch
 from torch import Tensor
+from torch.nn import functional
 
 from cutlayer.protocol.errors import ConfigurationError, InvalidBatchError
 from cutlayer.protocol.task import Task
@@ -17,8 +19,19 @@ from cutlayer.protocol.tensors import Batch
 from cutlayer.tail import schedule
 from cutlayer.tail.bound_module import BoundModule
 from cutlayer.tail.losses import LabelCounts, create_loss
+from cutlayer.tail.merge import MAX_GRADIENT
 from cutlayer.tail.model import FlatArray
-from cutlayer.tail.replay_loss import ReplayBatch, compute_replay_loss
+from cutlayer.tail.normalization import uses_batch_statistics
+from cutlayer.tail.replay_loss import ReplayBatch, compute_replay_losses
+from cutlayer.tail.row_clipping import clip_row_gradients
+
+# A round divides its sum by the root of its weight, so no feasible round of such gradients
+# reaches MAX_GRADIENT, which would void it.
+MAX_MUON_GRADIENT_NORM = MAX_GRADIENT / 1e6
+# On a CPU, torch, C++ and oneDNN report a failed allocation as a plain RuntimeError.
+_ALLOCATION_FAILURE = re.compile(
+    r"can't allocate memory|bad_alloc|could not (create|execute) a primitive$"
+)
 
 logger = logging.getLogger(__name__)
 
@@ -33,10 +46,21 @@ class StepOutput:
     label_counts: LabelCounts
 
 
+@contextmanager
+def _convert_allocation_failure() -> Iterator[None]:
+    try:
+        yield
+    except (MemoryError, RuntimeError) as error:
+        if isinstance(error, MemoryError) or _ALLOCATION_FAILURE.search(str(error)):
+            raise torch.OutOfMemoryError(repr(error)) from error
+        raise
+
+
 class Replica:
     """Two instances of the tail: one that takes local steps, and the committed one.
 
-    Not thread-safe. All arguments and results are on the CPU, whatever `device` is.
+    Not thread-safe. All arguments and results are on the CPU, whatever `device` is. A lack of
+    memory raises torch.OutOfMemoryError on every device.
     """
 
     def __init__(self, task: Task, task_directory: Path, device: str = "cpu") -> None:
@@ -53,6 +77,7 @@ class Replica:
         """Use other tunable settings. The local learning rate follows at the next `rebase`."""
         self._task = task
 
+    @_convert_allocation_failure()
     def rebase(
         self,
         training_weights: FlatArray,
@@ -71,6 +96,7 @@ class Replica:
         """Copy the weights that `recompute` and `predict` use."""
         self._committed.load(weights)
 
+    @_convert_allocation_failure()
     def train(
         self,
         batch: Batch,
@@ -86,20 +112,19 @@ class Replica:
         settings, layout, local = self._task.merge, self.layout, self._local
         row_count = len(batch.activations)
         slot[layout.parameter_count :] = 0
-        with local.preserve_buffers() as previous_buffers:
+        previous_buffers = local.buffers.clone()
+        with local.preserve_buffers():
             gradient, loss, label_counts, parameter_gradients = self._compute_gradients(
                 local, batch, label_counts, local.parameters
             )
-            local.limit_running_statistics(previous_buffers)
-            self._write_buffers(slot, previous_buffers, row_count)
-            new_buffers = local.buffers.clone()
+            new_buffers = self._write_buffers(slot, previous_buffers, row_count)
         slot_gradient = torch.from_numpy(slot[: layout.parameter_count])
         step = slot_gradient if self._parameters.is_cpu else torch.empty_like(self._parameters)
         _flatten_gradients(parameter_gradients, step)
-        norm = _get_finite_norm("the tail's gradient", step)
         limit = schedule.get_gradient_limit(settings, row_count)
+        clip_factor = self._get_clip_factor("the tail's gradient", step, limit)
         batch_weight = schedule.get_batch_weight(settings, row_count)
-        if (factor := batch_weight * (limit / norm if norm > limit else 1.0)) != 1:
+        if (factor := batch_weight * clip_factor) != 1:
             step *= factor
         if replay is not None:
             self._add_replay_gradient(step, replay)
@@ -108,8 +133,9 @@ class Replica:
         slot_gradient.copy_(step)  # Does nothing on the CPU, where they are one tensor.
         local.buffers.copy_(new_buffers)
         self._take_local_step(step)
-        return StepOutput(gradient, loss, norm > limit, label_counts)
+        return StepOutput(gradient, loss, clip_factor < 1, label_counts)
 
+    @_convert_allocation_failure()
     def recompute(self, batch: Batch, label_counts: LabelCounts) -> StepOutput:
         """Return a duplicate's gradient on the committed weights, and change nothing.
 
@@ -121,6 +147,7 @@ class Replica:
             )
         return StepOutput(gradient, loss, False, label_counts)
 
+    @_convert_allocation_failure()
     def predict(self, activations: Tensor) -> Tensor:
         """Return the committed tail's outputs in evaluation mode. Raises InvalidBatchError."""
         with self._committed.preserve_buffers(), torch.no_grad(), _reject_batch_on_error():
@@ -150,7 +177,7 @@ class Replica:
                 torch.tensor(label_counts, dtype=torch.float32, device=self._device),
             )
             loss_value = loss.item()
-            gradient, *parameter_gradients = _differentiate(loss, [activations, *parameters])
+            gradient, *parameter_gradients = differentiate(loss, [activations, *parameters])
         if not math.isfinite(loss_value):
             raise _create_overflow_error("the loss")
         _check_finite("the activations' gradient", gradient)
@@ -159,38 +186,65 @@ class Replica:
     def _add_replay_gradient(self, step: Tensor, replay: ReplayBatch) -> None:
         """Add the replayed rows' gradient, clipped by itself. Their failure costs only them.
 
-        The pass runs in evaluation mode, as the teacher's did, so the rows of different clients
-        share no normalization statistics.
+        The pass runs in evaluation mode, as the teacher's did. Each row is clipped before their sum
+        is, so that one client's rows cannot use up the limit of the sum.
         """
-        local = self._local
+        # Rows that stand for several live batches get the norm of that many independent ones.
+        rows_per_batch = max(1.0, self._task.replay.ratio * schedule.REFERENCE_BATCH_SIZE)
+        limit = self._task.merge.max_gradient_norm * math.sqrt(len(replay.weights) / rows_per_batch)
         try:
-            with local.preserve_buffers(), _reject_batch_on_error():
-                outputs = local.forward(replay.activations, training=False)
-                loss = compute_replay_loss(self._loss, outputs, replay)
+            with self._local.preserve_buffers(), _reject_batch_on_error():
+                loss = self._compute_replay_loss(replay)
                 gradient = torch.empty_like(step)
-                _flatten_gradients(_differentiate(loss, local.parameters), gradient)
-            norm = _get_finite_norm("the replay gradient", gradient)
+                _flatten_gradients(differentiate(loss, self._local.parameters), gradient)
+            clip_factor = self._get_clip_factor("the replay gradient", gradient, limit)
         except InvalidBatchError as error:
             logger.warning("skipped a replay batch: %s", error)
             return
-        # Rows that stand for several live batches get the norm of that many independent ones.
-        rows_per_batch = max(1.0, self._task.replay.ratio * schedule.REFERENCE_BATCH_SIZE)
-        limit = self._task.merge.max_gradient_norm * math.sqrt(len(outputs) / rows_per_batch)
-        step.add_(gradient, alpha=limit / norm if norm > limit else 1.0)
+        step.add_(gradient, alpha=clip_factor)
 
-    def _write_buffers(self, slot: FlatArray, previous_buffers: Tensor, row_count: int) -> None:
-        """Write the buffers that this batch changed, weighted by its row count."""
-        layout = self.layout
-        values = self._local.buffers.cpu().numpy()
-        is_changed = values.view(np.int32) != previous_buffers.cpu().numpy().view(np.int32)
+    def _compute_replay_loss(self, replay: ReplayBatch) -> Tensor:
+        """Return the weighted sum of the rows' losses, without the rows that overflow."""
+        local, activations = self._local, replay.activations
+        if uses_batch_statistics(local.module):
+            # The largest rows would otherwise determine the statistics of all.
+            activations = functional.rms_norm(activations, list(activations.shape[1:])).nan_to_num()
+        weights = replay.weights.to(self._device)
+        row_limit = self._task.merge.max_gradient_norm * math.sqrt(schedule.REFERENCE_BATCH_SIZE)
+        with clip_row_gradients(local.module, weights * row_limit):
+            outputs = local.forward(activations, training=False)
+        losses = compute_replay_losses(self._loss, outputs, replay)
+        is_finite = losses.isfinite().cpu()
+        if is_finite.all():
+            return torch.dot(weights, losses)
+        if not is_finite.any():
+            raise _create_overflow_error("the replay loss")
+        return self._compute_replay_loss(replay.select_rows(is_finite))
+
+    def _write_buffers(self, slot: FlatArray, previous_buffers: Tensor, row_count: int) -> Tensor:
+        """Write the merged buffers that changed, weighted by `row_count`. Return all buffers."""
+        layout, buffers = self.layout, previous_buffers.clone()
         for index, entry in enumerate(layout.buffers):
-            span = slice(
-                entry.span.start - layout.parameter_count, entry.span.stop - layout.parameter_count
-            )
-            if is_changed[span].any():
-                _get_finite_norm(f"the buffer {entry.names[0]!r}", torch.from_numpy(values[span]))
-                slot[entry.span] = values[span] * row_count
+            if entry.names[0] not in self._local.merged_buffer_names:
+                continue
+            values = self._local.flat[entry.span]
+            buffer = buffers.narrow(0, entry.span.start - layout.parameter_count, len(values))
+            if not torch.equal(values, buffer):
+                _get_finite_norm(f"the buffer {entry.names[0]!r}", values)
+                buffer.copy_(values)
+                slot[entry.span] = values.cpu().numpy() * row_count
                 slot[layout.buffer_weight_span.start + index] = row_count
+        return buffers
+
+    def _get_clip_factor(self, name: str, gradient: Tensor, limit: float) -> float:
+        """Return the factor that clips `gradient`. Raises if a merge could overflow even then."""
+        norm = _get_finite_norm(name, gradient)
+        if self._task.merge.rule == "muon" and min(norm, limit) > MAX_MUON_GRADIENT_NORM:
+            raise InvalidBatchError(
+                f"{name} has norm {norm:.3g}, and the limit is {MAX_MUON_GRADIENT_NORM:.0e}; check "
+                "the scale of the activations and labels, or lower max_gradient_norm"
+            )
+        return limit / norm if norm > limit else 1.0
 
     def _take_local_step(self, step: Tensor) -> None:
         self._parameters.sub_(step.to(self._device), alpha=self._local_learning_rate)
@@ -203,7 +257,7 @@ def _parse_device(name: str) -> torch.device:
         raise ConfigurationError(f'device is {name!r}: {error}; use "cpu"') from error
 
 
-def _differentiate(loss: Tensor, inputs: Sequence[Tensor]) -> list[Tensor]:
+def differentiate(loss: Tensor, inputs: Sequence[Tensor]) -> list[Tensor]:
     """Return dense gradients, which are zero for inputs that `loss` does not depend on."""
     if not (loss.requires_grad and inputs):
         return [torch.zeros_like(tensor) for tensor in inputs]
@@ -219,7 +273,8 @@ def _flatten_gradients(gradients: Sequence[Tensor], output: Tensor) -> None:
 @contextmanager
 def _reject_batch_on_error() -> Iterator[None]:
     try:
-        yield
+        with _convert_allocation_failure():
+            yield
     except (torch.AcceleratorError, torch.OutOfMemoryError):
         raise  # These concern the device, which the caller must know.
     except Exception as error:

@@ -1,0 +1,116 @@
+"""Checks that a task can predict and train, by running what a worker would on a dummy batch."""
+
+import contextlib
+import inspect
+import logging
+import warnings
+from collections.abc import Iterator
+from pathlib import Path
+
+import torch
+from torch import Tensor
+from torch.utils._pytree import tree_leaves
+
+from cutlayer.protocol.errors import ConfigurationError
+from cutlayer.protocol.task import Task, TaskSettings, import_function
+from cutlayer.tail.bound_module import BoundModule
+from cutlayer.tail.model import FlatArray
+from cutlayer.tail.replica import differentiate
+
+ROW_COUNT = 3
+
+logger = logging.getLogger(__name__)
+
+
+def validate_task(task: Task, task_directory: Path, weights: FlatArray) -> None:
+    """Raise ConfigurationError if the tail with `weights`, or the loss, cannot serve a batch."""
+    settings = task.task
+    row_count = min(ROW_COUNT, settings.max_batch_size)
+    generator = torch.Generator().manual_seed(0)
+    activations = torch.rand(row_count, *settings.activation_shape, generator=generator)
+    with report_tail_failure(settings, "to load"):
+        tail = BoundModule(task, task_directory, torch.device("cpu"))
+        tail.load(weights)
+    with report_tail_failure(settings, "to predict"), torch.no_grad():
+        predictions = tail.forward(activations, training=False)
+    with report_tail_failure(settings, "in training mode"):
+        outputs = tail.forward(activations.requires_grad_(), training=True)
+    tensors = [leaf for leaf in tree_leaves(outputs) if isinstance(leaf, Tensor)]
+    if ":" in settings.loss:
+        _check_custom_loss(settings, task_directory, outputs, predictions, row_count)
+        if task.replay.ratio and predictions.shape[:1] != (row_count,):
+            logger.warning(
+                "replay is off: %d rows gave outputs of shape %s",
+                *(row_count, tuple(predictions.shape)),
+            )
+    else:
+        _check_logits(settings, predictions, row_count, "evaluation")
+        _check_logits(settings, outputs, row_count, "training")
+    with report_tail_failure(settings, "in its backward pass"):
+        total = sum((tensor.sum() for tensor in tensors), torch.zeros(()))
+        differentiate(total, [activations, *tail.parameters])
+
+
+@contextlib.contextmanager
+def report_tail_failure(settings: TaskSettings, stage: str) -> Iterator[None]:
+    """Turn an exception of the user's tail into a ConfigurationError that names `stage`."""
+    try:
+        yield
+    except Exception as error:
+        raise ConfigurationError(
+            f"tail {settings.tail!r} fails {stage} with activation_shape "
+            f"{list(settings.activation_shape)}: {type(error).__name__}: {error}"
+        ) from error
+
+
+def _check_logits(settings: TaskSettings, outputs: object, row_count: int, mode: str) -> None:
+    expected_shape = (row_count, settings.class_count)
+    if not isinstance(outputs, Tensor):
+        actual = f"a {type(outputs).__name__}"
+    elif outputs.shape != expected_shape or not outputs.is_floating_point():
+        actual = f"{outputs.dtype} of shape {tuple(outputs.shape)}"
+    elif not outputs.isfinite().all():
+        actual = "NaN or infinity"
+    else:
+        return
+    raise ConfigurationError(
+        f"tail {settings.tail!r} returns {actual} for {row_count} rows in {mode} mode; loss "
+        f"{settings.loss!r} with class_count {settings.class_count} expects one tensor of finite "
+        f"logits of shape {expected_shape}"
+    )
+
+
+def _check_custom_loss(
+    settings: TaskSettings,
+    task_directory: Path,
+    outputs: object,
+    predictions: Tensor,
+    row_count: int,
+) -> None:
+    """Check the signature, and the result for the usual labels. The loss may expect others."""
+    function = import_function("loss", settings.loss, task_directory)
+
+    def create_error(problem: str) -> ConfigurationError:
+        return ConfigurationError(
+            f"loss is {settings.loss!r}, which {problem}; name a function that takes (outputs, "
+            'labels) and returns a scalar tensor, such as "torch.nn.functional:mse_loss"'
+        )
+
+    if inspect.isclass(function):
+        raise create_error("is a class")
+    if inspect.isfunction(function):
+        try:
+            inspect.signature(function).bind(outputs, None)
+        except TypeError as error:
+            raise create_error(f"cannot take two arguments ({error})") from error
+    for labels in (torch.zeros(row_count, dtype=torch.int64), torch.zeros_like(predictions)):
+        try:
+            with warnings.catch_warnings(action="ignore"):
+                loss = function(outputs, labels)
+        except Exception:
+            continue
+        if not isinstance(loss, Tensor):
+            raise create_error(f"returns a {type(loss).__name__}")
+        if loss.numel() != 1:
+            raise create_error(f"returns shape {tuple(loss.shape)}")
+        return

@@ -1,0 +1,79 @@
+"""`init` refuses tasks that could not train, and accepts unusual ones that can."""
+
+import pytest
+
+from cutlayer import ConfigurationError
+from cutlayer.protocol.records import ServerAddress
+from cutlayer.server.initialize import create_cluster_directory
+
+TASK = '[task]\ntail = "checked_tail:build_tail"\nactivation_shape = [5]\nclass_count = 2\n'
+MODULE = """
+from pathlib import Path
+
+import torch
+from torch.utils.checkpoint import checkpoint
+
+class Tail(torch.nn.Linear):
+    def forward(self, inputs):
+        layer = super().forward
+        logits = layer(inputs)
+        return {outputs}
+
+def build_tail():
+    return {tail}
+
+def compute_row_losses(outputs, labels):
+    return outputs.sum(dim=1)
+
+def compute_float(outputs, labels):
+    return outputs.sum().item()
+
+def compute_box_loss(outputs, labels):
+    return (outputs[0] - labels[:, 3, :2]).square().mean()
+"""
+
+
+def initialize_cluster(directory, outputs="logits", tail="Tail(5, 2)", loss="cross_entropy"):
+    (directory / "checked_tail.py").write_text(MODULE.format(outputs=outputs, tail=tail))
+    (directory / "width.txt").write_text("2")
+    (directory / "task.toml").write_text(f'{TASK}loss = "{loss}"\n')
+    addresses = [ServerAddress("127.0.0.1", 7000)]
+    create_cluster_directory(directory / "cluster", addresses, directory / "task.toml")
+
+
+@pytest.mark.parametrize(
+    ("options", "expected_message"),
+    [
+        ({"outputs": "(logits, logits) if self.training else logits"}, "tuple .* training mode"),
+        ({"outputs": "{'logits': logits}"}, "a dict"),
+        ({"outputs": "logits / 0"}, "NaN or infinity"),
+        ({"outputs": "logits.long()"}, "torch.int64"),
+        ({"outputs": "checkpoint(layer, inputs, use_reentrant=True)"}, "backward .*use_reentrant"),
+        ({"outputs": "logits.sigmoid().mul_(2)"}, "backward .*inplace"),
+        ({"outputs": "None", "loss": "checked_tail:compute_box_loss"}, "returned NoneType"),
+        ({"tail": "torch.jit.script(torch.nn.Linear(5, 2))"}, "TorchScript"),
+        ({"tail": "Path(__file__).with_name('width.txt').read_text()"}, "width.txt.*get only"),
+        ({"loss": "torch.nn:CrossEntropyLoss"}, "is a class"),
+        ({"loss": "checked_tail:build_tail"}, "two arguments"),
+        ({"loss": "checked_tail:compute_row_losses"}, r"shape \(3,\)"),
+        ({"loss": "checked_tail:compute_float"}, "returns a float"),
+    ],
+)
+@pytest.mark.filterwarnings("ignore:.*torch.jit.script", "ignore:None of the inputs")
+def test_task_that_cannot_train_is_refused(tmp_path, options, expected_message):
+    with pytest.raises(ConfigurationError, match=expected_message):
+        initialize_cluster(tmp_path, **options)
+    assert not (tmp_path / "cluster").exists()
+
+
+@pytest.mark.parametrize(
+    "options",
+    [
+        {"outputs": "checkpoint(layer, inputs, use_reentrant=False)"},
+        {"outputs": "logits, logits.mean()", "loss": "checked_tail:compute_box_loss"},
+        {"loss": "torch.nn.functional:mse_loss"},
+    ],
+)
+def test_unusual_task_that_can_train_is_accepted(tmp_path, options):
+    initialize_cluster(tmp_path, **options)
+    assert (tmp_path / "cluster" / "server-0").is_dir()
