@@ -19,10 +19,12 @@ from tqdm.contrib.logging import logging_redirect_tqdm
 from cutlayer.client.async_client import ClientOptions
 from cutlayer.client.client import Client
 from cutlayer.client.scans.class_loss import MAX_LOST_FRACTION, describe_class_losses
+from cutlayer.client.scans.combination import READER_RULES
 from cutlayer.client.scans.image_cache import ImageCache
 from cutlayer.client.scans.image_directory import ImageDirectory
+from cutlayer.client.scans.label_rows import LabelOptions
 from cutlayer.client.scans.label_values import POLICIES
-from cutlayer.client.scans.labels import LabelOptions, read_labels
+from cutlayer.client.scans.labels import read_labels
 from cutlayer.client.scans.samples import Inventory, collect_samples
 from cutlayer.client.task_description import TaskDescription
 from cutlayer.protocol.api import SessionReply
@@ -84,7 +86,7 @@ holdout_option = click.option(
 
 _DATASET_OPTIONS = (
     images_option,
-    click.option("--labels", type=EXISTING_FILE, required=True, help="A CSV or XLSX file."),
+    click.option("--labels", type=EXISTING_FILE, required=True, help="CSV (also gz, zip) or XLSX."),
     click.option(
         "--subset",
         "is_subset",
@@ -94,6 +96,28 @@ _DATASET_OPTIONS = (
     click.option("--image-column", metavar="HEADER", help="[default: image]"),
     click.option("--label-column", metavar="HEADER", help="[default: label, or one per finding]"),
     click.option("--patient-column", metavar="HEADER", help="[default: patient, if present]"),
+    click.option("--reader-column", metavar="HEADER", help="[default: reader, if present]"),
+    click.option(
+        "--readers",
+        "reader_rule",
+        type=click.Choice(list(READER_RULES)),
+        default=LabelOptions.reader_rule,
+        show_default=True,
+        help="Which of an image's readers must name a finding.",
+    ),
+    click.option(
+        "--where",
+        "conditions",
+        metavar="COLUMN=VALUE",
+        multiple=True,
+        help="Use only these rows. Also A|B, *, !=, <, <=, > and >=. Repeatable.",
+    ),
+    click.option(
+        "--ignore-other-findings",
+        "ignores_other_findings",
+        is_flag=True,
+        help="Ignore the findings that the task lacks, instead of skipping their rows.",
+    ),
     click.option("--sheet", metavar="NAME", help="The sheet to read, if several have labels."),
     click.option("--encoding", default=LabelOptions.encoding, help="[default: utf-8]"),
     click.option(
@@ -116,7 +140,7 @@ _DATASET_OPTIONS = (
         metavar="NAME=CLASS",
         multiple=True,
         callback=_parse_aliases,
-        help="Read NAME as the task's CLASS; NAME= ignores a finding. Repeatable.",
+        help="Read NAME (with * for any text) as CLASS; NAME= ignores a finding. Repeatable.",
     ),
 )
 
@@ -136,7 +160,11 @@ class DatasetSource:
     ) -> Iterator[tuple[Inventory, ImageCache]]:
         """Read the labels, bring the image cache up to date, and report what is skipped."""
         label_file = read_labels(
-            self.labels, description.class_names, description.is_multilabel, self.label_options
+            self.labels,
+            description.class_names,
+            description.is_multilabel,
+            self.label_options,
+            description.clinic.views,
         )
         cache = ImageCache(state / "image-cache", description.clinic.image_size)
         with contextlib.closing(cache):

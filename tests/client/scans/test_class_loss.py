@@ -80,5 +80,5 @@ def test_images_without_findings_are_a_class(describe_losses):
 
 
 def test_only_positive_is_unreadable(describe_losses):
-    (message,) = describe_losses([(20, "0", "valid"), (1, "12 4 30 6", "valid")], True, "a")
-    assert "column 'a' has '12 4 30 6'" in message
+    (message,) = describe_losses([(20, "0", "valid"), (1, "left apex", "valid")], True, "a")
+    assert "column 'a' has 'left apex'" in message

@@ -4,10 +4,28 @@ import re
 from collections import Counter, defaultdict
 from collections.abc import Callable, Sequence
 
+from cutlayer.client.scans.headers import COLUMN_HEADERS_BY_KEYWORD
 from cutlayer.client.scans.image_directory import IMAGE_EXTENSION
 from cutlayer.client.scans.label_values import POSITIVE, create_finding_values, normalize_text
 from cutlayer.client.scans.table import Table
 from cutlayer.protocol.errors import ConfigurationError
+
+HEADER_GROUPS: dict[str, list[tuple[str, ...]]] = {
+    "image": [
+        ("image", "image index", "path", "file", "file name", "image id"),
+        *COLUMN_HEADERS_BY_KEYWORD.values(),
+        ("study", "study id", "directory"),
+    ],
+    "label": [
+        ("label", "labels", "finding labels", "findings", "finding"),
+        ("finding label", "class name"),
+    ],
+    "patient": [("patient", "patient id")],
+    "reader": [("reader id",), ("rad id",), ("reader",), ("radiologist",), ("annotator",)],
+}
+"""The default headers of each role. A group counts only if no earlier one has a column."""
+
+VIEW_HEADERS = ("view", "projection", "view position", "ap/pa", "frontal/lateral")
 
 _PRESENCE_HEADERS = ("present", "presence", "positive", "value", "result", "status", "assertion")
 _FINDING_VALUES = create_finding_values(blank="unknown", uncertain="unknown")
@@ -26,6 +44,11 @@ _ABSENT_FINDINGS_FIX = (
 
 NamedFindings = dict[int, tuple[str, str]]
 """The image and the normalized label of each row that names a class or finding, by row number."""
+
+
+def find_columns(header: Sequence[str], names: Sequence[str]) -> list[int]:
+    keys = set(map(normalize_text, names))
+    return [column for column, cell in enumerate(header) if normalize_text(cell) in keys]
 
 
 def find_file_name_columns(table: Table, image_column: int) -> list[int]:

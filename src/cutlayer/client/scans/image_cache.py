@@ -3,15 +3,17 @@
 import contextlib
 import os
 import sqlite3
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
+import msgspec
 import numpy as np
 import xxhash
 from numpy.typing import NDArray
 
-from cutlayer.client.scans.decoder_pool import decode_images
+from cutlayer.client.scans.decoder_pool import decode_images, read_headers
+from cutlayer.client.scans.headers import FileHeader
 from cutlayer.client.scans.images import DECODER_REVISION, DecodeFailure
 from cutlayer.protocol.errors import ConfigurationError, FormatVersionError
 
@@ -23,6 +25,7 @@ PRAGMA synchronous = NORMAL;
 PRAGMA secure_delete = ON;
 CREATE TABLE IF NOT EXISTS images
     (path BLOB PRIMARY KEY, signature TEXT, digest TEXT, patient TEXT, pixels BLOB);
+CREATE TABLE IF NOT EXISTS headers (path BLOB PRIMARY KEY, signature TEXT, content BLOB);
 PRAGMA user_version = {FORMAT_VERSION};
 """
 
@@ -94,14 +97,36 @@ class ImageCache:
                 results[path] = CachedImage(digest, image.patient)
         return results
 
-    def remove_deleted_files(self) -> None:
-        """Erase the pixels of every file that no longer exists."""
+    def read_headers(self, paths: Mapping[str, Path]) -> dict[str, FileHeader]:
+        """Return the header for each key of `paths`. That of an unreadable file is empty."""
+        results = dict.fromkeys(paths, FileHeader())
+        stale_keys = {}
         with self._translate_errors():
-            rows = self._database.execute("SELECT path FROM images").fetchall()
-            self._database.executemany(
-                "DELETE FROM images WHERE path = ?",
-                [row for row in rows if not os.path.exists(row[0])],
-            )
+            for name, path in paths.items():
+                with contextlib.suppress(OSError):
+                    key = os.fsencode(path), f"{self._read_signature(path)}/{DECODER_REVISION}"
+                    if row := self._database.execute(
+                        "SELECT content FROM headers WHERE path = ? AND signature = ?", key
+                    ).fetchone():
+                        results[name] = msgspec.json.decode(row[0], type=FileHeader)
+                    else:
+                        stale_keys[name] = key
+            headers = read_headers([paths[name] for name in stale_keys])
+            for (name, key), header in zip(stale_keys.items(), headers, strict=True):
+                if header is not None:
+                    results[name] = header
+                    self._database.execute(
+                        "REPLACE INTO headers VALUES (?, ?, ?)", (*key, msgspec.json.encode(header))
+                    )
+        return results
+
+    def remove_deleted_files(self) -> None:
+        """Erase the pixels and the header of every file that no longer exists."""
+        with self._translate_errors():
+            rows = self._database.execute("SELECT path FROM images UNION SELECT path FROM headers")
+            deleted_rows = [row for row in rows if not os.path.exists(row[0])]
+            for table in ("images", "headers"):
+                self._database.executemany(f"DELETE FROM {table} WHERE path = ?", deleted_rows)
 
     def read_pixels(self, path: Path) -> NDArray[np.uint16]:
         """Return the pixels of a file for which `update` returned a CachedImage."""

@@ -18,8 +18,9 @@ from cutlayer.client.scans.jpeg_plugin import select_plugin
 
 WHITE = 65535
 MAX_PIXEL_COUNT = 64_000_000
+DICOM_PREFIX_SIZE = 132
 DECODER_REVISION = 4
-"""Raise it when the result of decode_image changes, so that cached images are decoded again."""
+"""Raise it when decode_image or read_header changes its result, to renew the cache."""
 
 _LUMA_WEIGHTS = np.array([0.299, 0.587, 0.114], dtype=np.float32)
 _COMMON_BIT_DEPTHS = (8, 10, 12, 14, 16)
@@ -88,6 +89,11 @@ def decode_image(path: Path, image_size: int) -> DecodedImage | DecodeFailure:
     return DecodedImage(pixels, patient)
 
 
+def has_dicom_prefix(prefix: bytes) -> bool:
+    """Without the preamble, a DICOM file starts with a tag of group 2 or 8."""
+    return prefix[128:] == b"DICM" or prefix[:2] in (b"\x02\x00", b"\x08\x00", b"\x00\x08")
+
+
 def _check_pixel_count(width: int, height: int) -> None:
     if width * height > MAX_PIXEL_COUNT:
         raise _SkippedFileError(
@@ -145,9 +151,8 @@ def _read_dicom(path: Path) -> tuple[Brightness, str]:
 
 def _read_dicom_dataset(path: Path) -> pydicom.Dataset:
     with path.open("rb") as file:
-        prefix = file.read(132)
-    # Without the preamble, a file starts with a tag of group 2 or 8.
-    if prefix[128:] != b"DICM" and prefix[:2] not in (b"\x02\x00", b"\x08\x00", b"\x00\x08"):
+        prefix = file.read(DICOM_PREFIX_SIZE)
+    if not has_dicom_prefix(prefix):
         raise _SkippedFileError("not_an_image", "it is not a DICOM, PNG or JPEG file")
     dataset = pydicom.dcmread(path, force=True)
     if "PixelData" not in dataset:

@@ -3,16 +3,20 @@
 import functools
 import itertools
 import re
-from collections.abc import Mapping, Sequence
-from dataclasses import dataclass, field
+from collections import Counter
+from collections.abc import Sequence
 from pathlib import Path
 
 from cutlayer.client.scans.columns import (
+    HEADER_GROUPS,
+    VIEW_HEADERS,
+    find_columns,
     find_file_name_columns,
     refuse_presence_columns,
     refuse_uniform_findings,
     require_equal_columns,
 )
+from cutlayer.client.scans.label_rows import LabelFile, LabelOptions, LabelRow, RejectedRow
 from cutlayer.client.scans.label_values import (
     CERTAIN_VALUES,
     POSITIVE,
@@ -23,72 +27,21 @@ from cutlayer.client.scans.label_values import (
     normalize_text,
 )
 from cutlayer.client.scans.problems import Problem, RowError
+from cutlayer.client.scans.row_filter import compile_condition
 from cutlayer.client.scans.table import Cells, Table, read_table
+from cutlayer.client.scans.views import is_accepted_view, normalize_view
 from cutlayer.protocol.errors import ConfigurationError
 
-_DEFAULT_HEADERS = {
-    "image": ("image", "image index", "path", "file", "file name", "image id"),
-    "label": ("label", "labels", "finding labels", "findings", "finding"),
-    "patient": ("patient", "patient id"),
-}
+_RUN_LENGTH_MASK = re.compile(r"(?=.*\d\d)\d+ [1-9]\d*( \d+ [1-9]\d*)*")
 _ROUNDED_NUMBER = re.compile(r"\d([.,]\d+)?[eE]\+\d+")
 
 
-@dataclass(frozen=True)
-class LabelOptions:
-    """How to read a label file. `blank` and `uncertain` are keys of POLICIES.
-
-    `aliases` maps the file's names of classes to the task's; "" ignores a finding.
-    """
-
-    image_column: str | None = None
-    label_column: str | None = None
-    patient_column: str | None = None
-    sheet: str | None = None
-    encoding: str = "utf-8"
-    blank: str = "negative"
-    uncertain: str = "unknown"
-    aliases: Mapping[str, str] = field(default_factory=dict)
-
-
-@dataclass(frozen=True)
-class LabelRow:
-    """A row whose label is valid. `image` and `patient` are the cells as written.
-
-    `finding_count` is the number of findings that the label cell names, ignored ones included.
-    """
-
-    number: int
-    image: str
-    label: Label
-    patient: str
-    finding_count: int = 0
-
-
-@dataclass(frozen=True)
-class RejectedRow:
-    """A skipped row, with the image and the classes to which it may refer."""
-
-    problem: Problem
-    image: str
-    class_indices: set[int]
-
-
-@dataclass(frozen=True)
-class LabelFile:
-    """The valid rows, the skipped rows, and notes on how the file was understood."""
-
-    rows: list[LabelRow]
-    rejected_rows: list[RejectedRow]
-    notes: list[str]
-
-    @property
-    def problems(self) -> list[Problem]:
-        return [row.problem for row in self.rejected_rows]
-
-
 def read_labels(
-    path: Path, class_names: Sequence[str], is_multilabel: bool, options: LabelOptions
+    path: Path,
+    class_names: Sequence[str],
+    is_multilabel: bool,
+    options: LabelOptions,
+    task_views: Sequence[str] = (),
 ) -> LabelFile:
     """Read a CSV file or workbook. Raises ConfigurationError if it has no usable header."""
     parser = _RowParser(class_names, is_multilabel, options)
@@ -97,15 +50,21 @@ def read_labels(
         table = read_table(
             path, options.sheet, parser.is_header, encoding=options.encoding, errors="replace"
         )
-        return _parse_table(parser, table)
+        return _parse_table(parser, table, options, task_views)
     except ConfigurationError as error:
         raise ConfigurationError(f"label file {path}: {error}") from error
 
 
-def _parse_table(parser: "_RowParser", table: Table) -> LabelFile:
-    label_file = LabelFile([], [], parser.select_columns(table))
+def _parse_table(
+    parser: "_RowParser", table: Table, options: LabelOptions, task_views: Sequence[str]
+) -> LabelFile:
     previous_image = ""
     truncated_number = max(table.rows, default=0) if table.may_be_truncated else 0
+    parser.select_columns(table)
+    table, notes = _select_rows(parser, table, options.conditions, task_views)
+    notes += parser.inspect_labels(table)
+    image_header = parser.get_cell(table.header, "image")
+    label_file = LabelFile([], [], notes, image_header, options.reader_rule, task_views)
     for number, cells in table.rows.items():
         image = parser.get_cell(cells, "image")
         previous_image = image or previous_image
@@ -122,6 +81,23 @@ def _parse_table(parser: "_RowParser", table: Table) -> LabelFile:
     return label_file
 
 
+def _select_rows(
+    parser: "_RowParser", table: Table, conditions: Sequence[str], task_views: Sequence[str]
+) -> tuple[Table, list[str]]:
+    tests = {f"--where {text!r}": compile_condition(text, table.header) for text in conditions}
+    if task_views:
+        tests[f"the task's views {list(task_views)}"] = lambda cells: is_accepted_view(
+            parser.get_view(cells), task_views
+        )
+    rows, notes = dict(table.rows), []
+    for name, is_selected in tests.items():
+        if numbers := [number for number, cells in rows.items() if not is_selected(cells)]:
+            notes.append(f"{len(numbers)} rows, such as {numbers[:3]}, are left out by {name}.")
+        for number in numbers:
+            parser.refuse_other_header(number, rows.pop(number))
+    return Table(table.header, rows), notes
+
+
 class _RowParser:
     def __init__(
         self, class_names: Sequence[str], is_multilabel: bool, options: LabelOptions
@@ -135,6 +111,7 @@ class _RowParser:
         self._columns: dict[str, int | None] = {}
         self._finding_columns: dict[int, int] = {}
         self._no_finding_columns: list[int] = []
+        self._view_columns: list[int] = []
         self._header_keys: set[str] = set()
         self._parse_label = functools.cache(self._parse_label_cell)
         self._find_named_classes = functools.cache(self._classes.find_named_classes)
@@ -145,11 +122,13 @@ class _RowParser:
             and (self._find_columns(cells, "label") or self._find_finding_columns(cells))
         )
 
-    def select_columns(self, table: Table) -> list[str]:
-        """Prepare for the rows of `table`, and return notes for the user."""
+    def select_columns(self, table: Table) -> None:
+        """Find the column of each role."""
         self._header = header = table.header
-        self._header_keys = set(map(normalize_text, (*header, *_DEFAULT_HEADERS["image"])))
-        for role in _DEFAULT_HEADERS:
+        self._header_keys = set(
+            map(normalize_text, itertools.chain(header, *HEADER_GROUPS["image"]))
+        )
+        for role in HEADER_GROUPS:
             columns = self._find_columns(header, role)
             self._columns[role] = columns[0] if columns else None
             name = self._get_column_option(role)
@@ -158,7 +137,9 @@ class _RowParser:
             require_equal_columns(table, columns, role)
             if role == "label" and not (columns and self._options.label_column):
                 self._finding_columns = self._find_finding_columns(header)
-            is_optional = role == "patient" or (role == "label" and self._finding_columns)
+            is_optional = role in ("patient", "reader") or (
+                role == "label" and self._finding_columns
+            )
             if not columns and (name or not is_optional):
                 self._check_encoding("the header", *header)
                 raise ConfigurationError(
@@ -168,14 +149,22 @@ class _RowParser:
         self._no_finding_columns = [
             column for column, cell in enumerate(header) if self._classes.means_no_finding(cell)
         ]
-        if self._finding_columns and self._columns["label"] is None:
+        self._view_columns = [i for name in VIEW_HEADERS for i in find_columns(header, [name])]
+        self._columns["modality"] = min(find_columns(header, ["modality"]), default=None)
+
+    def inspect_labels(self, table: Table) -> list[str]:
+        """Prepare for the labels in `table`, and return notes for the user."""
+        if (column := self._columns["label"]) is None:
             return self._describe_finding_columns(table)
+        notes = self._classes.resolve_other_names(
+            Counter(table.get_column(column)), self._options.ignores_other_findings
+        )
         if self._finding_columns:
-            return [
-                f"The labels come from column {self.get_cell(header, 'label')!r}, and the "
+            notes += [
+                f"The labels come from column {table.header[column]!r}, and the "
                 "findings' own columns must agree with it. To use those alone, rename that column."
             ]
-        return self._describe_indices(table) if self._classes.accepts_indices else []
+        return notes + (self._describe_indices(table) if self._classes.accepts_indices else [])
 
     @property
     def has_named_findings(self) -> bool:
@@ -214,6 +203,10 @@ class _RowParser:
         column = self._columns[role]
         return "" if column is None or column >= len(cells) else cells[column]
 
+    def get_view(self, cells: Cells) -> str:
+        text = next((cells[i] for i in self._view_columns if i < len(cells) and cells[i]), "")
+        return normalize_view(text, self.get_cell(cells, "modality"))
+
     def refuse_other_header(self, number: int, cells: Cells) -> None:
         """The rows below a header with other columns would be read in the wrong order."""
         if self._is_further_header(cells) and any(
@@ -235,7 +228,7 @@ class _RowParser:
                 "quote the cells that contain the separator",
             )
         cells = cells + [""] * (len(self._header) - len(cells))
-        image, text, patient = (self.get_cell(cells, role) for role in _DEFAULT_HEADERS)
+        image, text, patient, reader = [self.get_cell(cells, role) for role in HEADER_GROUPS]
         self._check_encoding(f"row {number}", image, text)
         for cell in filter(_ROUNDED_NUMBER.fullmatch, (image, patient)):
             raise ConfigurationError(
@@ -248,15 +241,17 @@ class _RowParser:
         finding_count = 0
         if self._columns["label"] is None:
             label = self._parse_finding_cells(cells)
-        elif not text.strip("|;, "):
+        elif (parsed := self._parse_label(text)) is None:
             raise RowError("missing_label", f"image {image!r} has no label")
         else:
-            label, finding_count = self._parse_label(text)
+            label, finding_count = parsed
             if isinstance(label, tuple):
                 self._check_agreement(label, cells)
-        return LabelRow(number, image, label, patient, finding_count)
+        return LabelRow(number, image, label, patient, finding_count, reader, self.get_view(cells))
 
-    def _parse_label_cell(self, text: str) -> tuple[Label, int]:
+    def _parse_label_cell(self, text: str) -> tuple[Label, int] | None:
+        if self._classes.is_missing(text):
+            return None
         if self._is_multilabel:
             return self._classes.parse_joined_findings(text), self._classes.count_findings(text)
         return self._classes.parse_class(text), 0
@@ -279,8 +274,8 @@ class _RowParser:
 
     def _find_columns(self, header: Cells, role: str) -> list[int]:
         name = self._get_column_option(role)
-        keys = set(map(normalize_text, [name] if name else _DEFAULT_HEADERS[role]))
-        return [column for column, cell in enumerate(header) if normalize_text(cell) in keys]
+        groups = [(name,)] if name else HEADER_GROUPS[role]
+        return next(filter(None, (find_columns(header, names) for names in groups)), [])
 
     def _list_unused_columns(self) -> list[int]:
         finding_columns = self._find_finding_columns(self._header)
@@ -364,6 +359,8 @@ class _RowParser:
         blank_key = "0" if self._is_marked_healthy(cells) else ""
         for column, index in self._finding_columns.items():
             value = self._values.get(normalize_text(cells[column]) if cells[column] else blank_key)
+            if value is None and _RUN_LENGTH_MASK.fullmatch(cells[column]):
+                value = POSITIVE
             if value is None:
                 raise RowError(
                     "invalid_label",

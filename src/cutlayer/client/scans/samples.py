@@ -1,23 +1,24 @@
 """The join of label rows with image files, and the split by patient."""
 
 from collections import Counter, defaultdict
-from collections.abc import Iterable, Sequence
-from dataclasses import dataclass, replace
+from collections.abc import Collection, Container, Mapping, Sequence
+from dataclasses import dataclass
 from pathlib import Path
 
 import xxhash
 
 from cutlayer.client.scans.class_loss import ListedImage
+from cutlayer.client.scans.combination import combine_rows
 from cutlayer.client.scans.image_cache import CachedImage, ImageCache
 from cutlayer.client.scans.image_directory import ImageDirectory
 from cutlayer.client.scans.images import DecodeFailure
+from cutlayer.client.scans.label_rows import LabelFile, LabelRow
 from cutlayer.client.scans.label_values import Label, list_class_indices
-from cutlayer.client.scans.labels import LabelFile, LabelRow
+from cutlayer.client.scans.matching import match_images
 from cutlayer.client.scans.patients import PatientIds, assign_patients, normalize_patient_id
 from cutlayer.client.scans.problems import Problem, RowError
-
-_Matches = dict[str, str | RowError]
-"""For each image cell, the name of its file or the reason why it has none."""
+from cutlayer.client.scans.relocation import Matches
+from cutlayer.client.scans.views import describe_views, is_accepted_view
 
 
 @dataclass(frozen=True)
@@ -51,6 +52,7 @@ class Inventory:
     unlisted_file_count: int
     notes: list[str]
     listed_images: list[ListedImage]
+    view_counts: dict[str, int]
 
     def count_skipped(self) -> dict[str, int]:
         """Count the skipped rows by reason, and the files that no valid row names."""
@@ -67,39 +69,84 @@ def collect_samples(
     label_file: LabelFile, directory: ImageDirectory, cache: ImageCache
 ) -> Inventory:
     """Find and decode the image of every row. An image whose rows disagree is skipped."""
-    matches = _match_images(label_file, directory)
+    cells = {row.image for row in label_file.rows} | {r.image for r in label_file.rejected_rows}
+    matches, notes = match_images(cells, label_file.image_header, directory, cache)
+    notes = label_file.notes + notes
+    headers = cache.read_headers(
+        {name: directory.paths[name] for match in matches.values() for name in _list_names(match)}
+    )
+    if other_views := {
+        name: header.view
+        for name, header in headers.items()
+        if not is_accepted_view(header.view, label_file.task_views)
+    }:
+        matches = _remove_files(matches, other_views)
+        notes.append(
+            f"Files are left out by the task's views {list(label_file.task_views)}: "
+            f"{dict(Counter(sorted(other_views.values())))}."
+        )
     rows_by_name, problems = _group_rows(label_file, matches)
-    # If any cell joins findings, each row is a complete label, and different rows contradict.
-    has_row_per_finding = all(row.finding_count <= 1 for row in label_file.rows)
-    accepted_rows, merged_names = {}, []
-    for name, rows in rows_by_name.items():
-        if has_row_per_finding and (merged_row := _merge_findings(rows)):
-            accepted_rows[name] = merged_row
-            merged_names.append(name)
-            continue
-        repeated = _report_repeated_rows(name, rows)
-        problems += repeated
-        if len(repeated) < len(rows):
-            accepted_rows[name] = rows[0]
-    results = cache.update([directory.paths[name] for name in accepted_rows])
+    rows = _select_one_row_per_image(label_file, rows_by_name, problems, notes)
+    results = cache.update([directory.paths[name] for name in rows])
     images: dict[str, CachedImage] = {}
-    for name, row in accepted_rows.items():
+    file_problems = {}
+    for name, row in rows.items():
         image = results[directory.paths[name]]
         if isinstance(image, DecodeFailure):
-            problems.append(Problem(row.number, image.reason, f"image {name!r}: {image.detail}"))
+            message = f"image {name!r}: {image.detail}"
+            file_problems[name] = Problem(row.number, image.reason, message)
         else:
             images[name] = image
-    stated_ids = [PatientIds(accepted_rows[name].patient, images[name].patient) for name in images]
+    stated_ids = [PatientIds(rows[name].patient, images[name].patient) for name in images]
     samples = [
-        Sample(name, directory.paths[name], accepted_rows[name].label, images[name].digest, *ids)
+        Sample(name, directory.paths[name], rows[name].label, images[name].digest, *ids)
         for name, ids in zip(images, assign_patients(list(images), stated_ids), strict=True)
     ]
-    notes = list(label_file.notes)
-    if merged_names:
+    view_counts = Counter(headers[name].view or rows[name].view or "unknown" for name in images)
+    notes += describe_views(view_counts, label_file.task_views) + _describe_samples(samples)
+    if names := directory.unreadable_directories:
+        notes.append(f"{len(names)} directories, such as {names[0]!r}, cannot be read.")
+    return Inventory(
+        samples,
+        sorted([*problems, *file_problems.values()], key=lambda problem: problem.row),
+        len(directory.paths) - len(rows_by_name) - len(other_views),
+        notes,
+        _list_images(label_file, matches, images, problems, file_problems),
+        dict(view_counts),
+    )
+
+
+def _select_one_row_per_image(
+    label_file: LabelFile,
+    rows_by_name: Mapping[str, list[LabelRow]],
+    problems: list[Problem],
+    notes: list[str],
+) -> dict[str, LabelRow]:
+    """Combine the rows of each image, and append what happened to `problems` and `notes`."""
+    # If any cell joins findings, each row is a complete label, and different rows contradict.
+    has_row_per_finding = all(row.finding_count <= 1 for row in label_file.rows)
+    accepted_rows, combined_names = {}, []
+    for name, rows in rows_by_name.items():
+        if len(rows) == 1:
+            accepted_rows[name] = rows[0]
+        elif combined_row := combine_rows(rows, has_row_per_finding, label_file.reader_rule):
+            accepted_rows[name] = combined_row
+            combined_names.append(name)
+        else:
+            repeated = _report_repeated_rows(name, rows)
+            problems += repeated
+            if len(repeated) < len(rows):
+                accepted_rows[name] = rows[0]
+    if combined_names:
         notes.append(
-            f"{len(merged_names)} images, such as {merged_names[0]!r}, have rows with different "
-            "findings. Each has all the findings of its rows."
+            f"{len(combined_names)} images, such as {combined_names[0]!r}, have several rows. One "
+            f"reader's findings add up, and readers combine by --readers {label_file.reader_rule}."
         )
+    return accepted_rows
+
+
+def _describe_samples(samples: Sequence[Sample]) -> list[str]:
+    notes = []
     if anonymous_count := sum(not sample.patient for sample in samples):
         notes.append(
             f"{anonymous_count} images have no patient ID, so each counts as its own patient. "
@@ -111,10 +158,7 @@ def collect_samples(
             f"{len(copies)} images have the pixels of another, such as {copies[0].name!r} and "
             f"{first_names[copies[0].digest]!r}. All are used; delete the rows of unwanted copies."
         )
-    problems.sort(key=lambda problem: problem.row)
-    listed_images = _list_images(label_file, matches, samples, problems)
-    unlisted_file_count = len(directory.paths) - len(rows_by_name)
-    return Inventory(samples, problems, unlisted_file_count, notes, listed_images)
+    return notes
 
 
 def split_by_patient(
@@ -135,26 +179,15 @@ def split_by_patient(
     )
 
 
-def _match_images(label_file: LabelFile, directory: ImageDirectory) -> _Matches:
-    matches: _Matches = {}
-    for image in {row.image for row in label_file.rows} | {
-        row.image for row in label_file.rejected_rows
-    }:
-        try:
-            matches[image] = directory.find_name(image)
-        except RowError as error:
-            matches[image] = error.with_traceback(None)
-    return matches
-
-
 def _group_rows(
-    label_file: LabelFile, matches: _Matches
+    label_file: LabelFile, matches: Matches
 ) -> tuple[dict[str, list[LabelRow]], list[Problem]]:
     """Return the valid rows by image. A row with an invalid label discredits its image's others."""
     rejected_numbers = {
-        matches[row.image]: row.problem.row
+        name: row.problem.row
         for row in label_file.rejected_rows
         if row.problem.reason != "missing_label"
+        for name in _list_names(matches[row.image])
     }
     problems = label_file.problems
     rows_by_name = defaultdict(list)
@@ -162,41 +195,50 @@ def _group_rows(
         match = matches[row.image]
         if isinstance(match, RowError):
             problems.append(Problem(row.number, match.reason, str(match)))
-        elif number := rejected_numbers.get(match):
-            message = f"row {number} may give image {match!r} another label; correct that row"
-            problems.append(Problem(row.number, "conflicting_rows", message))
-        else:
-            rows_by_name[match].append(row)
+        for name in _list_names(match):
+            if number := rejected_numbers.get(name):
+                message = f"row {number} may give image {name!r} another label; correct that row"
+                problems.append(Problem(row.number, "conflicting_rows", message))
+            else:
+                rows_by_name[name].append(row)
     return rows_by_name, problems
 
 
-def _merge_findings(rows: Sequence[LabelRow]) -> LabelRow | None:
-    """Return the union of rows that name different findings of one patient, else None."""
-    labels = {row.label for row in rows if isinstance(row.label, tuple)}
-    if len(labels) < 2 or not all(row.finding_count for row in rows):
-        return None
-    patients = {normalize_patient_id(row.patient): row.patient for row in rows if row.patient}
-    if len(patients) > 1:
-        return None
-    label = tuple(max(values) for values in zip(*labels, strict=True))
-    return replace(rows[0], label=label, patient=min(patients.values(), default=""))
+def _list_names(match: list[str] | RowError) -> list[str]:
+    return match if isinstance(match, list) else []
+
+
+def _remove_files(matches: Matches, names: Container[str]) -> Matches:
+    return {
+        cell: [name for name in match if name not in names] if isinstance(match, list) else match
+        for cell, match in matches.items()
+    }
 
 
 def _list_images(
-    label_file: LabelFile, matches: _Matches, samples: Sequence[Sample], problems: Sequence[Problem]
+    label_file: LabelFile,
+    matches: Matches,
+    usable_names: Container[str],
+    row_problems: Sequence[Problem],
+    file_problems: Mapping[str, Problem],
 ) -> list[ListedImage]:
-    usable_names = {sample.name for sample in samples}
-    problems_by_number = {problem.row: problem for problem in problems}
+    problems_by_number = {problem.row: problem for problem in row_problems}
+    other_files = {name for name, p in file_problems.items() if p.reason == "not_an_image"}
     images: dict[str | int, ListedImage] = {}
 
-    def add_row(number: int, cell: str, class_indices: Iterable[int], is_valid: bool) -> None:
+    def add_row(number: int, cell: str, class_indices: Collection[int], is_valid: bool) -> None:
         match = matches[cell]
-        key = match if isinstance(match, str) else cell or number
-        image = images.setdefault(key, ListedImage(isinstance(match, str), match in usable_names))
-        image.has_valid_label |= is_valid
-        image.class_indices.update(class_indices)
-        if number in problems_by_number:
-            image.problems.append(problems_by_number[number])
+        has_file = isinstance(match, list)
+        names = match if isinstance(match, list) else [cell]
+        if len(names) > 1 and not other_files.issuperset(names):
+            names = [name for name in names if name not in other_files]  # A study's reports.
+        for name in names:
+            is_usable = has_file and name in usable_names
+            image = images.setdefault(name or number, ListedImage(has_file, is_usable))
+            image.has_valid_label |= is_valid
+            image.class_indices.update(class_indices)
+            if problem := file_problems.get(name) or problems_by_number.get(number):
+                image.problems.append(problem)
 
     for row in label_file.rows:
         add_row(row.number, row.image, list_class_indices(row.label), is_valid=True)

@@ -1,12 +1,17 @@
 """CSV files and workbooks as rows of text, starting at the header row."""
 
 import codecs
+import contextlib
 import csv
+import gzip
 import io
 import itertools
+import zipfile
+import zlib
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from pathlib import Path
+from typing import IO
 
 from python_calamine import CalamineError, CalamineWorkbook, CellError, SheetVisibleEnum
 
@@ -17,6 +22,8 @@ MAX_CELL_COUNT = 20_000_000
 _MAX_HEADER_ROW = 100
 _MIN_ROUNDED_NUMBER = 1e15  # Spreadsheets keep 15 significant digits.
 _DELIMITERS = ",;\t|"
+_GZIP_SIGNATURE = b"\x1f\x8b"
+_WORKBOOK_MEMBERS = {"[Content_Types].xml", "mimetype"}
 _WORKBOOK_SIGNATURES = (b"PK\x03\x04", b"\xd0\xcf\x11\xe0")
 
 Cells = list[str]
@@ -50,9 +57,13 @@ def read_table(
     If no row does, the widest of the first rows is the header, for the caller to complain about.
     `encoding` and `errors` are those of bytes.decode; a UTF-16 byte-order mark has priority.
     """
-    if path.stat().st_size > MAX_FILE_MIB << 20:
+    try:
+        with _open_content(path) as file:
+            content = file.read((MAX_FILE_MIB << 20) + 1)
+    except (EOFError, RuntimeError, gzip.BadGzipFile, zipfile.BadZipFile, zlib.error) as error:
+        raise ConfigurationError(f"the archive is unreadable ({error}); unpack it") from error
+    if len(content) > MAX_FILE_MIB << 20:
         raise ConfigurationError(f"it exceeds the limit of {MAX_FILE_MIB} MiB")
-    content = path.read_bytes()
     is_workbook = content.startswith(_WORKBOOK_SIGNATURES)
     may_be_truncated = False
     if is_workbook:
@@ -76,6 +87,25 @@ def read_table(
     if len(tables) > 1:
         raise ConfigurationError(f"sheets {list(tables)} all have labels; choose one with --sheet")
     return next(iter(tables.values()), Table(widest_row, {}))
+
+
+@contextlib.contextmanager
+def _open_content(path: Path) -> Iterator[IO[bytes] | gzip.GzipFile]:
+    """Open the file, or the one table in it if it is a gzip file or a ZIP archive."""
+    with path.open("rb") as file:
+        signature = file.peek(2)[:2]
+        if signature != b"PK" or not zipfile.is_zipfile(path):
+            yield gzip.GzipFile(fileobj=file) if signature == _GZIP_SIGNATURE else file
+            return
+        with zipfile.ZipFile(path) as archive:
+            names = [n for n in archive.namelist() if n[-1] != "/" and "__MACOSX" not in n]
+            if _WORKBOOK_MEMBERS.intersection(names):
+                yield file
+            elif len(names) == 1:
+                with archive.open(names[0]) as member:
+                    yield member
+            else:
+                raise ConfigurationError(f"the archive has {names[:10]}; unpack the one table")
 
 
 def _read_sheets(content: bytes, sheet_name: str | None) -> list[tuple[str, Iterator[Cells]]]:
