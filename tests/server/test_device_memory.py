@@ -1,4 +1,6 @@
-"""A real server whose tail runs out of device memory while a marker file exists."""
+"""A real server that runs out of memory: under a limit, or in its tail while a marker exists."""
+
+import resource
 
 import pytest
 import torch
@@ -57,3 +59,25 @@ def test_a_worker_that_does_not_fit_names_the_options(cluster, marker):
     cluster.start(0)
     with pytest.raises(UnavailableError, match="lower --workers or max_batch_size"):
         cluster.wait_until_healthy()
+
+
+def test_an_upload_that_does_not_fit_in_memory_is_resent(tmp_path, caplog):
+    task_file = tmp_path / "task.toml"
+    task_file.write_text(
+        '[task]\ntail = "cutlayer.reference.model:build_tail"\nactivation_shape = [64, 16, 16]\n'
+        "class_count = 10\nmax_batch_size = 2048\n"
+    )
+    with LocalCluster(tmp_path / "cluster", task_file=task_file) as cluster:
+        (state,) = cluster.join_clients(["clinic"])
+        processes = cluster.list_processes(0)
+        for process in processes:
+            # The 128 MiB of chunks fit, but not their concatenation.
+            limit = process.memory_info().data + (192 << 20)
+            process.rlimit(resource.RLIMIT_DATA, (limit, resource.RLIM_INFINITY))
+        with Client(state, wire_format="float32") as client:
+            step = client.start_step(torch.ones(2048, 64, 16, 16), torch.zeros(2048).long())
+            wait_until(lambda: "worker is out of memory" in caplog.text or step.done())
+            for process in processes:
+                process.rlimit(resource.RLIMIT_DATA, (resource.RLIM_INFINITY,) * 2)
+            assert (step.result().step_id, step.result().duplicate) == (1, False)
+        assert "did not fit in memory; lower --workers" in cluster.get_log_file(0).read_text()

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import logging
 import re
 import time
 from collections import Counter
@@ -9,6 +10,7 @@ from collections.abc import Iterator
 from dataclasses import dataclass
 from functools import partial
 
+import torch
 from aiohttp import web
 from aiohttp.http import HttpProcessingError
 
@@ -24,6 +26,7 @@ from cutlayer.server.cache_worker import WorkerCache
 from cutlayer.server.compute_queue import ComputeQueue
 from cutlayer.server.control_api import require_role
 from cutlayer.server.node_link import NodeLink, PendingRequest
+from cutlayer.tail.allocation import convert_allocation_failure
 from cutlayer.tail.replica import Replica
 
 MAX_BUFFERED_BYTES = 256 << 20
@@ -34,6 +37,8 @@ UPLOAD_STALL_SECONDS = 20.0
 
 _STEP_PATH = re.compile(rf"{api.API_PREFIX}/steps/(.*)", re.DOTALL)
 _PREDICTION_PATH = f"{api.API_PREFIX}/predictions"
+
+logger = logging.getLogger(__name__)
 
 
 @dataclass
@@ -96,7 +101,10 @@ class HttpApi:
         with self._reserve_upload(identity.name) as upload, self._open_request() as pending:
             progress = asyncio.create_task(_report_progress(reply, upload))
             try:
-                with self._link.stage_times.measure("upload"):
+                with (
+                    self._link.stage_times.measure("upload"),
+                    _report_lack_of_memory(errors.UnavailableError, "not applied"),
+                ):
                     batch = decode_batch(
                         await self._read_body(request, upload), self._settings, labeled=step_id > 0
                     )
@@ -111,7 +119,8 @@ class HttpApi:
                         was_acknowledged=request.headers.get(api.ACKNOWLEDGED_HEADER) == "true",
                     )
                 )
-                result = await self._answer_batch(pending, identity.name, step_id, batch, reply)
+                with _report_lack_of_memory(errors.OutcomeUnknownError, "outcome unknown"):
+                    result = await self._answer_batch(pending, identity.name, step_id, batch, reply)
                 self._link.stage_times.seconds["step"].append(time.monotonic() - started_at)
                 return await reply.finish(result)
             except errors.CutlayerError as error:
@@ -267,3 +276,14 @@ async def _report_progress(reply: PlainReply, upload: _Upload) -> None:
         await asyncio.sleep(api.PROGRESS_INTERVAL_SECONDS)
         if upload.received_at is None or upload.received_at >= started_at:
             await reply.send_progress()
+
+
+@contextlib.contextmanager
+def _report_lack_of_memory(error_type: type[errors.CutlayerError], outcome: str) -> Iterator[None]:
+    """Log a failed allocation, and raise an error on which the client sends the batch again."""
+    try:
+        with convert_allocation_failure():
+            yield
+    except torch.OutOfMemoryError as error:
+        logger.error("a batch did not fit in memory; lower --workers or max_batch_size: %s", error)
+        raise error_type(f"{outcome}: this worker is out of memory") from None

@@ -2,7 +2,6 @@
 
 import logging
 import math
-import re
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 from dataclasses import dataclass
@@ -17,6 +16,7 @@ from cutlayer.protocol.errors import ConfigurationError, InvalidBatchError
 from cutlayer.protocol.task import Task
 from cutlayer.protocol.tensors import Batch
 from cutlayer.tail import schedule
+from cutlayer.tail.allocation import convert_allocation_failure
 from cutlayer.tail.bound_module import BoundModule
 from cutlayer.tail.losses import LabelCounts, create_loss
 from cutlayer.tail.merge import MAX_GRADIENT
@@ -28,10 +28,6 @@ from cutlayer.tail.row_clipping import clip_row_gradients
 # A round divides its sum by the root of its weight, so no feasible round of such gradients
 # reaches MAX_GRADIENT, which would void it.
 MAX_MUON_GRADIENT_NORM = MAX_GRADIENT / 1e6
-# On a CPU, torch, C++ and oneDNN report a failed allocation as a plain RuntimeError.
-_ALLOCATION_FAILURE = re.compile(
-    r"can't allocate memory|bad_alloc|could not (create|execute) a primitive$"
-)
 
 logger = logging.getLogger(__name__)
 
@@ -44,16 +40,6 @@ class StepOutput:
     loss: float
     clipped: bool
     label_counts: LabelCounts
-
-
-@contextmanager
-def _convert_allocation_failure() -> Iterator[None]:
-    try:
-        yield
-    except (MemoryError, RuntimeError) as error:
-        if isinstance(error, MemoryError) or _ALLOCATION_FAILURE.search(str(error)):
-            raise torch.OutOfMemoryError(repr(error)) from error
-        raise
 
 
 class Replica:
@@ -77,7 +63,7 @@ class Replica:
         """Use other tunable settings. The local learning rate follows at the next `rebase`."""
         self._task = task
 
-    @_convert_allocation_failure()
+    @convert_allocation_failure()
     def rebase(
         self,
         training_weights: FlatArray,
@@ -96,7 +82,7 @@ class Replica:
         """Copy the weights that `recompute` and `predict` use."""
         self._committed.load(weights)
 
-    @_convert_allocation_failure()
+    @convert_allocation_failure()
     def train(
         self,
         batch: Batch,
@@ -135,7 +121,7 @@ class Replica:
         self._take_local_step(step)
         return StepOutput(gradient, loss, clip_factor < 1, label_counts)
 
-    @_convert_allocation_failure()
+    @convert_allocation_failure()
     def recompute(self, batch: Batch, label_counts: LabelCounts) -> StepOutput:
         """Return a duplicate's gradient on the committed weights, and change nothing.
 
@@ -147,7 +133,7 @@ class Replica:
             )
         return StepOutput(gradient, loss, False, label_counts)
 
-    @_convert_allocation_failure()
+    @convert_allocation_failure()
     def predict(self, activations: Tensor) -> Tensor:
         """Return the committed tail's outputs in evaluation mode. Raises InvalidBatchError."""
         with self._committed.preserve_buffers(), torch.no_grad(), _reject_batch_on_error():
@@ -273,7 +259,7 @@ def _flatten_gradients(gradients: Sequence[Tensor], output: Tensor) -> None:
 @contextmanager
 def _reject_batch_on_error() -> Iterator[None]:
     try:
-        with _convert_allocation_failure():
+        with convert_allocation_failure():
             yield
     except (torch.AcceleratorError, torch.OutOfMemoryError):
         raise  # These concern the device, which the caller must know.
