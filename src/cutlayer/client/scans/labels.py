@@ -160,9 +160,10 @@ class _RowParser:
             Counter(table.get_column(column)), self._options.ignores_other_findings
         )
         if self._finding_columns:
-            notes += [
+            return [
                 f"The labels come from column {table.header[column]!r}, and the "
-                "findings' own columns must agree with it. To use those alone, rename that column."
+                "findings' own columns must agree with it. To use those alone, rename that column.",
+                *notes,
             ]
         return notes + (self._describe_indices(table) if self._classes.accepts_indices else [])
 
