@@ -31,8 +31,8 @@ class Bug(NamedTuple):
 
 SKIP_MERGE_CHECK = Edit(
     "commit/coordinator.py",
-    "for step in contribution.steps:\n            last",
-    "for step in ():\n            last",
+    "for step in contribution.steps:\n            entry",
+    "for step in ():\n            entry",
 )
 BUGS = {
     "none": Bug(["resend", "conflict", "every-server", "cut-download"], []),

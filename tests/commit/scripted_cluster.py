@@ -76,7 +76,9 @@ class ScriptedCluster:
 
     def contribute_steps(self, request_id):
         index, step = self._requests[request_id]
-        self.machines[index].add_step(request_id, step, create_slot(step.client, step.step_id), 0)
+        self.machines[index].add_steps(
+            {request_id: step}, create_slot(step.client, step.step_id), 0
+        )
         self.deliver_messages()
 
     def submit_command(self, index, command):

@@ -13,7 +13,7 @@ import torch
 from cutlayer import InvalidBatchError
 from cutlayer.protocol.task import load_task
 from cutlayer.protocol.tensors import encode_batch, get_max_body_size
-from cutlayer.server.http_api import MAX_BATCHES_PER_CLIENT, MAX_BUFFERED_BYTES
+from cutlayer.server.uploads import MAX_BATCHES_PER_CLIENT, MAX_BUFFERED_BYTES
 from tests.server.raw_http import open_connection, read_reply, send_request, start_upload
 
 ACTIVATIONS = torch.rand(2, 64, 16, 16, generator=torch.Generator().manual_seed(0))

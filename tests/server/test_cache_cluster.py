@@ -11,7 +11,7 @@ import safetensors.torch
 import torch
 from click.testing import CliRunner
 
-from cutlayer import Client
+from cutlayer import Client, StepConflictError
 from cutlayer.bench.cluster import LocalCluster, wait_until
 from cutlayer.cli.main import main
 from cutlayer.replay.owned_files import get_owner_tag
@@ -141,12 +141,17 @@ def test_absent_client_is_replayed_unless_it_is_suspended_or_has_left(network):
 
 def test_duplicate_never_enters_the_cache(network):
     client, unused_feature = network.join(), next(network.features)
+    generator_state = network.generator.get_state()
     network.train(client, 1)
     network.train(client, 1)
-    assert network.train(client, features=[unused_feature], step_id=1).duplicate
+    network.generator.set_state(generator_state)
+    assert network.train(client, 1, step_id=1).duplicate
+    with pytest.raises(StepConflictError):
+        network.train(client, features=[unused_feature], step_id=1)
     network.wait_for_rows(client, 2)
     wait_until(lambda: network.is_replayed(client.feature))
     assert not network.is_replayed(unused_feature)
+    network.wait_for_rows(client, 2)
 
 
 def test_missing_and_corrupt_files_are_repaired_while_training_continues(network):

@@ -1,5 +1,7 @@
 """The safety checks. They see the register, every disk and every answer."""
 
+import math
+
 from cutlayer.commit.actions import AllowRead, Publish
 from cutlayer.commit.ledger import EMPTY_ENTRY
 from cutlayer.commit.registry import Invite
@@ -23,14 +25,16 @@ def require(condition, check, detail):
 class Checker:
     def __init__(self, world):
         self.history = [world.first_version]
+        self.refusal_due_at = math.inf
         self._world = world
         self._candidates = {}
         self._merged_at = {}
         self._payloads = {}
         self._refused_ids = set()
 
-    def add_candidate(self, candidate, version):
-        self._candidates[candidate.digest] = (candidate, version)
+    def add_candidate(self, candidate, version, contributions):
+        steps = [step for _, contribution in contributions for step in contribution.steps]
+        self._candidates[candidate.digest] = (candidate, version, steps)
 
     def check_swap(self, previous, record):
         """P1, P2 and P9 at the instant of a commit."""
@@ -38,7 +42,7 @@ class Checker:
         if record.digest == previous.digest:
             return
         parent = self.history[-1]
-        candidate, version = self._candidates[record.digest]
+        candidate, version, steps = self._candidates[record.digest]
         is_child = candidate.delta.parent == parent.digest and record.number == len(self.history)
         require(is_child, "one digest per number", f"{record} follows {previous}")
         self.history.append(version)
@@ -47,11 +51,13 @@ class Checker:
             counts = get_counts(version, client)
             expected_counts = (b"\1" * entry.step_id).ljust(MAX_STEP_COUNT, b"\0")
             require(counts == expected_counts, "at most once", f"{client} has {list(counts)}")
-            if entry.step_id != parent.ledger.get(client, EMPTY_ENTRY).step_id:
-                require(parent.clients[client].state == "active", "tombstone", client)
-                if entry.digest:  # A leave in the same version clears the entry.
-                    self._merged_at[entry.seen_at] = version.number
-                    self._payloads[client, entry.step_id] = entry.digest
+        for step in steps:
+            require(parent.clients[step.client].state == "active", "tombstone", step)
+            self._merged_at[step.time] = version.number
+            self._payloads[step.client, step.step_id] = step.digest
+        self._world.statistics["steps behind another of their round"] += len(steps) - len(
+            {step.client for step in steps}
+        )
         for request_id in candidate.delta.invitations:
             self._merged_at[int(request_id)] = version.number
         merged_ids = self._refused_ids & self._merged_at.keys()
@@ -83,10 +89,15 @@ class Checker:
         require(version.number >= process.published_number, "monotonic", detail)
         process.published_number = version.number
 
-    def check_admission(self, attempt, version):
+    def check_admission(self, process, attempt, version):
         self._require_committed(version)
         detail = f"{attempt} trains on version {version.number}"
         require(version.number >= attempt.min_version, "monotonic", detail)
+        require(version.clients[attempt.client].state == "active", "tombstone", attempt)
+        is_next = version.ledger.get(attempt.client, EMPTY_ENTRY).step_id == attempt.step_id - 1
+        is_chained = attempt.previous and attempt.previous.request_id in process.attempts
+        require(is_next or is_chained, "steps of a window are consecutive", attempt)
+        require(self._world.now < self.refusal_due_at, "no gradient without a majority", attempt)
 
     def check_answer(self, attempt, answer):
         require(attempt is not None, "one answer", answer)
@@ -99,14 +110,15 @@ class Checker:
 
     def _check_acknowledgement(self, attempt, version):
         if attempt.command and not isinstance(attempt.command, Invite):
-            is_applied = version.clients[attempt.command.name].state == "left"
-        else:
-            is_applied = self._is_merged(attempt.request_id, version) or (
-                self._has_left(attempt.client) and self._includes_step(version, attempt)
+            record = version.clients[attempt.command.name]
+            is_applied = record.state == "left" or (
+                attempt.command.state != "left" and record.changed_version > attempt.arrival_number
             )
+        else:
+            is_applied = self._is_merged(attempt.request_id, version)
         require(is_applied, "acknowledged is committed", attempt)
         for request_id in attempt.earlier_local_steps:
-            is_merged = self._is_merged(request_id, version) or self._has_left(CLIENT_NAMES[-1])
+            is_merged = self._is_merged(request_id, version)
             require(is_merged, "gradient uses committed steps", f"{attempt} follows {request_id}")
 
     def _check_read(self, attempt, version):
@@ -115,15 +127,17 @@ class Checker:
         require(is_fresh, "linearizable read", f"{attempt} read version {version.number}")
         require(version.clients[attempt.client].state == "active", "tombstone", attempt)
         require(self._includes_step(version, attempt), "acknowledged is committed", attempt)
-        entry = version.ledger.get(attempt.client, EMPTY_ENTRY)
-        if attempt.step_id == entry.step_id > 0:
-            require(attempt.digest == entry.digest, "duplicate has the same payload", attempt)
+        payload = self._payloads.get((attempt.client, attempt.step_id), attempt.digest)
+        require(attempt.digest == payload, "duplicate has the same payload", attempt)
 
     def _check_refusal(self, attempt, error):
         self._refused_ids.add(attempt.request_id)
         require(attempt.request_id not in self._merged_at, "refused is not applied", attempt)
         if isinstance(error, errors.AuthenticationError):
-            is_justified = self._has_left(attempt.client)
+            versions = self.history[attempt.arrival_number :]
+            is_justified = any(each.clients[attempt.client].state != "active" for each in versions)
+        elif isinstance(error, errors.StepGapError):
+            is_justified = attempt.previous and attempt.previous.has_failed
         elif type(error) is errors.StepConflictError:
             payload = self._payloads.get((attempt.client, attempt.step_id), attempt.digest)
             is_justified = payload != attempt.digest
@@ -142,6 +156,3 @@ class Checker:
 
     def _includes_step(self, version, attempt):
         return version.ledger.get(attempt.client, EMPTY_ENTRY).step_id >= attempt.step_id
-
-    def _has_left(self, client):
-        return client in CLIENT_NAMES and self.history[-1].clients[client].state == "left"

@@ -16,6 +16,7 @@ class Network:
         self.cut_links = set()
         self.lost_proposals = deque(maxlen=len(world.servers))
         self.loss_rate = world.random.choice((0, 0, 0.02, 0.15))
+        self.last_delivery_at = 0.0
         self._duplicate_rate = world.random.choice((0, 0.05))
         self._world = world
 
@@ -25,13 +26,17 @@ class Network:
             if isinstance(message, Proposal):
                 self.lost_proposals.append((sender, recipient, message))
             return
-        world.schedule(world.draw_delay(0.002), self._deliver, sender, recipient, message)
+        self._schedule_delivery(world.draw_delay(0.002), sender, recipient, message)
         if world.is_unlucky(self._duplicate_rate):
-            world.schedule(world.random.uniform(0, 2), self._deliver, sender, recipient, message)
+            self._schedule_delivery(world.random.uniform(0, 2), sender, recipient, message)
 
     def deliver_lost_proposals(self):
         while self.lost_proposals:
             self._world.schedule(0, self._deliver, *self.lost_proposals.popleft())
+
+    def _schedule_delivery(self, delay, *arguments):
+        self.last_delivery_at = max(self.last_delivery_at, self._world.now + delay)
+        self._world.schedule(delay, self._deliver, *arguments)
 
     def _deliver(self, sender, recipient, message):
         if process := self._world.servers[recipient].process:

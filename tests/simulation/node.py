@@ -38,6 +38,7 @@ class Process:
         self._deferred = None
         self._writes = deque()
         self._local_steps = []
+        self._open_slot = []
         self._clock_offset = world.random.choice((-world.now, 1e5))
         self._log_ready_at = world.now + server.has_lost_disk * world.random.uniform(0, 0.3)
         context = actions.Context(
@@ -99,6 +100,7 @@ class Process:
         if self._writes and (stage := self._world.random.randrange(3)):
             self._server.disk.write(self._writes[0], is_synced=stage == 2)
         for attempt in self.attempts.values():
+            attempt.has_failed = True
             self._world.schedule(0.01, attempt.on_answer, attempt, None)
 
     def accept_attempt(self, attempt):
@@ -110,7 +112,12 @@ class Process:
         identity = Identity("client", attempt.client, attempt.client)
         self.machine.add_request(
             Request(
-                attempt.request_id, identity, attempt.step_id, attempt.digest, attempt.min_version
+                attempt.request_id,
+                identity,
+                attempt.step_id,
+                attempt.digest,
+                attempt.min_version,
+                previous_request_id=attempt.previous and attempt.previous.request_id,
             )
         )
 
@@ -146,12 +153,12 @@ class Process:
                     self._answer(request_id, action)
             case actions.AllowTraining():
                 attempt = self.attempts[action.request_id]
-                world.checker.check_admission(attempt, action.version)
+                world.checker.check_admission(self, attempt, action.version)
                 self._call_later(world.draw_delay(0.01), self._train, attempt)
             case actions.AllowRead() | actions.Refuse():
                 self._answer(action.request_id, action)
             case actions.ReportDiscard():
-                self._local_steps = []
+                self._local_steps, self._open_slot = [], []
 
     def _start_write(self):
         self._call_later(self._world.draw_delay(self._server.write_seconds), self._finish_write)
@@ -167,24 +174,47 @@ class Process:
     def _finish_merge(self, merge):
         result = merge.compute()
         if result is not None:
-            self._world.checker.add_candidate(*result)
+            self._world.checker.add_candidate(*result, merge.compute.args[2])
         self.machine.finish_merge(merge, result)
 
     def _train(self, attempt):
-        request_id = attempt.request_id
-        if self._world.is_unlucky(0.02):
-            self.machine.abandon_step(request_id)
-            if self.attempts.pop(request_id, None):
-                self._world.schedule(0.01, attempt.on_answer, attempt, None)
+        """Hand out the gradient, and add the step to the worker's open slot."""
+        world, request_id = self._world, attempt.request_id
+        if request_id not in self.attempts:
             return
-        if request_id in self.attempts:
-            attempt.earlier_local_steps = tuple(self._local_steps[-8:])
-            self._local_steps.append(request_id)
-        # The ledger keeps `time`, so the checker can tell which attempt was merged.
-        step = Step(attempt.client, attempt.step_id, attempt.digest, 1, (), 0.0, False, request_id)
-        self.machine.add_step(request_id, step, create_slot(attempt.client, attempt.step_id), 0)
+        if world.is_unlucky(0.02) or (attempt.previous and attempt.previous.has_failed):
+            self._abandon_step(attempt)
+            return
+        attempt.earlier_local_steps = tuple(self._local_steps[-8:])
+        self._local_steps.append(request_id)
+        world.schedule(world.draw_delay(0.002), attempt.on_gradient, attempt)
+        if not self._open_slot:
+            delay = world.random.choice((0, world.draw_delay(0.02)))
+            self._call_later(delay, self._contribute_slot, self._open_slot)
+        self._open_slot.append(attempt)
+
+    def _contribute_slot(self, attempts):
+        """A reset may have withdrawn the steps while the worker's message was in transit."""
+        if attempts is self._open_slot:
+            self._open_slot = []
+        # `time` carries the request ID, so the checker can tell which attempt was merged.
+        steps = {
+            each.request_id: Step(
+                each.client, each.step_id, each.digest, 1, (), 0.0, False, each.request_id
+            )
+            for each in attempts
+        }
+        slot = sum(create_slot(each.client, each.step_id) for each in attempts)
+        self.machine.add_steps(steps, slot, 0)
+
+    def _abandon_step(self, attempt):
+        self.machine.abandon_step(attempt.request_id)
+        del self.attempts[attempt.request_id]
+        attempt.has_failed = True
+        self._world.schedule(0.01, attempt.on_answer, attempt, None)
 
     def _answer(self, request_id, answer):
         attempt = self.attempts.pop(request_id, None)
         self._world.checker.check_answer(attempt, answer)
+        attempt.has_failed = isinstance(answer, actions.Refuse)
         self._world.schedule(self._world.draw_delay(0.002), attempt.on_answer, attempt, answer)

@@ -11,6 +11,7 @@ from cutlayer.commit.chain import Chain
 from cutlayer.commit.contributor import Contributor
 from cutlayer.commit.coordinator import Coordinator
 from cutlayer.commit.election import Election
+from cutlayer.commit.machine import CommitMachine
 
 
 @dataclass(frozen=True)
@@ -50,7 +51,7 @@ PLANTED_BUGS = {
     "skip-the-ledger-check": PlantedBug(
         Coordinator,
         "_find_problem",
-        "step.step_id != last_step_id + 1 or step.client in taken",
+        "step.step_id != last_step_ids.get(step.client, entry.step_id) + 1",
         "False",
         "at most once",
     ),
@@ -104,6 +105,23 @@ PLANTED_BUGS = {
     ),
     "no-deadline-for-a-contribution": PlantedBug(
         Contributor, "is_overdue", "if not self.has_work", "if True", "every request is answered"
+    ),
+    "continue-the-window-of-another-stream": PlantedBug(
+        Admission,
+        "_follows_pending_steps",
+        "last_step == (request.previous_request_id, request.step_id - 1)",
+        "last_step is not None and last_step[1] >= request.step_id - 1 > 0",
+        "steps of a window are consecutive",
+    ),
+    "keep-a-window-after-a-reset": PlantedBug(
+        Admission, "reset", "self._pending_steps.clear()", "pass", "training resumes"
+    ),
+    "admit-steps-without-a-majority": PlantedBug(
+        CommitMachine,
+        "_advance",
+        "self._find_problem(coordinator)",
+        '""',
+        "no gradient without a majority",
     ),
     "never-resend-a-proposal": PlantedBug(
         Coordinator,

@@ -8,7 +8,7 @@ from unittest import mock
 
 from cutlayer.commit import chain, messages
 from tests.simulation.checker import Checker, require
-from tests.simulation.clients import Client
+from tests.simulation.clients import Client, WindowClient
 from tests.simulation.faults import FaultInjector
 from tests.simulation.model import CLIENT_NAMES, CountingRule, create_first_state
 from tests.simulation.network import Log, Network
@@ -17,6 +17,7 @@ from tests.simulation.node import Process, Server
 RECOVERY_TIMEOUT_SECONDS = 5.0
 ANSWER_TIMEOUT_SECONDS = 40.0
 REFUSAL_TIMEOUT_SECONDS = 3.0
+GRADIENT_REFUSAL_SECONDS = 0.8
 
 
 class World:
@@ -42,7 +43,9 @@ class World:
         self.network = Network(self)
         self.log = Log(self)
         self.checker = Checker(self)
-        self.clients = [Client(self, name) for name in CLIENT_NAMES]
+        self.clients = [
+            self.random.choice((Client, WindowClient))(self, name) for name in CLIENT_NAMES
+        ]
 
     def run(self):
         """Raises ViolationError, or whatever the state machines raise."""
@@ -154,6 +157,10 @@ class World:
             else:
                 self.kill_server(server)
         last_number = self.log.record.number + 1  # One version may be in flight.
+        if not are_disks_stuck:
+            # A delayed heartbeat counts as a sign of life.
+            silent_at = max(self.now, self.network.last_delivery_at)
+            self.checker.refusal_due_at = silent_at + GRADIENT_REFUSAL_SECONDS
         self._run_until(lambda: False, 1.0)
         self.is_draining = True
         self._check_answers(
@@ -207,6 +214,7 @@ def _describe(value):
     names = getattr(value, "__struct_fields__", None) or getattr(value, "__dataclass_fields__", ())
     if not names:
         return "" if callable(value) else str(value)
+    names = [name for name in names if name != "previous"]
     if "tensors" in names:
         names = [name for name in ("number", "digest", "epoch") if name in names]
     fields = " ".join(f"{name}={_describe(getattr(value, name))}" for name in names)

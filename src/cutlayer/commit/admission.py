@@ -9,7 +9,7 @@ from cutlayer.commit.ledger import EMPTY_ENTRY, is_new_step, require_active_clie
 from cutlayer.commit.log import CommitRecord
 from cutlayer.commit.messages import ClaimGrant, ClaimRecall, ClaimRelease, ClaimRequest
 from cutlayer.protocol.errors import CutlayerError, UnavailableError
-from cutlayer.protocol.records import Identity
+from cutlayer.protocol.records import MAX_PENDING_STEPS, Identity
 
 READ_RETRY_SECONDS = 0.02
 
@@ -20,6 +20,7 @@ class Request:
 
     `min_version` comes from a verified receipt, so that version is certainly committed.
     `read_number` is the committed version at some instant after the request arrived.
+    `previous_request_id` is the preceding step of the same stream, which may still be pending.
     """
 
     request_id: int
@@ -28,6 +29,7 @@ class Request:
     digest: bytes = b""
     min_version: int = 0
     was_acknowledged: bool = False
+    previous_request_id: int | None = None
     deadline: float = 0.0
     needs_read: bool = False
     read_number: int | None = None
@@ -38,6 +40,9 @@ class Admission:
     """A new step needs only its client's claim, because the merge checks the ledger again.
 
     Every other answer, an error too, needs a linearizable read first: this node may be behind.
+
+    A client's pending steps, held as request ID to step ID, all come from one stream. Its worker
+    contributes them in order, and any other request of that client waits until they have ended.
     """
 
     def __init__(self, context: Context, chain: Chain) -> None:
@@ -45,7 +50,7 @@ class Admission:
         self._chain = chain
         self._waiting: list[Request] = []
         self._clients_by_request: dict[int, str] = {}
-        self._training_clients: set[str] = set()
+        self._pending_steps: dict[str, dict[int, int]] = {}
         self._uncomputed: set[int] = set()
         self._claims: dict[str, int] = {}
         self._recalled: set[str] = set()
@@ -71,8 +76,11 @@ class Admission:
     def finish_step(self, request_id: int) -> None:
         """Forget a step that was merged or abandoned."""
         client = self._clients_by_request.pop(request_id, None)
-        if client is not None:
-            self._training_clients.remove(client)
+        if client is None:
+            return
+        del self._pending_steps[client][request_id]
+        if not self._pending_steps[client]:
+            del self._pending_steps[client]
             if client in self._recalled:
                 self._release(client)
 
@@ -95,7 +103,7 @@ class Admission:
                 self._context.send(release, sender)
         elif isinstance(message, ClaimGrant):
             self._claims[message.client] = message.number
-        elif message.client in self._training_clients:
+        elif message.client in self._pending_steps:
             self._recalled.add(message.client)
         else:
             self._release(message.client)
@@ -105,7 +113,7 @@ class Admission:
         self._refuse_all(sorted(self._uncomputed), reason)
         self._uncomputed.clear()
         self._clients_by_request.clear()
-        self._training_clients.clear()
+        self._pending_steps.clear()
         self._claims.clear()
         self._session = None
 
@@ -160,14 +168,26 @@ class Admission:
         if request.identity is None:
             return None
         require_active_client(self._chain.version, request.identity)
+        if self._follows_pending_steps(request, request.identity.name):
+            return request.identity.name
         entry = self._chain.version.ledger.get(request.identity.name, EMPTY_ENTRY)
         is_new = request.step_id > 0 and is_new_step(
             entry, request.step_id, request.digest, request.was_acknowledged
         )
         return request.identity.name if is_new else None
 
+    def _follows_pending_steps(self, request: Request, client: str) -> bool:
+        last_step = next(reversed(self._pending_steps.get(client, {}).items()), None)
+        return last_step == (request.previous_request_id, request.step_id - 1)
+
     def _admit_step(self, request: Request, client: str) -> bool:
-        if client in self._training_clients or self._session is None:
+        if self._session is None:
+            return False
+        if client in self._pending_steps and (
+            client in self._recalled
+            or len(self._pending_steps[client]) >= MAX_PENDING_STEPS
+            or not self._follows_pending_steps(request, client)
+        ):
             return False
         if client not in self._claims:
             if self._context.now >= request.claim_requested_at + self._context.timeouts.claim_retry:
@@ -178,7 +198,7 @@ class Admission:
         if self._chain.version.number < self._claims[client]:
             return False
         self._clients_by_request[request.request_id] = client
-        self._training_clients.add(client)
+        self._pending_steps.setdefault(client, {})[request.request_id] = request.step_id
         self._uncomputed.add(request.request_id)
         self._context.actions.append(AllowTraining(request.request_id, self._chain.version))
         return True

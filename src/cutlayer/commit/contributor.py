@@ -1,6 +1,7 @@
 """A node's contributions: it sums trained steps, and submits the sums in order."""
 
 from collections import deque
+from collections.abc import Mapping
 from dataclasses import dataclass, field
 
 import numpy as np
@@ -55,15 +56,14 @@ class Contributor:
         timeout = self._context.timeouts.commit + 2 * write_seconds
         return self._context.now > self._progress_at + timeout
 
-    def add_step(
-        self, request_id: int, step: Step, slot: NDArray[np.float32], replica: int
-    ) -> None:
+    def add_steps(self, steps: Mapping[int, Step], slot: NDArray[np.float32], replica: int) -> None:
         if self._open.gradient_sum is None:
             self._open.gradient_sum = slot.copy()
         else:
             self._open.gradient_sum += slot
-        self._add_request(request_id)
-        self._open.steps.append(step)
+        for request_id in steps:
+            self._add_request(request_id)
+        self._open.steps += steps.values()
         self._open.replicas.add(replica)
 
     def add_command(self, request_id: int, command: Command) -> None:

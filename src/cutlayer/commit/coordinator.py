@@ -30,7 +30,7 @@ SWAP_RETRY_SECONDS = 0.02
 @dataclass
 class _Round:
     contributions: list[tuple[int, Contribution]]
-    clients: set[str]
+    last_step_ids: dict[str, int]
     started_at: float
     candidate: Candidate | None = None
     proposed_at: float = 0.0
@@ -90,7 +90,7 @@ class Coordinator:
 
     def start_round(self) -> None:
         """Merge the contributions that have arrived, if any. The coordinator must be idle."""
-        new_round = _Round([], set(), self._context.now)
+        new_round = _Round([], {}, self._context.now)
         for node, queue in self._queues.items():
             if queue:
                 self._take_contributions(node, queue, new_round)
@@ -121,7 +121,7 @@ class Coordinator:
             self._propose(current, current.candidate)
 
     def _get_claim_number(self, client: str) -> int:
-        return self._chain.record.number + bool(self._round and client in self._round.clients)
+        return self._chain.record.number + bool(self._round and client in self._round.last_step_ids)
 
     def _observe_incarnation(self, node: int, incarnation: int) -> bool:
         """Void the node's older incarnations. Return False if `incarnation` is one of them."""
@@ -154,24 +154,27 @@ class Coordinator:
         for merged_sequence in [queued for queued in queue if queued <= sequence]:
             del queue[merged_sequence]
         while contribution := queue.pop(sequence := sequence + 1, None):
-            if problem := self._find_problem(contribution, holder, new_round.clients):
+            if problem := self._find_problem(contribution, holder, new_round.last_step_ids):
                 self._reject(node, holder.incarnation, problem)
                 return
             new_round.contributions.append((node, contribution))
-            new_round.clients.update(step.client for step in contribution.steps)
+            new_round.last_step_ids |= {step.client: step.step_id for step in contribution.steps}
 
-    def _find_problem(self, contribution: Contribution, holder: Holder, taken: set[str]) -> str:
-        """Check the steps against the ledger. A node has one step per client in flight."""
-        version = self._chain.version
+    def _find_problem(
+        self, contribution: Contribution, holder: Holder, taken_step_ids: dict[str, int]
+    ) -> str:
+        """Check that the steps continue the ledger and those already taken into the round."""
+        version, last_step_ids = self._chain.version, taken_step_ids.copy()
         for step in contribution.steps:
-            last_step_id = version.ledger.get(step.client, EMPTY_ENTRY).step_id
+            entry = version.ledger.get(step.client, EMPTY_ENTRY)
             record = version.clients.get(step.client)
-            if step.step_id != last_step_id + 1 or step.client in taken:
+            if step.step_id != last_step_ids.get(step.client, entry.step_id) + 1:
                 return f"step {step.step_id} of client {step.client!r} is a duplicate"
             if record is None or record.state != "active":
                 return f"client {step.client!r} is not active"
             if not self._claims.is_allowed(step.client, holder):
                 return f"another node holds the claim for client {step.client!r}"
+            last_step_ids[step.client] = step.step_id
         return ""
 
     def _finish_merge(self, current: _Round, result: MergeResult) -> None:

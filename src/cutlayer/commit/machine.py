@@ -4,7 +4,7 @@ The driver passes each event to a method, and then carries out what `take_action
 order. It calls `tick` every few milliseconds. Production and the simulation use the same code.
 """
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 
 import numpy as np
 from numpy.typing import NDArray
@@ -142,12 +142,16 @@ class CommitMachine:
         if not self._refuse_if_unavailable(request.request_id):
             self._admission.add_request(request)
 
-    def add_step(
-        self, request_id: int, step: Step, slot: NDArray[np.float32], replica: int
-    ) -> None:
-        """Contribute an admitted step, whose gradient is in `slot`. Publish or Refuse follows."""
-        if self._admission.mark_computed(request_id):
-            self._contributor.add_step(request_id, step, slot, replica)
+    def add_steps(self, steps: Mapping[int, Step], slot: NDArray[np.float32], replica: int) -> None:
+        """Contribute admitted steps, by request ID. `slot` holds the sum of their gradients.
+
+        Publish or Refuse follows for each. A sum cannot give up a step, so a replica's steps must
+        be withdrawn all together.
+        """
+        are_admitted = set(map(self._admission.mark_computed, steps))
+        assert len(are_admitted) == 1, "only some steps of a slot were withdrawn"
+        if are_admitted.pop():
+            self._contributor.add_steps(steps, slot, replica)
 
     def abandon_step(self, request_id: int) -> None:
         """Withdraw an admitted step that has not entered a contribution."""

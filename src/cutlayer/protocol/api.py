@@ -22,16 +22,34 @@ MAX_INVITATION_SECONDS = 3650 * 86400
 LATENCY_BOUNDS_SECONDS = (0.01, 0.025, 0.05, 0.1, 0.15, 0.2, 0.3, 0.5, 0.75, 1, 2, 5, math.inf)
 
 FRAME_HEADER = struct.Struct(">BI")
-"""Kind and payload length of a frame of a streamed reply."""
+"""Kind and payload length of a frame of a streamed reply or a step stream."""
+STEP_FRAME_HEADER = struct.Struct(">Q")
+"""The step ID, which precedes the batch in a STEP frame."""
+MAX_STEP_ID = 10**18 - 1
 
 
 class FrameKind(enum.IntEnum):
-    """A streamed reply is any PROGRESS frames, at most one TENSORS, then RESULT or ERROR."""
+    """A streamed reply is any PROGRESS frames, at most one TENSORS, then RESULT or ERROR.
+
+    In a step stream, each STEP gets EARLY_RESULT and TENSORS, and after its commit a RESULT.
+    """
 
     PROGRESS = ord("P")
     TENSORS = ord("T")
     RESULT = ord("R")
     ERROR = ord("E")
+    STEP = ord("S")
+    EARLY_RESULT = ord("G")
+
+
+class EarlyResult(msgspec.Struct, frozen=True):
+    """Precedes a gradient in a step stream. It is no acknowledgement. See BatchResult."""
+
+    step_id: int
+    version: int
+    receipt: str
+    loss: float
+    move_to: int | None = None
 
 
 class BatchResult(msgspec.Struct, frozen=True):
@@ -73,7 +91,10 @@ class CertificateReply(msgspec.Struct, frozen=True):
 
 
 class SessionReply(msgspec.Struct, frozen=True):
-    """Reply to GET /v1/session. It reflects every commit made before the request."""
+    """Reply to GET /v1/session. It reflects every commit made before the request.
+
+    `recent_digests` is the hex form of the ledger's short digests, which end at `last_step_id`.
+    """
 
     name: str
     state: ClientState
@@ -86,6 +107,7 @@ class SessionReply(msgspec.Struct, frozen=True):
     servers_revision: int
     task: TaskSettings
     clinic: ClinicSettings
+    recent_digests: str = ""
 
 
 class HealthReply(msgspec.Struct, frozen=True):

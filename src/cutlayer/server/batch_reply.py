@@ -56,7 +56,7 @@ class StreamReply(PlainReply):
 
     def __init__(self, request: web.BaseRequest) -> None:
         super().__init__(request)
-        self._response = web.StreamResponse(headers={"Content-Type": api.STREAM_CONTENT_TYPE})
+        self.response = web.StreamResponse(headers={"Content-Type": api.STREAM_CONTENT_TYPE})
         self._pacer = Pacer(_parse_rate(request.headers.get(api.RATE_HEADER)), CHUNK_BYTES)
         self._lock = asyncio.Lock()
         self._is_finished = False
@@ -69,38 +69,53 @@ class StreamReply(PlainReply):
         await self._send_frame(FrameKind.TENSORS, *body_parts)
 
     async def finish(self, result: api.BatchResult) -> web.StreamResponse:
-        await self._send_frame(FrameKind.RESULT, msgspec.json.encode(result))
-        return self._response
+        await self._send_frame(FrameKind.RESULT, msgspec.json.encode(result), is_last=True)
+        return self.response
 
     async def fail(self, error: CutlayerError) -> web.StreamResponse:
-        if not self._response.prepared:
+        if not self.response.prepared:
             self._is_finished = True
             return await super().fail(error)
-        await self._send_frame(FrameKind.ERROR, msgspec.json.encode(ErrorReply.from_error(error)))
-        return self._response
+        await self._send_frame(
+            FrameKind.ERROR, msgspec.json.encode(ErrorReply.from_error(error)), is_last=True
+        )
+        return self.response
+
+    async def send_gradient(self, result: api.EarlyResult, parts: Sequence[memoryview]) -> None:
+        content = msgspec.json.encode(result)
+        prefix = api.FRAME_HEADER.pack(FrameKind.EARLY_RESULT, len(content)) + content
+        await self._send_frame(FrameKind.TENSORS, *parts, prefix=prefix)
+
+    async def send_acknowledgement(self, result: api.BatchResult) -> None:
+        await self._send_frame(FrameKind.RESULT, msgspec.json.encode(result))
 
     async def _send_frame(
-        self, kind: FrameKind, head: bytes | memoryview = b"", *parts: memoryview
+        self,
+        kind: FrameKind,
+        head: bytes | memoryview = b"",
+        *parts: memoryview,
+        prefix: bytes = b"",
+        is_last: bool = False,
     ) -> None:
-        """Send a payload of a short `head` and `parts`.
+        """Send the frames in `prefix`, and then a payload of a short `head` and `parts`.
 
         A lost connection is ignored: the step's outcome does not depend on it.
         """
         async with self._lock:
             if self._is_finished:
                 return
-            self._is_finished = kind in (FrameKind.RESULT, FrameKind.ERROR)
-            start = api.FRAME_HEADER.pack(kind, len(head) + sum(map(len, parts))) + head
+            self._is_finished = is_last
+            start = prefix + api.FRAME_HEADER.pack(kind, len(head) + sum(map(len, parts))) + head
             with contextlib.suppress(OSError):
-                await self._response.prepare(self._request)
-                if self._is_finished:
-                    await self._response.write_eof(start)
+                await self.response.prepare(self._request)
+                if is_last:
+                    await self.response.write_eof(start)
                     return
-                await self._response.write(start)
+                await self.response.write(start)
                 for part in parts:
                     for offset in range(0, len(part), self._pacer.chunk_size):
                         chunk = part[offset : offset + self._pacer.chunk_size]
-                        await self._response.write(chunk)
+                        await self.response.write(chunk)
                         await self._pacer.wait(len(chunk))
 
 

@@ -18,7 +18,8 @@ from cutlayer.protocol.tensors import Batch
 from cutlayer.server.compute_runner import MAX_BLOCKING_SECONDS, ComputeRunner
 from cutlayer.server.node_link import NodeLink, PendingRequest
 from cutlayer.server.shared_memory import WeightsRing
-from cutlayer.server.worker_messages import Computed, NewVersion, WeightsRef
+from cutlayer.server.slot_pool import SlotPool
+from cutlayer.server.worker_messages import NewVersion, WeightsRef
 from cutlayer.tail.losses import LabelCounts
 from cutlayer.tail.model import FlatArray
 from cutlayer.tail.replay_loss import ReplayBatch
@@ -67,10 +68,7 @@ class ComputeQueue:
         self._replica = replica
         self._link = link
         self._weights = weights
-        self._slots = slots
-        self._free_slots = list(reversed(range(len(slots))))
-        self._slot_freed = asyncio.Event()
-        self._unmerged_slots: dict[int, int] = {}
+        self._slots = SlotPool(slots, link.send)
         self._base: NewVersion | None = None
         self._committed: WeightsRef | None = None
         self._waiting: list[_Waiter] = []
@@ -92,37 +90,33 @@ class ComputeQueue:
         """Take the local step, and hand its gradient to the node."""
         row_count = len(batch.activations)
 
-        def train(slot: FlatArray) -> StepOutput:
-            return self._replica.train(batch, label_counts, slot, draw_replay_batch(row_count))
+        def train(slot: FlatArray, accumulate: bool) -> StepOutput:
+            replay = draw_replay_batch(row_count)
+            return self._replica.train(batch, label_counts, slot, replay, accumulate)
 
         async with self._take_turn(row_count, is_retryable=True):
-            while not self._free_slots:
-                self._slot_freed.clear()
-                await self._slot_freed.wait()
             await self._rebase(row_count)
             request.raise_if_failed()
-            slot_index = self._free_slots.pop()
-            try:
-                compute = partial(train, self._slots[slot_index])
-                with self._link.stage_times.measure("compute"):
-                    output = await self._run(row_count, compute, is_training=True)
-                request.raise_if_failed()
-            except BaseException:
-                self._free_slots.append(slot_index)
-                self._base = None
-                raise
-            self._unmerged_slots[request.request_id] = slot_index
-            step = Step(
-                client=client,
-                step_id=step_id,
-                digest=batch.digest,
-                row_count=row_count,
-                label_counts=output.label_counts,
-                loss=output.loss,
-                clipped=output.clipped,
-                time=time.time(),
-            )
-            self._link.send(Computed(request.request_id, slot_index, step))
+            with self._slots.lock_open_slot() as (slot, accumulate):
+                try:
+                    with self._link.stage_times.measure("compute"):
+                        compute = partial(train, slot, accumulate)
+                        output = await self._run(row_count, compute, is_training=True)
+                    request.raise_if_failed()
+                except BaseException:
+                    self._base = None
+                    raise
+                step = Step(
+                    client=client,
+                    step_id=step_id,
+                    digest=batch.digest,
+                    row_count=row_count,
+                    label_counts=output.label_counts,
+                    loss=output.loss,
+                    clipped=output.clipped,
+                    time=time.time(),
+                )
+                self._slots.add_step(request.request_id, step)
             return output, step
 
     async def run_committed(
@@ -143,9 +137,7 @@ class ComputeQueue:
             return await self._run(row_count, partial(compute, self._replica)), version
 
     def _release_slot(self, request_id: int) -> None:
-        if request_id in self._unmerged_slots:
-            self._free_slots.append(self._unmerged_slots.pop(request_id))
-            self._slot_freed.set()
+        if self._slots.remove_step(request_id):
             self._base = None
 
     async def _rebase(self, row_count: int) -> None:
@@ -153,7 +145,7 @@ class ComputeQueue:
         while (version := self._link.version) is not self._base:
             rebase = partial(
                 self._replica.rebase,
-                unmerged_slots=[self._slots[index] for index in self._unmerged_slots.values()],
+                unmerged_slots=self._slots.list_unmerged_slots(),
                 merged_sample_count=version.sample_count,
             )
             self._base = version

@@ -106,6 +106,7 @@ class Enrollment:
             name=identity.name,
             state=record.state,
             last_step_id=entry.step_id,
+            recent_digests=entry.get_short_digests().hex(),
             label_counts=entry.label_counts,
             sample_count=entry.sample_count,
             version=version.number,

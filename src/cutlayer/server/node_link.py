@@ -58,6 +58,10 @@ class NodeLink:
         self._requests: dict[int, PendingRequest] = {}
         self._version_changed = asyncio.Event()
 
+    @property
+    def request_count(self) -> int:
+        return len(self._requests)
+
     def send(self, message: ToNode) -> None:
         self._channel.send(message)
 

@@ -12,7 +12,7 @@ from cutlayer.server.worker_messages import WeightsRef
 from cutlayer.tail.model import FlatArray
 
 RING_LENGTH = 8
-SLOT_BYTES_PER_WORKER = 1 << 30
+SLOT_BYTES_PER_WORKER = 32 << 20
 
 
 def create_arrays(array_count: int, size: int) -> int:
@@ -28,8 +28,8 @@ def map_arrays(descriptor: int, size: int) -> FlatArray:
 
 
 def get_slot_count(slot_size: int) -> int:
-    """Return how many unmerged steps a worker may have."""
-    return min(128, max(4, SLOT_BYTES_PER_WORKER // (4 * slot_size)))
+    """Return how many sums of unmerged steps a worker may have."""
+    return min(32, max(3, SLOT_BYTES_PER_WORKER // (4 * slot_size)))
 
 
 class WeightsRing:

@@ -62,14 +62,13 @@ class StepService:
     def handle_message(
         self, worker: WorkerHandle, message: AdmissionRequest | Computed | Abandoned
     ) -> None:
+        if isinstance(message, Computed):
+            self._add_steps(worker, message)
+            return
         request_id = message.request_id
         worker.uncomputed_request_ids.discard(request_id)
         with self._driver.update() as machine:
-            if isinstance(message, Computed):
-                slot = worker.slots[message.slot_index]
-                self._statistics.record_slot(request_id, worker.serial, slot)
-                machine.add_step(request_id, message.step, slot, worker.serial)
-            elif isinstance(message, Abandoned):
+            if isinstance(message, Abandoned):
                 self._abandon_step(request_id)
             elif self.is_draining:
                 _fail(worker, request_id, UnavailableError("not applied: this server is stopping"))
@@ -85,6 +84,7 @@ class StepService:
                         message.digest,
                         min_version,
                         message.was_acknowledged,
+                        message.previous_request_id,
                     )
                 )
 
@@ -98,6 +98,14 @@ class StepService:
             for request_id in request_ids:
                 self._abandon_step(request_id)
                 _fail(worker, request_id, UnavailableError("not applied: the worker stalled"))
+
+    def _add_steps(self, worker: WorkerHandle, computed: Computed) -> None:
+        slot = worker.slots[computed.slot_index]
+        worker.uncomputed_request_ids.difference_update(computed.steps)
+        for request_id in computed.steps:
+            self._statistics.record_slot(request_id, worker.serial, slot)
+        with self._driver.update() as machine:
+            machine.add_steps(computed.steps, slot, worker.serial)
 
     def _abandon_step(self, request_id: int) -> None:
         self._statistics.forget_request(request_id)

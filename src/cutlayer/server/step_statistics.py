@@ -71,12 +71,12 @@ class StepStatistics:
         """Return how far the busiest replica moved in one round, relative to the weights' norm."""
         size = self._parameter_count
         settings = version.task.settings.merge if version.task else self._settings
-        slots_by_replica = defaultdict(list)
+        slots_by_replica: dict[int, dict[int, FlatArray]] = defaultdict(dict)
         for replica, slot in map(self._slots.__getitem__, request_ids):
-            slots_by_replica[replica].append(slot[:size])
+            slots_by_replica[replica][id(slot)] = slot[:size]  # Steps can share a slot.
         slots = max(slots_by_replica.values(), key=len)
         with np.errstate(all="ignore"):
-            gradient_norm = np.linalg.norm(sum(slots))
+            gradient_norm = np.linalg.norm(sum(slots.values()))
             weights_norm = np.linalg.norm(self._rule.get_weights(version.tensors)[:size])
             ratio = float(gradient_norm / weights_norm)
         rate = settings.local_learning_rate * get_decay_factor(settings, version.sample_count)

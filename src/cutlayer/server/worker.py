@@ -19,6 +19,7 @@ from cutlayer.protocol.errors import CutlayerError, InvalidBatchError
 from cutlayer.protocol.runtime import tune_process
 from cutlayer.protocol.task import Task, TaskSettings
 from cutlayer.protocol.tensors import Batch
+from cutlayer.server.batch_service import BatchService
 from cutlayer.server.cache_process.worker_link import CacheLink
 from cutlayer.server.cache_worker import WorkerCache
 from cutlayer.server.channel import Channel
@@ -72,8 +73,9 @@ class Worker:
             replica,
             self._cache_link,
         )
-        self._api = HttpApi(directory, task.task, self._link, self._queue, self._cache)
-        self._http_server = HttpServer(directory.create_client_port_context(), self._api.handle)
+        self._batches = BatchService(task.task, self._link, self._queue, self._cache)
+        http_api = HttpApi(directory, self._link, self._batches)
+        self._http_server = HttpServer(directory.create_client_port_context(), http_api.handle)
         self._connections = socket.socket(fileno=options.connections_descriptor)
         self._descriptor_error_logged_at = -math.inf
         self._tasks = asyncio.TaskGroup()
@@ -81,7 +83,7 @@ class Worker:
 
     def _set_task(self, task: Task) -> None:
         self._replica.set_task(task)
-        self._api.set_limits(task.task)
+        self._batches.set_limits(task.task)
 
     async def run(self) -> None:
         async with self._tasks as tasks:
@@ -104,7 +106,7 @@ class Worker:
         """Wait for the node's Retire. From then on its replies send each client elsewhere."""
         await self._link.is_retiring.wait()
         await asyncio.sleep(MIN_DRAIN_SECONDS)
-        while self._api.request_count:
+        while self._link.request_count:
             await asyncio.sleep(ALIVE_SECONDS)
         await self._http_server.close_connections()
 
@@ -118,7 +120,7 @@ class Worker:
                 logger.error("the device failed: %s; exiting", self._queue.device_error)
                 os._exit(1)
             stage_seconds = self._link.stage_times.take_all()
-            self._link.send(Alive(self._api.request_count, stage_seconds, self._queue.is_overdue))
+            self._link.send(Alive(self._link.request_count, stage_seconds, self._queue.is_overdue))
             await asyncio.sleep(ALIVE_SECONDS)
 
     def _take_connection(self) -> None:

@@ -42,14 +42,14 @@ class AdmissionRequest(_Message, frozen=True):
     receipt: str
     byte_count: int
     was_acknowledged: bool = False
+    previous_request_id: int | None = None
 
 
 class Computed(_Message, frozen=True):
-    """The step's gradient is in the worker's slot `slot_index`, until the step is answered."""
+    """The sum of the gradients of `steps` is in the slot `slot_index`, until they are answered."""
 
-    request_id: int
     slot_index: int
-    step: Step
+    steps: dict[int, Step]
 
 
 class Abandoned(_Message, frozen=True):

@@ -89,12 +89,18 @@ class Replica:
         label_counts: LabelCounts,
         slot: FlatArray,
         replay: ReplayBatch | None = None,
+        accumulate: bool = False,
     ) -> StepOutput:
         """Compute a batch's gradients, overwrite `slot` (see Layout) and take the local step.
 
-        Raises InvalidBatchError if the tail or the loss raises, or a result is not finite. The
-        replica is then unchanged, and the content of `slot` is undefined.
+        With `accumulate`, add to `slot` instead. Raises InvalidBatchError if the tail or the loss
+        raises, or a result is not finite. The replica and an accumulated slot are then unchanged.
         """
+        if accumulate:
+            addend = np.empty_like(slot)
+            output = self.train(batch, label_counts, addend, replay)
+            slot += addend
+            return output
         settings, layout, local = self._task.merge, self.layout, self._local
         row_count = len(batch.activations)
         slot[layout.parameter_count :] = 0

@@ -1,0 +1,203 @@
+"""A batch in a worker: upload, admission, computation and acknowledgement."""
+
+import contextlib
+import logging
+import time
+from collections.abc import Iterator, Sequence
+from dataclasses import dataclass, field
+from functools import partial
+
+import torch
+from aiohttp import StreamReader
+
+from cutlayer.commit.ledger import EMPTY_ENTRY, record_step
+from cutlayer.protocol import api, errors
+from cutlayer.protocol.records import Identity, LedgerEntry
+from cutlayer.protocol.task import TaskSettings
+from cutlayer.protocol.tensors import Batch, decode_batch, encode_tensor, get_max_body_size
+from cutlayer.server import worker_messages as messages
+from cutlayer.server.cache_worker import WorkerCache
+from cutlayer.server.compute_queue import ComputeQueue
+from cutlayer.server.node_link import NodeLink, PendingRequest
+from cutlayer.server.uploads import MAX_BUFFERED_BYTES, Upload, UploadBudget, read_body
+from cutlayer.tail.allocation import convert_allocation_failure
+from cutlayer.tail.replica import Replica
+
+logger = logging.getLogger(__name__)
+
+
+@dataclass(frozen=True)
+class Caller:
+    """What a request's certificate and headers say of its client."""
+
+    identity: Identity
+    receipt: str
+    was_acknowledged: bool
+
+
+@dataclass
+class BatchJob:
+    """A step, or a prediction if `step_id` is 0.
+
+    `entry` is the client's ledger entry as it is once this step has committed. `trained_batch` is
+    set if the step trained the replica.
+    """
+
+    caller: Caller
+    step_id: int
+    body_size: int
+    upload: Upload
+    request: PendingRequest
+    started_at: float = field(default_factory=time.monotonic)
+    computed_at: float = 0.0
+    entry: LedgerEntry = EMPTY_ENTRY
+    trained_batch: Batch | None = None
+    loss: float = 0.0
+    move_to: int | None = None
+
+
+class BatchService:
+    """Call `open_job`, `compute_tensors` and `wait_for_commit` in turn, and always `close_job`."""
+
+    def __init__(
+        self, settings: TaskSettings, link: NodeLink, queue: ComputeQueue, cache: WorkerCache
+    ) -> None:
+        self._link = link
+        self._queue = queue
+        self._cache = cache
+        self._budget = UploadBudget()
+        self.set_limits(settings)
+
+    @property
+    def is_memory_low(self) -> bool:
+        return 2 * self._budget.byte_count > self._budget.max_byte_count
+
+    def set_limits(self, settings: TaskSettings) -> None:
+        self._settings = settings
+        self._max_body_size = get_max_body_size(settings)
+        self._budget.max_byte_count = max(MAX_BUFFERED_BYTES, 2 * self._max_body_size)
+
+    def open_job(self, caller: Caller, step_id: int, body_size: int) -> BatchJob:
+        if body_size > self._max_body_size:
+            raise errors.BatchTooLargeError(
+                f"the body has {body_size} bytes; send at most {self._max_body_size}, "
+                f"which holds max_batch_size = {self._settings.max_batch_size} rows"
+            )
+        upload = Upload(self._budget, caller.identity.name)
+        return BatchJob(caller, step_id, body_size, upload, self._link.open_request())
+
+    def close_job(self, job: BatchJob) -> None:
+        job.trained_batch = None
+        job.upload.release()
+        self._link.close_request(job.request)
+
+    async def compute_tensors(
+        self, job: BatchJob, content: StreamReader, previous: BatchJob | None = None
+    ) -> tuple[Sequence[memoryview], messages.NewVersion]:
+        """Read the batch, and return its encoded gradient or outputs, and a committed version.
+
+        `previous` is the preceding step of the same stream, which may still be pending.
+        """
+        measure = self._link.stage_times.measure
+        with measure("upload"), _report_lack_of_memory(errors.UnavailableError, "not applied"):
+            batch = decode_batch(
+                await read_body(content, job.body_size, job.upload.add_bytes),
+                self._settings,
+                labeled=job.step_id > 0,
+            )
+        job.upload.add_bytes(max(0, batch.activations.nbytes - job.body_size))
+        job.upload.received_at = None
+        self._link.send(
+            messages.AdmissionRequest(
+                request_id=job.request.request_id,
+                identity=job.caller.identity,
+                step_id=job.step_id,
+                digest=batch.digest,
+                receipt=job.caller.receipt,
+                byte_count=job.upload.byte_count,
+                was_acknowledged=job.caller.was_acknowledged,
+                previous_request_id=previous.request.request_id if previous else None,
+            )
+        )
+        with measure("admission"):
+            admitted = await job.request.receive(messages.Admitted)
+        job.entry, job.move_to = admitted.entry, admitted.move_to
+        with _report_lack_of_memory(errors.OutcomeUnknownError, "outcome unknown"):
+            if admitted.is_new:
+                return await self._train_batch(job, batch, previous), self._link.version
+            return await self._compute_on_committed_weights(job, batch)
+
+    async def wait_for_commit(self, job: BatchJob) -> messages.NewVersion | None:
+        """Return the first version with the step, or None if the job trained nothing."""
+        if job.trained_batch is None:
+            return None
+        version = await job.request.receive(messages.NewVersion)
+        stage_seconds, now = self._link.stage_times.seconds, time.monotonic()
+        stage_seconds["commit"].append(now - job.computed_at)
+        stage_seconds["step"].append(now - job.started_at)
+        with _report_lack_of_memory(errors.OutcomeUnknownError, "outcome unknown"):
+            self._cache.add_committed_step(job.caller.identity.name, job.trained_batch, job.entry)
+        return version
+
+    async def _train_batch(
+        self, job: BatchJob, batch: Batch, previous: BatchJob | None
+    ) -> Sequence[memoryview]:
+        try:
+            if previous:
+                # Another process may have used the failed step's ID, and this one must not follow.
+                previous.request.raise_if_failed()
+                job.entry = max(job.entry, previous.entry, key=lambda entry: entry.step_id)
+            output, step = await self._queue.train(
+                job.request,
+                job.caller.identity.name,
+                job.step_id,
+                batch,
+                job.entry.label_counts,
+                self._cache.draw_replay_batch,
+            )
+        except BaseException:
+            self._link.send(messages.Abandoned(job.request.request_id))
+            raise
+        job.trained_batch, job.loss, job.computed_at = batch, output.loss, time.monotonic()
+        job.entry = record_step(job.entry, step, self._link.version.batch_count)
+        self._link.stage_times.seconds["gradient"].append(job.computed_at - job.started_at)
+        return encode_tensor("gradient", output.gradient, batch.wire_format)
+
+    async def _compute_on_committed_weights(
+        self, job: BatchJob, batch: Batch
+    ) -> tuple[Sequence[memoryview], messages.NewVersion]:
+        row_count = len(batch.activations)
+        if not job.step_id:
+            predict = partial(Replica.predict, activations=batch.activations)
+            outputs, version = await self._queue.run_committed(
+                row_count, predict, is_retryable=True
+            )
+            return encode_tensor("outputs", outputs, "float32"), version
+        recompute = partial(Replica.recompute, batch=batch, label_counts=job.entry.label_counts)
+        output, version = await self._queue.run_committed(row_count, recompute, is_retryable=True)
+        job.loss = output.loss
+        return encode_tensor("gradient", output.gradient, batch.wire_format), version
+
+
+def create_result(job: BatchJob, version: messages.NewVersion) -> api.BatchResult:
+    return api.BatchResult(
+        step_id=job.step_id,
+        version=version.number,
+        receipt=version.receipt,
+        loss=job.loss,
+        duplicate=job.step_id > 0 and job.trained_batch is None,
+        last_step_id=job.entry.step_id,
+        move_to=job.move_to,
+        servers_revision=version.servers_revision,
+    )
+
+
+@contextlib.contextmanager
+def _report_lack_of_memory(error_type: type[errors.CutlayerError], outcome: str) -> Iterator[None]:
+    """Log a failed allocation, and raise an error on which the client sends the batch again."""
+    try:
+        with convert_allocation_failure():
+            yield
+    except torch.OutOfMemoryError as error:
+        logger.error("a batch did not fit in memory; lower --workers or max_batch_size: %s", error)
+        raise error_type(f"{outcome}: this worker is out of memory") from None
