@@ -132,7 +132,7 @@ async def test_a_worker_gets_no_keys_from_a_version_before_its_own(directories):
 
 
 def test_no_report_of_a_worker_is_lost_in_a_replacement(directories):
-    inbox, expected = create_inbox(), [b"%d" % index * 10_000 for index in range(200)]
+    inbox, expected = create_inbox(), [b"%d" % index * 500_000 for index in range(60)]
 
     async def send_reports(link):
         for payload in expected:
