@@ -12,7 +12,7 @@ from cutlayer.protocol.records import ClientRecord, Restore
 from cutlayer.protocol.task import ReplaySettings
 from cutlayer.replay.quota import QuotaPolicy
 from cutlayer.tail.losses import CrossEntropyLoss
-from cutlayer.tail.replay_loss import ReplayBatch, compute_replay_loss
+from cutlayer.tail.replay_loss import ReplayBatch, compute_replay_losses
 from tests.operations.harness import read_backup, run_command
 from tests.server.test_cache_cluster import run_network
 
@@ -84,7 +84,7 @@ def test_row_with_a_stale_teacher_trains_on_its_label_alone():
     teacher_outputs, targets = torch.tensor([[0.0, 9.0]] * 2), torch.tensor([[1.0, 0.0]] * 2)
     is_stale = torch.tensor([True, False])
     replay = ReplayBatch(outputs, teacher_outputs, targets, targets, torch.ones(2), is_stale)
-    compute_replay_loss(CrossEntropyLoss(2, False), outputs, replay).backward()
+    compute_replay_losses(CrossEntropyLoss(2, False), outputs, replay).sum().backward()
     assert outputs.grad[0].tolist() == [-0.5, 0.5]
     assert outputs.grad[1, 0] > 0
 
