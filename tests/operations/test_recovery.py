@@ -94,6 +94,18 @@ def test_evidence_from_elsewhere_is_refused(cluster, tmp_path):
     assert not (tmp_path / "new").exists()
 
 
+def test_admin_directory_with_another_task_is_refused(cluster, tmp_path):
+    run_command(cluster, "backup", tmp_path / "backup")
+    admin = shutil.copytree(cluster.admin_directory, tmp_path / "admin")
+    task_file = admin / "task" / "task.toml"
+    task_file.write_text(task_file.read_text().replace("class_count = 10", "class_count = 11"))
+    (admin / "task" / "layers.py").write_text("WIDTH = 1\n")
+    arguments = (tmp_path / "backup", tmp_path / "new", "--admin", admin)
+    output = run_command(cluster, "recover", *arguments, exit_code=1)
+    assert "task.class_count is 11, not 10" in output and "code and files have digest" in output
+    assert not (tmp_path / "new").exists()
+
+
 def test_backup_with_lost_steps_is_not_restored(cluster, client, make_batch, tmp_path):
     for name in ("older", "newer"):
         client.train_step(*make_batch())

@@ -23,13 +23,17 @@ from cutlayer.protocol.membership import (
     read_membership,
 )
 from cutlayer.protocol.records import LedgerEntry, ServerAddress
+from cutlayer.protocol.settings import list_settings
+from cutlayer.protocol.task import load_task
 from cutlayer.server.backup import Backup, describe_membership
+from cutlayer.server.handshake import Profile, find_conflict
 from cutlayer.server.initialize import (
     ROLES,
     copy_shared_files,
     stage_cluster_directory,
     write_server_directory,
 )
+from cutlayer.server.task_code import compute_code_digest, read_task_files
 
 
 def create_recovery_directory(
@@ -46,6 +50,7 @@ def create_recovery_directory(
     """
     backup = Backup.decode(encoded_backup, old_admin.config.cluster_id)
     saved = backup.version
+    _check_task_directory(old_admin, saved)
     is_admin_newer = old_admin.config.servers_revision >= saved.servers_revision
     servers = tuple(addresses or (old_admin.config if is_admin_newer else saved).servers)
     check_addresses(servers)
@@ -64,6 +69,17 @@ def create_recovery_directory(
             server = write_server_directory(staging_directory / f"server-{index}", admin, index)
             write_atomically(server.recovery_file, encoded)
     return backup, _describe_changes(saved, backup.version)
+
+
+def _check_task_directory(admin: AdminDirectory, saved: Version) -> None:
+    """The operator deletes the old servers next, and they may hold the only matching task."""
+    if saved.task is None:
+        return
+    task = load_task(admin.task_file)
+    code_digest = compute_code_digest(task, read_task_files(admin.task_directory))
+    actual = Profile(list_settings(task), code_digest, is_committed=False, feature_level=0)
+    if conflict := find_conflict(actual, Profile.from_record(saved.task, saved.feature_level)):
+        raise ConfigurationError(f"{admin.path} cannot recover this backup: {conflict}")
 
 
 def _read_evidence(path: Path, backup: Backup) -> Membership:
