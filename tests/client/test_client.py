@@ -104,6 +104,8 @@ except KeyboardInterrupt:
 
 
 def test_fork_interrupt_and_exit_are_clean(state_directory):
-    command = [sys.executable, "-W", "error::ResourceWarning", "-c", PROGRAM, state_directory]
+    # Since 3.12, Python itself warns of every fork in a process that has threads.
+    filters = ["-W", "error::ResourceWarning", "-W", "ignore:This process:DeprecationWarning"]
+    command = [sys.executable, *filters, "-c", PROGRAM, state_directory]
     process = subprocess.run(command, capture_output=True, text=True, timeout=120)
     assert (process.stdout.split(), process.stderr) == (["1", "2", "3", "4"], "")

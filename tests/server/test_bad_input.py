@@ -111,6 +111,15 @@ def test_oversized_body_is_refused_before_it_is_sent(
     assert (status, "at most" in error["message"]) == (expected_status, True)
 
 
+def test_caller_that_expects_100_continue_gets_both_replies(cluster, state_directory):
+    with open_connection(cluster, state_directory) as connection:
+        headers = {"Expect": "100-continue", "Content-Length": "1"}
+        connection.request("POST", "/v1/steps/1", headers=headers)
+        assert connection.sock.recv(1024) == b"HTTP/1.1 100 Continue\r\n\r\n"
+        connection.send(b"x")
+        assert read_reply(connection)[0] == 400
+
+
 def test_body_of_unknown_length_is_refused(cluster, state_directory):
     status, error = send_request(cluster, state_directory, "POST", "/v1/steps/1", iter([b"x"]))
     assert (status, "Content-Length" in error["message"]) == (400, True)

@@ -29,7 +29,7 @@ def check_output_file(file: Path) -> None:
 def parse_duration(text: str) -> float:
     match = re.fullmatch(r"(\d{1,9}(?:\.\d+)?)([smhd])", text, re.ASCII)
     if match is None or float(match[1]) == 0:
-        raise ValueError(f"{text!r} is not a duration such as 90s, 30m, 12h or 7d")
+        raise click.BadParameter(f"{text!r} is not a duration such as 90s, 30m, 12h or 7d")
     return float(match[1]) * _SECONDS_BY_UNIT[match[2]]
 
 

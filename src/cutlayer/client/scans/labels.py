@@ -1,10 +1,12 @@
 """The label file: which columns mean what, and each row's label in the task's terms."""
 
+import contextlib
 import functools
+import gc
 import itertools
 import re
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from pathlib import Path
 
 from cutlayer.client.scans.columns import (
@@ -36,6 +38,19 @@ _RUN_LENGTH_MASK = re.compile(r"(?=.*\d\d)\d+ [1-9]\d*( \d+ [1-9]\d*)*")
 _ROUNDED_NUMBER = re.compile(r"\d([.,]\d+)?[eE]\+\d+")
 
 
+@contextlib.contextmanager
+def _pause_garbage_collection() -> Iterator[None]:
+    """Rows form no cycles, and traversing them again and again doubles the reading time."""
+    was_enabled = gc.isenabled()
+    gc.disable()
+    try:
+        yield
+    finally:
+        if was_enabled:
+            gc.enable()
+
+
+@_pause_garbage_collection()
 def read_labels(
     path: Path,
     class_names: Sequence[str],
