@@ -77,12 +77,11 @@ def measure_cluster(cluster: LocalCluster, client_count: int) -> None:
 
     cluster.wipe(0)
     wait_for_status(cluster, lambda status: not status.servers[0].healthy)
-    cluster.start(0)
-    cluster.wait_until_healthy()
     started_at = time.monotonic()
+    cluster.start(0)
     report(
-        "from healthy with an empty disk: the server has every block",
-        lambda status: status.servers[0].cache_bytes == byte_count,
+        "from a start with an empty disk: the server is healthy and has every block",
+        lambda status: status.servers[0].healthy and status.servers[0].cache_bytes == byte_count,
     )
 
     cluster.kill(1)

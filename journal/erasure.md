@@ -61,6 +61,8 @@ returns. If one of those disks is lost before then, and the others restart or go
 majority, the key is gone. That takes more than a minority failing at once, and it is the same
 arithmetic that makes erasure work.
 
+That was wrong: one lost disk was enough, and [sealed shares](cache-durability.md) now survive it.
+
 ## Plaintext in freed memory
 
 An independent check searched the servers' memory after a leave, and found the departed client's

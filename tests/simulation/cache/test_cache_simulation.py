@@ -7,7 +7,18 @@ from tests.simulation.cache.world import World
 from tests.simulation.checker import ViolationError
 
 # The search for a schedule that shows a planted bug starts at a seed that has shown it.
-FIRST_SEEDS = {}
+FIRST_SEEDS = {
+    "seal-no-share": 7,
+    "list-after-a-disk-changed": 1,
+    "list-with-a-minority": 19,
+    "healthy-before-verification": 8,
+    "lost-on-a-majority-of-replies": 4,
+    "rotate-without-opening-shares": 23,
+    "expire-without-rotation": 1,
+    "erase-without-rotation": 8,
+    "store-after-the-tombstone": 66,
+    "keep-keys-without-a-majority": 13,
+}
 
 
 @pytest.mark.parametrize("seed", [*range(6), 22, 49])
