@@ -27,12 +27,22 @@ still cost 0.4 to 0.7 ms at one row. The second lost 0.4 ms at every restart of 
 up signal handling then, but only in the main thread. Running every pass in a thread beside the loop
 had already cost 7% of the throughput ([step CPU time](step-cpu-time.md)).
 
+Samples/s of `cutlayer bench --servers 1`, unpaced, with a load average of 25 to 47:
+
+| Runs | Inline | Chosen |
+|---|---|---|
+| 2 workers, alternated | 1,867; 1,644; 2,658 | 1,690; 1,618; 1,808 |
+| 1 worker, each pair at the same time | 1,042; 1,273; 1,258; 926 | 1,040; 1,224; 895; 947 |
+
+Inline was ahead in six pairs of seven, by a median of 4%. The ranges overlap, so this neither shows
+nor rules out a loss. It needs a quiet machine.
+
 ## The other clients, and a stuck worker
 
 With only that change, everybody queued on that worker would wait for the slow batch. So after 4
 times its expected duration, and at least 1 s, the worker refuses other requests as not applied, and
 the node prefers other workers for new connections. Cache blocks wait, since nobody would resend
-them. The scenario above now has one computation, of 10.0 s, and the slowest other step takes 1.2 s.
+them. The scenario above now has one computation, of 10.1 s, and the slowest other step takes 1.1 s.
 
 A hung computation cannot be told from a slow one. It now holds its own client until the worker
 exits, after 300 s, where that client used to fail over within a second. A worker that is stopped,

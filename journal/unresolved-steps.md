@@ -60,6 +60,9 @@ The variants were not alternated, and other programs used the disk, so the p99 r
 of CPU: 0.42 for the sync and its thread, 0.2 for the lookups and 0.26 for the writes. A 32-row
 float32 step costs the client about 12 ms.
 
+`cutlayer bench --servers 1 --workers 2 --clients 400 --rate 1000 --replay-ratio 0`, alternated, had
+median steps of 91, 116 and 51 ms with the records, and 89, 103 and 120 ms without.
+
 ## Known limit
 
 The `acknowledged` ring does not know of `recover`, which can make the ledger reuse IDs. Its entry is
