@@ -10,7 +10,7 @@ from cutlayer.protocol.deployment import ServerDirectory
 from cutlayer.protocol.records import ServerAddress
 from cutlayer.protocol.tensors import Batch
 from cutlayer.server.initialize import create_cluster_directory
-from cutlayer.tail.normalization import calibrate_statistics
+from cutlayer.tail.normalization import add_input_clamp, calibrate_statistics
 from tests.tail.harness import TASK_DIRECTORY, Harness, create_batch, create_task
 from tests.tail.sample_tails import ACTIVATION_SHAPE
 
@@ -90,6 +90,21 @@ def test_tail_with_trained_statistics_keeps_its_predictions(scale):
     torch.testing.assert_close(outputs, harness.module(activations))
     calibrate_statistics(harness.module, ACTIVATION_SHAPE)
     torch.testing.assert_close(outputs, harness.module(activations))
+
+
+@pytest.mark.parametrize("layer_count", [1, 2])
+def test_small_weights_before_trained_statistics_do_not_lower_the_limit(layer_count):
+    torch.manual_seed(0)
+    layers = [nn.Conv2d(4, 4, 3, padding=1) for _ in range(layer_count)]
+    for layer in layers:
+        nn.init.normal_(layer.weight, std=0.02)
+    tail = nn.Sequential(*layers, nn.BatchNorm2d(4, momentum=1))
+    activations = create_batch(32, scale=10).activations
+    tail(activations)
+    expected = tail.eval()(activations)
+    add_input_clamp(tail)
+    assert torch.equal(tail(activations), expected)
+    assert tail(1e4 * activations).std() < 3 * expected.std()
 
 
 @pytest.mark.parametrize("trained_scale", [None, 100])

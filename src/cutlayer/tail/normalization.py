@@ -4,11 +4,14 @@ Their statistics are frozen, so that no batch changes another client's outputs t
 layers do not cancel the scale of a head, so large input rows are scaled down.
 """
 
+import itertools
 from collections.abc import Sequence
 
 import torch
 from torch import Tensor, nn
 from torch.nn.modules.batchnorm import _BatchNorm, _NormBase
+
+from cutlayer.tail.model import MATRIX_LAYERS
 
 # A row whose root mean square (RMS) is at most this always reaches the tail unchanged.
 MAX_ROW_RMS = 2.0
@@ -62,12 +65,25 @@ def add_input_clamp(tail: nn.Module) -> None:
 
     def clamp_inputs(_: nn.Module, inputs: tuple[Tensor]) -> Tensor:
         mean, variance = map(first_layer.get_buffer, ("running_mean", "running_var"))
-        scale = (variance + mean.square()).mean().sqrt().item()
-        return clamp_row_scale(inputs[0], MAX_ROW_RMS * max(1.0, scale))
+        scale = (variance + mean.square()).mean().sqrt()
+        # Trained statistics record the inputs' scale times the gain of the layers before them.
+        if mean.any():
+            scale = scale / _estimate_gain(tail, first_layer).clamp(max=1)
+        return clamp_row_scale(inputs[0], MAX_ROW_RMS * max(1.0, scale.item()))
 
     if statistics := find_running_statistics(tail):
         first_layer = next(iter(statistics))
         tail.register_forward_pre_hook(clamp_inputs)
+
+
+def _estimate_gain(tail: nn.Module, last_layer: nn.Module) -> Tensor:
+    """Return the factor by which the matrices before `last_layer` multiply the RMS of noise."""
+    gain = torch.ones(())
+    for layer in itertools.takewhile(lambda layer: layer is not last_layer, tail.modules()):
+        weight = dict(layer.named_parameters(recurse=False)).get("weight")
+        if isinstance(layer, MATRIX_LAYERS) and weight is not None:
+            gain = gain * torch.linalg.vector_norm(weight.detach()) / len(weight) ** 0.5
+    return gain
 
 
 def calibrate_statistics(tail: nn.Module, activation_shape: Sequence[int]) -> None:
