@@ -15,7 +15,7 @@ from cutlayer.protocol.certificates import get_request_fingerprint
 from cutlayer.protocol.deployment import ServerDirectory
 from cutlayer.protocol.invitation import digest_secret
 from cutlayer.protocol.records import MAX_PENDING_STEPS, ServerAddress
-from cutlayer.protocol.tensors import decode_batch, encode_tensor
+from cutlayer.protocol.tensors import decode_batch, encode_gradient, encode_tensor
 from cutlayer.server.initialize import create_cluster_directory
 
 
@@ -83,7 +83,7 @@ class Attempt:
             "servers_revision": self.cluster.servers_revision,
         }
         gradient = 2 * self.batch.activations if gradient is None else gradient
-        tensors = b"".join(encode_tensor("gradient", gradient, self.batch.wire_format))
+        tensors = b"".join(encode_gradient(gradient, self.batch))
         await self.write(encode_frame(api.FrameKind.TENSORS, tensors))
         result = msgspec.json.encode(fields | overrides)
         await self.write(encode_frame(api.FrameKind.RESULT, result))

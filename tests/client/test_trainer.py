@@ -1,5 +1,6 @@
 """Resume, against an in-memory ledger that can fail at a chosen step."""
 
+import contextlib
 import shutil
 import types
 from collections import Counter
@@ -26,6 +27,8 @@ class CrashError(Exception):
 
 class LedgerClient:
     """Applies each step ID once, and records the labels, which here identify the samples."""
+
+    use_task_wire_format = contextlib.nullcontext
 
     def __init__(self, state_directory, overlap_steps=False):
         self.state_directory = state_directory

@@ -5,6 +5,7 @@ import math
 import signal
 from collections.abc import Iterator
 from pathlib import Path
+from typing import get_args
 
 import click
 import msgspec
@@ -14,6 +15,7 @@ from torch import nn
 from cutlayer.cli import clinic_input
 from cutlayer.cli.clinic_input import EXISTING_FILE, DatasetSource
 from cutlayer.cli.options import json_option, proxy_option
+from cutlayer.client.async_client import ClientOptions
 from cutlayer.client.checkpoint import Checkpoint, CheckpointStore, load_initial_head
 from cutlayer.client.models import build_tail, list_layer_types, load_weights
 from cutlayer.client.offline_model import ModelHeader, OfflineModel, finetune_head, is_model_file
@@ -27,6 +29,7 @@ from cutlayer.client.tensor_file import read_safetensors
 from cutlayer.client.trainer import Trainer
 from cutlayer.protocol.files import write_atomically
 from cutlayer.protocol.runtime import tune_process
+from cutlayer.protocol.task import WireFormat
 
 _BYTES_PER_MEGABIT = 125_000
 _MAX_SINGLE_THREAD_PARAMETER_COUNT = 100_000
@@ -67,6 +70,11 @@ def _unwind_on_sigterm() -> Iterator[None]:
 @click.option("--batch-size", type=click.IntRange(1), help="[default: the task's]")
 @clinic_input.holdout_option
 @click.option("--max-mbit", type=click.FloatRange(0.01, 1e6), help="A bandwidth cap in Mbit/s.")
+@click.option(
+    "--wire-format",
+    type=click.Choice(get_args(WireFormat)),
+    help="The encoding of activations and gradients.  [default: the task's]",
+)
 @clinic_input.head_option
 @click.option("--head-weights", type=EXISTING_FILE, help="A new head's weights, as safetensors.")
 @click.option("--check", is_flag=True, help="Train nothing: count the samples, write a preview.")
@@ -81,6 +89,7 @@ def train_command(
     batch_size: int | None,
     holdout: float,
     max_mbit: float | None,
+    wire_format: WireFormat | None,
     head: str | None,
     head_weights: Path | None,
     check: bool,
@@ -96,7 +105,10 @@ def train_command(
         _check_dataset(state, source, description, holdout, as_json)
         return
     rate = max_mbit and max_mbit * _BYTES_PER_MEGABIT
-    with clinic_input.connect(state, proxy=proxy, max_bytes_per_second=rate) as (client, session):
+    options = ClientOptions(proxy=proxy, max_bytes_per_second=rate)
+    if wire_format:
+        options["wire_format"] = wire_format
+    with clinic_input.connect(state, **options) as (client, session):
         description = TaskDescription.from_session(session)
         head_module = store.build_head(description, head)
         if checkpoint := store.read_checkpoint():

@@ -10,7 +10,6 @@ from typing import Self, TypedDict, TypeVar, Unpack, get_args
 
 import msgspec
 import torch
-import xxhash
 
 from cutlayer.client.acknowledged_steps import was_acknowledged
 from cutlayer.client.blocking import is_caller_failing
@@ -33,9 +32,12 @@ from cutlayer.protocol.cache_records import ErasureReport
 from cutlayer.protocol.deployment import parse_address
 from cutlayer.protocol.invitation import Invitation
 from cutlayer.protocol.records import ServerAddress
+from cutlayer.protocol.task import TaskSettings
 from cutlayer.protocol.tensors import (
     WireFormat,
+    compute_resend_key,
     decode_batch,
+    decode_gradient,
     decode_tensor,
     encode_batch,
     get_max_body_size,
@@ -52,8 +54,8 @@ ResultT = TypeVar("ResultT")
 class ClientOptions(TypedDict, total=False):
     """The keyword arguments of AsyncClient and Client. See docs/client.md."""
 
-    # "bfloat16" halves the bytes and "int8" quarters them, at no measurable cost in accuracy. They
-    # are off because they round the gradient; use them on a slow link (journal/wire-formats.md).
+    # "int4" sends a thirtieth of the bytes. It is off because a caller may rely on exact gradients;
+    # use it for training, as Trainer does (journal/wire-formats.md).
     wire_format: WireFormat
     addresses: Addresses | None
     proxy: str | None
@@ -79,6 +81,9 @@ class EncodedBatch:
     shape: torch.Size
     device: torch.device
 
+    def exceeds_limits(self, task: TaskSettings) -> bool:
+        return self.shape[0] > task.max_batch_size or len(self.body) > get_max_body_size(task)
+
 
 def _parse_addresses(addresses: Addresses | None) -> dict[int, ServerAddress]:
     items = addresses.items() if isinstance(addresses, Mapping) else enumerate(addresses or ())
@@ -99,6 +104,8 @@ class AsyncClient:
             raise errors.ConfigurationError(
                 f"wire_format is {self.wire_format!r}; use one of {get_args(WireFormat)}"
             )
+        self.uses_task_wire_format = False
+        self._has_explicit_wire_format = "wire_format" in options
         self.state = StateDirectory(state_directory)
         self._session = Session(
             self.state,
@@ -203,7 +210,10 @@ class AsyncClient:
         return await self._session.leave(timeout)
 
     def encode(self, activations: torch.Tensor, labels: torch.Tensor | None) -> EncodedBatch:
-        body = encode_batch(activations, labels, self.wire_format)
+        wire_format, session = self.wire_format, self._session.reply
+        if session and self.uses_task_wire_format and not self._has_explicit_wire_format:
+            wire_format = session.clinic.wire_format
+        body = encode_batch(activations, labels, wire_format)
         return EncodedBatch(body, activations.shape, activations.device)
 
     def encode_step(self, activations: torch.Tensor, labels: torch.Tensor | None) -> EncodedBatch:
@@ -223,7 +233,7 @@ class AsyncClient:
         if step_id is not None:
             step_id = _check_step_id(step_id)
         self._unresolved_steps.confirm_results()
-        digest = xxhash.xxh3_128_digest(batch.body)
+        digest = compute_resend_key(batch.body)
         async with limit_call("the step", timeout) as call:
             self._find_unresolved_step(digest, step_id, call)
             async with self._channel.lock:
@@ -303,10 +313,10 @@ class AsyncClient:
         """Send a step, or without `key` a prediction."""
         step_id = key.step_id if key else 0
         session = await self._session.get_reply(call)
-        if len(batch.body) > get_max_body_size(session.task):
+        if batch.exceeds_limits(session.task):
             # The operator may have raised the limit.
             session = await self._session.refresh(call)
-        if len(batch.body) > get_max_body_size(session.task):
+        if batch.exceeds_limits(session.task):
             raise errors.BatchTooLargeError(
                 f"activations has shape {tuple(batch.shape)}; the task expects at most "
                 f"max_batch_size={session.task.max_batch_size} rows "
@@ -319,7 +329,10 @@ class AsyncClient:
         def parse_reply(reply: Reply) -> tuple[BatchResult, torch.Tensor]:
             result = decode_message(reply.body, BatchResult)
             try:
-                tensor = decode_tensor("gradient" if step_id else "outputs", reply.tensors)
+                if step_id:
+                    tensor = decode_gradient(reply.tensors, batch.body)
+                else:
+                    tensor = decode_tensor("outputs", reply.tensors)
             except errors.CutlayerError as error:
                 raise BadReplyError(str(error)) from error
             if result.step_id != step_id or expected_shape not in (None, tensor.shape):

@@ -1,6 +1,8 @@
 """The blocking client library. See docs/client.md, and AsyncClient for each method's contract."""
 
+import contextlib
 import functools
+from collections.abc import Iterator
 from concurrent.futures import Future
 from pathlib import Path
 from typing import Self, TypeVar, Unpack
@@ -51,6 +53,16 @@ class Client(BlockingWrapper[AsyncClient]):
     @property
     def server_index(self) -> int | None:
         return self._get_instance().server_index
+
+    @contextlib.contextmanager
+    def use_task_wire_format(self) -> Iterator[None]:
+        """Follow the latest session's `[clinic] wire_format`, unless `wire_format` was passed."""
+        client = self._get_instance()
+        client.uses_task_wire_format = True
+        try:
+            yield
+        finally:
+            client.uses_task_wire_format = False
 
     def train_step(
         self,

@@ -83,7 +83,7 @@ class Trainer:
         keys = range(size) if sample_keys is None else sample_keys
         sample_ids = compute_sample_ids(map(str, keys))
         summary = TrainingSummary()
-        with self._store.lock():
+        with self._store.lock(), self._client.use_task_wire_format():
             if self._store.read_checkpoint() != self._checkpoint:
                 self._load_checkpoint()
             # A schedule is confirmed by its first acknowledged step. Until then, a step that a

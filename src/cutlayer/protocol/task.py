@@ -16,6 +16,7 @@ PositiveInt = Annotated[int, Meta(gt=0)]
 PositiveFloat = Annotated[float, Meta(gt=0, le=1e38)]
 NonNegativeFloat = Annotated[float, Meta(ge=0, le=1e38)]
 Limit = Annotated[float, Meta(gt=0)]  # `inf` turns the limit off.
+WireFormat = Literal["float32", "bfloat16", "int8", "sparse", "int4"]
 
 _Value = TypeVar("_Value")
 TUNABLE_MARKER = "tunable"
@@ -74,6 +75,7 @@ class ClinicSettings(Settings, frozen=True):
     # It is off because gradients come one update late, the head needs twice the memory, and it
     # cannot be TorchScript. Turn it on for a large head (journal/clinic-input.md).
     overlap_steps: Tunable[bool] = False
+    wire_format: Tunable[WireFormat] = "int4"  # For Trainer, unless its Client names one.
     views: Tunable[tuple[str, ...]] = ()  # Such as ("PA", "AP"). Empty means every view.
 
 

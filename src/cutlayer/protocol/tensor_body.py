@@ -16,9 +16,17 @@ from cutlayer.protocol.errors import InvalidBatchError
 
 MAX_HEADER_SIZE = 4096
 LENGTH_SIZE = 8
+MAX_RANK = 16
 
 _METADATA_KEY = "__metadata__"
-_DTYPES = {"F32": torch.float32, "BF16": torch.bfloat16, "I8": torch.int8, "I64": torch.int64}
+_DTYPES = {
+    "F32": torch.float32,
+    "BF16": torch.bfloat16,
+    "U8": torch.uint8,
+    "I8": torch.int8,
+    "I16": torch.int16,
+    "I64": torch.int64,
+}
 _DTYPE_NAMES = {dtype: name for name, dtype in _DTYPES.items()}
 
 
@@ -49,13 +57,8 @@ def serialize_tensors(tensors: Mapping[str, Tensor]) -> list[memoryview]:
     return [memoryview(len(header).to_bytes(LENGTH_SIZE, "little") + header), *parts]
 
 
-def parse_tensors(
-    body: bytes | bytearray, *, requires_rows: bool = True
-) -> dict[str, ParsedTensor]:
-    """Return views of `body`, or of a copy if it is immutable. Raises InvalidBatchError.
-
-    Without `requires_rows`, scalars and empty tensors are valid.
-    """
+def parse_tensors(body: bytes | bytearray) -> dict[str, ParsedTensor]:
+    """Return views of `body`, or of a copy if it is immutable. Raises InvalidBatchError."""
     header_size = int.from_bytes(body[:LENGTH_SIZE], "little")
     if header_size > MAX_HEADER_SIZE:
         raise InvalidBatchError(
@@ -69,15 +72,17 @@ def parse_tensors(
             raise InvalidBatchError(
                 f"{name} has dtype {entry.dtype}; send float32, or int64 for labels"
             )
-        if requires_rows and (0 in entry.shape or not 1 <= len(entry.shape) <= 16):
-            raise InvalidBatchError(
-                f"{name} has shape {entry.shape}; send at least one row, in 1 to 16 dimensions"
-            )
         start, offset = offset, offset + math.prod(entry.shape) * dtype.itemsize
         if entry.data_offsets != (start, offset) or data_start + offset > len(body):
             raise _create_format_error(
                 f"{name} of shape {entry.shape} has data_offsets {entry.data_offsets} "
                 f"in a body of {len(body)} bytes"
+            )
+        # The length of the body does not limit the other sizes of an empty tensor.
+        if len(entry.shape) > MAX_RANK or math.prod(filter(None, entry.shape)) >= 1 << 63:
+            raise InvalidBatchError(
+                f"{name} has shape {entry.shape}; send at most {MAX_RANK} dimensions, "
+                "with fewer than 2^63 values"
             )
         data = memoryview(body)[data_start + start : data_start + offset]
         if data.readonly or (data_start + start) % dtype.itemsize:
@@ -87,6 +92,12 @@ def parse_tensors(
     if data_start + offset != len(body):
         raise _create_format_error(f"it has {len(body)} bytes; expected {data_start + offset}")
     return tensors
+
+
+def list_tensor_names(body: bytes) -> list[str]:
+    """Return the names in a valid `body`, without reading its data."""
+    data_start = LENGTH_SIZE + int.from_bytes(body[:LENGTH_SIZE], "little")
+    return [name for name, _ in _parse_header(body[LENGTH_SIZE:data_start])]
 
 
 def _parse_header(header: bytes | bytearray) -> list[tuple[str, _HeaderEntry]]:

@@ -1,25 +1,32 @@
 """Batches and replies as safetensors bodies, and the validation of a received batch."""
 
+import importlib
 import math
+from collections.abc import Mapping
 from dataclasses import dataclass
-from typing import Literal, get_args
+from typing import get_args
 
 import numpy as np
 import torch
 import xxhash
+from numpy.typing import NDArray
 from torch import Tensor
 
 from cutlayer.protocol.errors import BatchTooLargeError, InvalidBatchError
+from cutlayer.protocol.formats import sparse
+from cutlayer.protocol.formats.fields import get_vector
+from cutlayer.protocol.formats.masking import is_relu_output
 from cutlayer.protocol.task import TaskSettings
+from cutlayer.protocol.task import WireFormat as WireFormat
 from cutlayer.protocol.tensor_body import (
     LENGTH_SIZE,
     MAX_HEADER_SIZE,
+    MAX_RANK,
     ParsedTensor,
+    list_tensor_names,
     parse_tensors,
     serialize_tensors,
 )
-
-WireFormat = Literal["float32", "bfloat16", "int8"]
 
 UNKNOWN_LABEL = -1.0
 
@@ -28,62 +35,156 @@ _WIRE_FORMATS: dict[torch.dtype, WireFormat] = {
     torch.bfloat16: "bfloat16",
     torch.int8: "int8",
 }
+_MASK_FLAG = "mask_gradient"
+_COMPACT_NAMES = {
+    "sparse": {"activations_shape", "activations_bitmap", "activations_values"},
+    "int4": {"activations_shape", "activations_codes", "activations_scale", "activations_offset"},
+}
+_MAX_FLOAT = torch.finfo(torch.bfloat16).max
 
 
 @dataclass(frozen=True)
 class Batch:
-    """A validated batch. `digest` covers the names, types, shapes and data of its tensors."""
+    """A validated batch. `digest` covers the names, types, shapes and data of its tensors.
+
+    The reply omits the gradient where `gradient_mask`, which is in the wire format's order, is 0.
+    `decoded_size` is the number of bytes that the batch holds in addition to its body.
+    """
 
     activations: Tensor
     labels: Tensor | None
     wire_format: WireFormat
     digest: bytes
+    gradient_mask: NDArray[np.uint8] | None = None
+    decoded_size: int = 0
 
 
-def encode_batch(activations: Tensor, labels: Tensor | None, wire_format: WireFormat) -> bytes:
+def load_kernels() -> None:
+    """Load the kernels of "int4" now. Its first use would otherwise block for up to seconds."""
+    importlib.import_module("cutlayer.protocol.formats.int4")
+
+
+def encode_batch(
+    activations: Tensor,
+    labels: Tensor | None,
+    wire_format: WireFormat,
+    *,
+    is_rectified: bool = False,
+) -> bytes:
     """Return a snapshot of a batch, from any device and with any strides.
 
+    The compact formats request no gradient at the zeros of a ReLU, which they find in the autograd
+    graph of `activations`. `is_rectified` asserts that ReLU for activations without a graph.
     Raises InvalidBatchError for a batch that no task accepts.
     """
     _check_argument("activations", activations, (torch.float32,))
-    tensors = _compress("activations", activations, wire_format)
+    if wire_format in _COMPACT_NAMES and activations.dim() > 1:
+        # The rows of "int4" share their scales, and a prediction must not depend on other rows.
+        if wire_format == "int4" and labels is not None:
+            from cutlayer.protocol.formats import int4
+
+            tensors = int4.encode_activations(activations.detach().cpu().resolve_neg())
+        else:
+            tensors = sparse.encode_tensor("activations", _make_contiguous(activations))
+        tensors["activations_shape"] = torch.from_numpy(np.array(activations.shape, np.int64))
+        is_masked = is_rectified or is_relu_output(activations)
+        tensors[_MASK_FLAG] = torch.from_numpy(np.array([is_masked], np.uint8))
+    else:
+        tensors = _compress("activations", activations, wire_format)
     if labels is not None:
         _check_argument("labels", labels, (torch.int64, torch.float32))
         tensors["labels"] = _make_contiguous(labels)
     return b"".join(serialize_tensors(tensors))
 
 
-def decode_batch(body: bytes | bytearray, task: TaskSettings, *, labeled: bool) -> Batch:
+def decode_batch(
+    body: bytes | bytearray,
+    task: TaskSettings,
+    *,
+    labeled: bool,
+    dtype: torch.dtype = torch.float32,
+) -> Batch:
     """Parse a request body and check it against the task. Raises InvalidBatchError.
 
-    The batch may share memory with a mutable `body`.
+    The activations of "int4" are channels-last and have `dtype`, float32 or bfloat16. All others
+    are contiguous float32. The batch may share memory with a mutable `body`.
     """
     parsed = parse_tensors(body)
     tensors = {name: entry.tensor for name, entry in parsed.items()}
-    expected_names = ["activations", "labels"] if labeled else ["activations"]
-    if sorted(tensors.keys() - {"activations_scale"}) != expected_names:
-        raise InvalidBatchError(f"the body has tensors {sorted(tensors)}; send {expected_names}")
-    shape = tuple(tensors["activations"].shape)
-    if shape[1:] != task.activation_shape:
-        expected_shape = ", ".join(map(str, task.activation_shape))
-        raise InvalidBatchError(
-            f"activations has shape {shape}; the task expects (N, {expected_shape})"
-        )
-    if shape[0] > task.max_batch_size:
-        raise BatchTooLargeError(
-            f"activations has {shape[0]} rows; send at most max_batch_size = {task.max_batch_size}"
-        )
-    activations = _decompress("activations", tensors)
-    magnitude = _get_finite_magnitude("activations", activations)
-    if magnitude > task.max_activation:
-        raise InvalidBatchError(
-            f"activations has a value of magnitude {magnitude:.3g}, above max_activation = "
-            f"{task.max_activation:.3g}; normalize the head's output"
-        )
+    _check_names(tensors, labeled)
+    shape = _get_activation_shape(tensors)
+    _check_shape(shape, task)
     if labeled:
         _check_labels(tensors["labels"], shape[0], task)
-    wire_format = _WIRE_FORMATS[tensors["activations"].dtype]
-    return Batch(activations, tensors.get("labels"), wire_format, _compute_digest(parsed))
+    wire_format, mask, magnitude_bound = _get_compact_format(tensors), None, math.inf
+    if wire_format == "int4":
+        from cutlayer.protocol.formats import int4
+
+        activations, codes, magnitude_bound = int4.decode_activations(tensors, shape, dtype)
+        mask = codes if _is_masked(tensors) else None
+    elif wire_format == "sparse":
+        activations = sparse.decode_tensor("activations", tensors, shape)
+        mask = (activations.numpy() != 0).view(np.uint8) if _is_masked(tensors) else None
+    else:
+        activations = _decompress("activations", tensors)
+        wire_format = _WIRE_FORMATS[tensors["activations"].dtype]
+    if magnitude_bound > min(task.max_activation, _MAX_FLOAT):
+        _check_magnitude(activations, task)
+    decoded_size = 0 if wire_format == "float32" else activations.nbytes
+    decoded_size += 0 if mask is None else mask.nbytes
+    digest = _compute_digest(parsed)
+    return Batch(activations, tensors.get("labels"), wire_format, digest, mask, decoded_size)
+
+
+def encode_gradient(gradient: Tensor, batch: Batch) -> list[memoryview]:
+    """Return the parts of the reply to `batch`. They may share memory with `gradient`.
+
+    `gradient` is finite, float32 or bfloat16, and has any strides.
+    """
+    if batch.wire_format == "int4":
+        from cutlayer.protocol.formats import int4
+
+        seed = int.from_bytes(batch.digest)
+        return serialize_tensors(int4.encode_gradient(gradient, batch.gradient_mask, seed))
+    if batch.wire_format != "sparse":
+        return encode_tensor("gradient", gradient.float(), batch.wire_format)
+    gradient = _make_contiguous(gradient.float())
+    if batch.gradient_mask is not None:
+        # The product of floats would be -0.0 for half of them, which "sparse" preserves.
+        bits = gradient.numpy().view(np.int32) * batch.gradient_mask
+        gradient = torch.from_numpy(bits.view(np.float32))
+    return serialize_tensors(sparse.encode_tensor("gradient", gradient))
+
+
+def decode_gradient(reply_body: bytes | bytearray, request_body: bytes) -> Tensor:
+    """Return the float32 gradient in the reply to `request_body`, a result of `encode_batch`.
+
+    Raises InvalidBatchError if the reply is malformed.
+    """
+    if "activations" in list_tensor_names(request_body):
+        return decode_tensor("gradient", reply_body)
+    request, reply = _parse_body(request_body), _parse_body(reply_body)
+    shape = _get_activation_shape(request)
+    if _get_compact_format(request) == "sparse":
+        return sparse.decode_tensor("gradient", reply, shape)
+    from cutlayer.protocol.formats import int4
+
+    mask = int4.decode_activation_codes(request, shape) if _is_masked(request) else None
+    return int4.decode_gradient(reply, shape, mask)
+
+
+def compute_batch_digest(body: bytes) -> bytes:
+    """Return the digest that the ledger records for `body`, a result of `encode_batch`."""
+    return _compute_digest(parse_tensors(body))
+
+
+def compute_resend_key(body: bytes) -> bytes:
+    """Return the digest by which a client's state directory recognizes a repeated batch.
+
+    It does not depend on the autograd graph, which a restarted program's saved batch lacks.
+    """
+    is_dense = "activations" in list_tensor_names(body)
+    return xxhash.xxh3_128_digest(body) if is_dense else compute_batch_digest(body)
 
 
 def get_max_body_size(task: TaskSettings) -> int:
@@ -98,18 +199,21 @@ def get_max_body_size(task: TaskSettings) -> int:
 def get_max_tensor_body_size(shape: tuple[int, ...]) -> int:
     """Return the size in bytes of the largest body with one tensor of `shape`, in any format."""
     value_count, scale_count = math.prod(shape), math.prod(_get_scale_shape(shape))
-    return LENGTH_SIZE + MAX_HEADER_SIZE + max(4 * value_count, value_count + 4 * scale_count)
+    int8_size = value_count + 4 * scale_count
+    sparse_size = 4 * value_count + value_count // 8
+    int4_size = value_count + 8 * math.prod(shape[1:2])
+    # The shape, the mask flag and the header of a Zstandard frame take less than 256 bytes.
+    return LENGTH_SIZE + MAX_HEADER_SIZE + 256 + max(int8_size, sparse_size, int4_size)
 
 
 def encode_tensor(name: str, tensor: Tensor, wire_format: WireFormat) -> list[memoryview]:
-    """Return the parts of a reply body. They may share memory with the float32 `tensor`."""
+    """Return the parts of a dense reply. They may share memory with the float32 `tensor`."""
     return serialize_tensors(_compress(name, tensor, wire_format))
 
 
 def decode_tensor(name: str, body: bytes | bytearray) -> Tensor:
     """Return the float32 tensor of a reply body. Raises InvalidBatchError if it is malformed."""
-    parsed = parse_tensors(body, requires_rows=False)
-    tensors = {key: entry.tensor for key, entry in parsed.items()}
+    tensors = _parse_body(body)
     if name not in tensors:
         raise InvalidBatchError(f"the body has tensors {sorted(tensors)}; expected {name!r}")
     return _decompress(name, tensors)
@@ -128,6 +232,54 @@ def quantize_int8(tensor: Tensor) -> tuple[Tensor, Tensor]:
     scale = groups.abs().amax(dim=1, keepdim=True).div_(127)
     values = (groups / scale.clamp(min=torch.finfo(torch.float32).tiny)).round_()
     return values.to(torch.int8).reshape(tensor.shape), scale.reshape(scale_shape)
+
+
+def _parse_body(body: bytes | bytearray) -> dict[str, Tensor]:
+    return {name: entry.tensor for name, entry in parse_tensors(body).items()}
+
+
+def _get_compact_format(tensors: Mapping[str, Tensor]) -> WireFormat | None:
+    if "activations_codes" in tensors:
+        return "int4"
+    return "sparse" if "activations_bitmap" in tensors else None
+
+
+def _get_activation_shape(tensors: Mapping[str, Tensor]) -> tuple[int, ...]:
+    if "activations" in tensors:
+        return tuple(tensors["activations"].shape)
+    sizes = get_vector(tensors, "activations_shape", torch.int64)
+    if len(sizes) > MAX_RANK:
+        raise InvalidBatchError(
+            f"activations_shape has {len(sizes)} sizes; the limit is {MAX_RANK}"
+        )
+    return tuple(sizes.tolist())
+
+
+def _is_masked(tensors: Mapping[str, Tensor]) -> bool:
+    return _MASK_FLAG in tensors and bool(get_vector(tensors, _MASK_FLAG, torch.uint8, 1)[0])
+
+
+def _check_names(tensors: Mapping[str, Tensor], labeled: bool) -> None:
+    names, optional_name = {"activations"}, "activations_scale"
+    if compact_format := _get_compact_format(tensors):
+        names, optional_name = _COMPACT_NAMES[compact_format], _MASK_FLAG
+    expected_names = sorted(names | {"labels"} if labeled else names)
+    if sorted(tensors.keys() - {optional_name}) != expected_names:
+        raise InvalidBatchError(f"the body has tensors {sorted(tensors)}; send {expected_names}")
+
+
+def _check_shape(shape: tuple[int, ...], task: TaskSettings) -> None:
+    if not shape or shape[0] < 1:
+        raise InvalidBatchError(f"activations has shape {shape}; send at least one row")
+    if shape[1:] != task.activation_shape:
+        expected_shape = ", ".join(map(str, task.activation_shape))
+        raise InvalidBatchError(
+            f"activations has shape {shape}; the task expects (N, {expected_shape})"
+        )
+    if shape[0] > task.max_batch_size:
+        raise BatchTooLargeError(
+            f"activations has {shape[0]} rows; send at most max_batch_size = {task.max_batch_size}"
+        )
 
 
 def _get_group_rank(rank: int) -> int:
@@ -173,7 +325,7 @@ def _decompress(name: str, tensors: dict[str, Tensor]) -> Tensor:
 
 def _compute_digest(parsed: dict[str, ParsedTensor]) -> bytes:
     digest = xxhash.xxh3_128()
-    for name in sorted(parsed):
+    for name in sorted(parsed.keys() - {_MASK_FLAG}):
         dtype_name, data, tensor = parsed[name]
         digest.update(f"{name}:{dtype_name}:{tuple(tensor.shape)}".encode())
         digest.update(data)
@@ -192,11 +344,15 @@ def _check_argument(name: str, value: object, dtypes: tuple[torch.dtype, ...]) -
         raise InvalidBatchError(f"{name} has shape {tuple(value.shape)}; pass at least one row")
 
 
-def _get_finite_magnitude(name: str, tensor: Tensor) -> float:
-    minimum, maximum = map(float, tensor.aminmax())
+def _check_magnitude(activations: Tensor, task: TaskSettings) -> None:
+    minimum, maximum = map(float, activations.aminmax())
     if not (math.isfinite(minimum) and math.isfinite(maximum)):
-        raise InvalidBatchError(f"{name} contains NaN or infinity; send finite values only")
-    return max(-minimum, maximum)
+        raise InvalidBatchError("activations contains NaN or infinity; send finite values only")
+    if (magnitude := max(-minimum, maximum)) > task.max_activation:
+        raise InvalidBatchError(
+            f"activations has a value of magnitude {magnitude:.3g}, above max_activation = "
+            f"{task.max_activation:.3g}; normalize the head's output"
+        )
 
 
 def _check_labels(labels: Tensor, row_count: int, task: TaskSettings) -> None:

@@ -14,7 +14,13 @@ from cutlayer.commit.ledger import EMPTY_ENTRY, record_step
 from cutlayer.protocol import api, errors
 from cutlayer.protocol.records import Identity, LedgerEntry
 from cutlayer.protocol.task import TaskSettings
-from cutlayer.protocol.tensors import Batch, decode_batch, encode_tensor, get_max_body_size
+from cutlayer.protocol.tensors import (
+    Batch,
+    decode_batch,
+    encode_gradient,
+    encode_tensor,
+    get_max_body_size,
+)
 from cutlayer.server import worker_messages as messages
 from cutlayer.server.cache_worker import WorkerCache
 from cutlayer.server.compute_queue import ComputeQueue
@@ -105,7 +111,7 @@ class BatchService:
                 self._settings,
                 labeled=job.step_id > 0,
             )
-        job.upload.add_bytes(max(0, batch.activations.nbytes - job.body_size))
+        job.upload.add_bytes(batch.decoded_size)
         job.upload.received_at = None
         self._link.send(
             messages.AdmissionRequest(
@@ -114,7 +120,7 @@ class BatchService:
                 step_id=job.step_id,
                 digest=batch.digest,
                 receipt=job.caller.receipt,
-                byte_count=job.upload.byte_count,
+                byte_count=batch.activations.numel() * torch.float32.itemsize,
                 was_acknowledged=job.caller.was_acknowledged,
                 previous_request_id=previous.request.request_id if previous else None,
             )
@@ -161,7 +167,7 @@ class BatchService:
         job.trained_batch, job.loss, job.computed_at = batch, output.loss, time.monotonic()
         job.entry = record_step(job.entry, step, self._link.version.batch_count)
         self._link.stage_times.seconds["gradient"].append(job.computed_at - job.started_at)
-        return encode_tensor("gradient", output.gradient, batch.wire_format)
+        return encode_gradient(output.gradient, batch)
 
     async def _compute_on_committed_weights(
         self, job: BatchJob, batch: Batch
@@ -176,7 +182,7 @@ class BatchService:
         recompute = partial(Replica.recompute, batch=batch, label_counts=job.entry.label_counts)
         output, version = await self._queue.run_committed(row_count, recompute, is_retryable=True)
         job.loss = output.loss
-        return encode_tensor("gradient", output.gradient, batch.wire_format), version
+        return encode_gradient(output.gradient, batch), version
 
 
 def create_result(job: BatchJob, version: messages.NewVersion) -> api.BatchResult:

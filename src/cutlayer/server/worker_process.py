@@ -15,6 +15,7 @@ import msgspec
 import numpy as np
 import torch
 
+from cutlayer.protocol.tensors import load_kernels
 from cutlayer.server.processes import ForkedChild, prepare_child, start_child
 from cutlayer.server.worker import run_worker
 from cutlayer.server.worker_messages import WorkerOptions
@@ -40,6 +41,7 @@ class WorkerProcess:
 
 def fork_workers(worker_count: int) -> list[WorkerProcess]:
     """Call this before the process starts a thread, opens a file, reads a key or uses a device."""
+    load_kernels()
     workers: list[WorkerProcess] = []
     for _ in range(worker_count):
         node_end, worker_end = socket.socketpair(type=socket.SOCK_SEQPACKET)
@@ -68,6 +70,7 @@ def _run_forked_worker(connections: socket.socket, node_ends: list[socket.socket
 
 def _receive_options_and_run(connections: socket.socket) -> None:
     prepare_child()
+    load_kernels()
     message, descriptors, _, _ = socket.recv_fds(connections, _MAX_MESSAGE_SIZE, 4)
     if message:
         settings = msgspec.json.decode(message, type=_Settings)

@@ -82,7 +82,7 @@ class BoundModule:
             self.module.train(training)
             for module in self._frozen_modules:
                 module.training = False
-        inputs = activations.to(self.flat.device)
+        inputs = activations.to(self.flat.device).contiguous()  # The tail may call `view`.
         with torch.autocast(inputs.device.type, torch.bfloat16, enabled=self._uses_bfloat16):
             outputs: Tensor = self.module(inputs.clone() if self._may_change_inputs else inputs)
         self._rebind_buffers()

@@ -1,0 +1,1 @@
+"""The compact wire formats. docs/wire-formats.md specifies them."""
