@@ -12,7 +12,14 @@ from cutlayer.commit.registry import Enroll, Invite, RevokeInvitations
 from cutlayer.commit.round import merge_round
 from cutlayer.commit.store import VersionStore
 from cutlayer.commit.task_state import RaiseFeatureLevel, SetTask, TaskRecord
-from cutlayer.commit.version import Candidate, apply_delta, create_first_version, is_intact
+from cutlayer.commit.version import (
+    Candidate,
+    Delta,
+    Version,
+    apply_delta,
+    create_first_version,
+    is_intact,
+)
 from cutlayer.protocol.errors import FormatVersionError
 from cutlayer.protocol.records import InvitationRecord, LedgerEntry
 from cutlayer.protocol.task import load_task
@@ -73,6 +80,14 @@ def test_delta_with_an_unknown_field_is_refused(tmp_path):
     VersionStore(tmp_path).write(WriteDelta(Candidate(candidate.digest, encoded, candidate.delta)))
     with pytest.raises(FormatVersionError, match="future_field"):
         VersionStore(tmp_path).load()
+
+
+def test_only_addresses_ignore_unknown_fields_in_replicated_state():
+    """Clients and hellos decode a ServerAddress too, and must accept a later release's fields."""
+    _, schemas = msgspec.json.schema_components([Version, Delta, Contribution])
+    limits = {"additionalProperties", "maxItems"}
+    lenient_names = {name for name, schema in schemas.items() if limits.isdisjoint(schema)}
+    assert lenient_names == {"ServerAddress"}
 
 
 def test_delayed_commands_undo_neither_the_task_nor_the_feature_level():

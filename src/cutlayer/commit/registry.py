@@ -14,7 +14,7 @@ from cutlayer.protocol.cache_records import EscrowKey
 from cutlayer.protocol.records import ClientRecord, ClientState, InvitationRecord, ServerAddress
 
 
-class _Command(msgspec.Struct, frozen=True, tag=True):
+class _Command(msgspec.Struct, frozen=True, tag=True, forbid_unknown_fields=True):
     pass
 
 

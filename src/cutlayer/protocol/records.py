@@ -35,7 +35,7 @@ class ClientRecord(msgspec.Struct, frozen=True, gc=False, forbid_unknown_fields=
     changed_version: int = 0
 
 
-class InvitationRecord(msgspec.Struct, frozen=True, gc=False):
+class InvitationRecord(msgspec.Struct, frozen=True, gc=False, forbid_unknown_fields=True):
     """An unredeemed invitation, stored under the digest of its secret."""
 
     name: str
@@ -73,7 +73,7 @@ def find_short_digest(short_digests: bytes, last_step_id: int, step_id: int) -> 
     return short_digests[start : start + SHORT_DIGEST_SIZE]
 
 
-class Restore(msgspec.Struct, frozen=True):
+class Restore(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """Version `number` took the tail of version `backup_number`."""
 
     backup_number: int
