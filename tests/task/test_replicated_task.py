@@ -73,14 +73,19 @@ def test_refused_assignment_changes_nothing(cluster, assignment, expected_messag
     assert cluster.admin.get_settings() == settings
 
 
-def test_lower_replay_quota_applies_in_the_same_commit(cluster):
+def test_lower_replay_quota_needs_confirmation_and_applies_in_the_same_commit(cluster):
     def count_cached_rows():
         return cluster.admin.get_status().clients[0].cached_samples
 
     cluster.admin.configure({"task.max_batch_size": 512})
     with connect_client(cluster, 0) as client:
         wait_until(lambda: train_step(client, row_count=64) and count_cached_rows() > 4)
-    cluster.admin.configure({"replay.max_samples_per_client": 4})
+    assert run_configure(cluster, "replay.max_samples_per_client=4", "--yes").exit_code == 0
+    assert count_cached_rows() == 4
+    row_counts = {"max_samples_per_client=3": 1, "ratio=0": 4, "budget_mib=1e-9": 4}
+    for assignment, row_count in row_counts.items():
+        result = run_configure(cluster, f"replay.{assignment}")
+        assert result.exit_code == 1 and f"evict {row_count} cached rows of 1 " in result.output
     assert count_cached_rows() == 4
 
 
@@ -90,7 +95,9 @@ def test_replaced_worker_runs_the_code_of_its_node(cluster):
         edit_file(server_directory / "task/small_tail.py", "-outputs", "+outputs"),
         edit_file(server_directory / "data/code/small_tail.py", "-outputs", "+outputs"),
     ):
-        cluster.admin.configure({"replay.ratio": 0, "merge.learning_rate": 0.5})
+        cluster.admin.configure(
+            {"replay.ratio": 0, "merge.learning_rate": 0.5}, allow_eviction=True
+        )
         wait_until(lambda: "worker 0 was replaced" in cluster.get_log_file(0).read_text(), 120)
         assert measure_step(cluster, 0) == pytest.approx(0.5, abs=1e-3)
         wait_until(lambda: "code or files changed on its disk" in read_warnings(cluster))
@@ -116,7 +123,7 @@ def test_server_with_another_task_stops_and_says_why(
 
 
 def test_edited_tunable_setting_is_reported_and_not_used(cluster):
-    cluster.admin.configure({"merge.learning_rate": 0.5, "replay.ratio": 0})
+    cluster.admin.configure({"merge.learning_rate": 0.5, "replay.ratio": 0}, allow_eviction=True)
     cluster.kill(2)
     with edit_file(cluster.get_server_directory(2) / "task/task.toml", "= inf", "= 0.001"):
         cluster.start(2)

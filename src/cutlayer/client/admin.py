@@ -129,18 +129,23 @@ class AsyncAdmin(Channel):
         return {key: parse_value(text) for key, text in reply.settings.items()}
 
     async def configure(
-        self, changes: Mapping[str, object], *, timeout: float | None = CONFIGURE_TIMEOUT_SECONDS
+        self,
+        changes: Mapping[str, object],
+        *,
+        allow_eviction: bool = False,
+        timeout: float | None = CONFIGURE_TIMEOUT_SECONDS,
     ) -> int:
         """Commit all `changes` or none, and return a version that has them.
 
-        A string is read as a TOML value. Raises InvalidRequestError for a key that is not tunable.
+        A string is read as a TOML value. Raises InvalidRequestError for a key that is not tunable,
+        and without `allow_eviction` for a quota that evicts cached rows.
         """
         texts = {
             key: value if isinstance(value, str) else format_value(value)
             for key, value in changes.items()
         }
         seen = await self.call("GET", "/admin/settings", None, SettingsReply, timeout)
-        request = ConfigureRequest(texts, seen.version)
+        request = ConfigureRequest(texts, seen.version, allow_eviction)
         return (await self.call("POST", "/admin/settings", request, SettingsReply, timeout)).version
 
     async def export(self, *, timeout: float | None = EXPORT_TIMEOUT_SECONDS) -> bytes:
@@ -194,9 +199,15 @@ class Admin(BlockingWrapper[AsyncAdmin]):
         return run_blocking(self.async_admin.get_settings(timeout=timeout))
 
     def configure(
-        self, changes: Mapping[str, object], *, timeout: float | None = CONFIGURE_TIMEOUT_SECONDS
+        self,
+        changes: Mapping[str, object],
+        *,
+        allow_eviction: bool = False,
+        timeout: float | None = CONFIGURE_TIMEOUT_SECONDS,
     ) -> int:
-        return run_blocking(self.async_admin.configure(changes, timeout=timeout))
+        return run_blocking(
+            self.async_admin.configure(changes, allow_eviction=allow_eviction, timeout=timeout)
+        )
 
     def export(self, *, timeout: float | None = EXPORT_TIMEOUT_SECONDS) -> bytes:
         return run_blocking(self.async_admin.export(timeout=timeout))

@@ -35,6 +35,7 @@ class ConfigureRequest(msgspec.Struct, frozen=True):
 
     changes: dict[str, str]
     seen_version: VersionNumber
+    allow_eviction: bool = False
 
 
 class SettingsReply(msgspec.Struct, frozen=True):

@@ -8,6 +8,7 @@ import msgspec
 from msgspec.structs import replace
 
 from cutlayer.commit.task_state import RaiseFeatureLevel, SetTask, TaskRecord
+from cutlayer.commit.version import Version
 from cutlayer.protocol.errors import InvalidRequestError, OutcomeUnknownError, UnavailableError
 from cutlayer.protocol.records import Identity
 from cutlayer.protocol.settings import (
@@ -16,6 +17,7 @@ from cutlayer.protocol.settings import (
     change_settings,
     list_settings,
 )
+from cutlayer.replay.quota import QuotaPolicy
 from cutlayer.server.node import Node
 
 POLL_SECONDS = 0.05
@@ -68,27 +70,42 @@ class Configuration:
                     while self._driver.version.task == task:
                         await asyncio.sleep(POLL_SECONDS)
 
-    async def _read_task(self) -> tuple[int, TaskRecord]:
+    async def _read_task(self) -> tuple[Version, TaskRecord]:
         version = await self._driver.read()
         if version.task is None:
             raise UnavailableError("not applied: the servers are committing their task")
-        return version.number, version.task
+        return version, version.task
 
     async def _get_settings(self, identity: Identity, body: bytes) -> SettingsReply:
-        number, task = await self._read_task()
-        return SettingsReply(number, list_settings(task.settings))
+        version, task = await self._read_task()
+        return SettingsReply(version.number, list_settings(task.settings))
 
     async def _configure(self, identity: Identity, request: ConfigureRequest) -> SettingsReply:
-        number, task = await self._read_task()
+        version, task = await self._read_task()
         changed = _change_task(task, request.changes)
         if task.revision <= request.seen_version:
+            if not request.allow_eviction:
+                _check_eviction(version, changed)
             version = await self._driver.submit(SetTask(changed))
-            number, task = version.number, version.task or task
+            task = version.task or task
         if task.settings != _change_task(task, request.changes).settings:
             raise InvalidRequestError("another request changed the settings; try again")
-        details = {"command": "SetTask", "version": number, "changes": request.changes}
+        details = {"command": "SetTask", "version": version.number, "changes": request.changes}
         logger.info("committed an operator's command", extra=details)
-        return SettingsReply(number, list_settings(task.settings))
+        return SettingsReply(version.number, list_settings(task.settings))
+
+
+def _check_eviction(version: Version, task: TaskRecord) -> None:
+    """Raise InvalidRequestError if the quota of `task` would evict cached rows of `version`."""
+    changes = QuotaPolicy(task.settings.replay).update_cache(version.cache, version.clients, ())
+    if row_count := sum(
+        version.cache[name].row_count - (entry.row_count if entry else 0)
+        for name, entry in changes.items()
+    ):
+        raise InvalidRequestError(
+            f"these settings permanently evict {row_count} cached rows of {len(changes)} "
+            "client(s); to confirm, pass --yes (in Python, allow_eviction=True)"
+        )
 
 
 def _change_task(task: TaskRecord, changes: dict[str, str]) -> TaskRecord:
