@@ -7,7 +7,6 @@ from benchmarks.learning.harness import PEAK_MERGE_RATE, Overrides, start_harnes
 from benchmarks.learning.learner import Learner, create_learners
 from benchmarks.learning.results import Result, create_command
 from benchmarks.learning.sequential import SequentialTail
-from cutlayer.protocol.tensors import WireFormat
 
 CLIENT_COUNT = 200
 STAGE_STEP_COUNTS = (25, 25, 50, 50, 50)
@@ -15,12 +14,11 @@ TEST_COUNT = 300
 
 _CLUSTER_SETTINGS: dict[str, Overrides] = {
     "default": {},
-    "bfloat16": {},
-    "int8": {},
+    "bfloat16": {"clinic.wire_format": "bfloat16"},
+    "int8": {"clinic.wire_format": "int8"},
     "no_replay": {"replay.ratio": 0},
     "mean": {"replay.ratio": 0, "merge.rule": "mean"},
 }
-_WIRE_FORMATS: dict[str, WireFormat] = {"bfloat16": "bfloat16", "int8": "int8"}
 _SEQUENTIAL_LEARNING_RATES = {
     "adam_1e-4": 1e-4,
     "adam_3e-4": 3e-4,
@@ -58,7 +56,6 @@ def _train_on_cluster(
         {**PEAK_MERGE_RATE, **_CLUSTER_SETTINGS[method], **settings},
         server_count=3,
         worker_count=8,
-        wire_format=_WIRE_FORMATS.get(method, "float32"),
     ) as harness:
         for step_count in step_counts:
             [snapshot] = harness.train(learners, step_count)

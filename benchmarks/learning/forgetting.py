@@ -37,6 +37,7 @@ SCENARIOS = {
     "quiet": Scenario(24, 400, 4, 8, 600, 120, 1000, 0.3, 3, 2, {}),
     "peak": Scenario(150, 200, 1, 150, 150, 25, 600, 1.5, 3, 8, PEAK_MERGE_RATE),
     "long": Scenario(24, 400, 17, 32, 600, 120, 600, 60.0, 1, 4, {}),
+    "short": Scenario(24, 200, 1, 8, 200, 20, 600, 1e6, 1, 4, PEAK_MERGE_RATE),
 }
 
 
@@ -110,7 +111,7 @@ command = create_command(
     [
         *(
             f"{scenario}-{dataset}-{method}"
-            for scenario in ("quiet", "peak")
+            for scenario in ("quiet", "peak", "short")
             for dataset in ("synthetic", "fashion", "multilabel")
             for method in ("replay", "no_replay")
             if (scenario, dataset) != ("peak", "multilabel")  # Too short to forget without replay.

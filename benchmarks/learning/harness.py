@@ -47,13 +47,10 @@ class Snapshot:
 class Harness:
     """Trains and scores learners. Each keeps one identity in the cluster, named by its seed."""
 
-    def __init__(
-        self, cluster: LocalCluster, pool: ProcessPoolExecutor, task: Task, wire_format: WireFormat
-    ) -> None:
+    def __init__(self, cluster: LocalCluster, pool: ProcessPoolExecutor, task: Task) -> None:
         self._cluster = cluster
         self._pool = pool
         self._task = task
-        self._wire_format = wire_format
         self._state_directories: dict[int, Path] = {}
         self.batches_per_merge = 0.0
         """The mean during the last call of `train`."""
@@ -79,7 +76,7 @@ class Harness:
                 pickle.dumps(group),
                 self._state_directories,
                 step_count,
-                self._wire_format,
+                self._task.clinic.wire_format,
             )
             for group in groups
         ]
@@ -123,7 +120,6 @@ def start_harness(
     *,
     server_count: int,
     worker_count: int,
-    wire_format: WireFormat = "float32",
 ) -> Iterator[Harness]:
     """Start a cluster on the reference task with `overrides`, and one client process per core."""
     with tempfile.TemporaryDirectory(prefix="cutlayer-learning-") as directory:
@@ -136,7 +132,7 @@ def start_harness(
             LocalCluster(Path(directory), server_count, task_file, worker_count) as cluster,
             create_process_pool(_count_cores()) as pool,
         ):
-            yield Harness(cluster, pool, load_task(task_file), wire_format)
+            yield Harness(cluster, pool, load_task(task_file))
 
 
 def _count_cores() -> int:
