@@ -2,8 +2,8 @@
 
 import click
 
-from benchmarks.learning import concurrency, forgetting, paper, small_clinics
+from benchmarks.learning import concurrency, forgetting, paper, resnet_example, small_clinics
 
 if __name__ == "__main__":
-    modules = (concurrency, forgetting, paper, small_clinics)
+    modules = (concurrency, forgetting, paper, resnet_example, small_clinics)
     click.Group(commands=[module.command for module in modules])()
