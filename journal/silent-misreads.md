@@ -80,3 +80,13 @@ stops by default. `--subset` excuses missing files alone; damaged files and unre
 
 The first pass slowed reading, because it compared every cell of each skipped row with the known headers,
 and scanned every unused column.
+Removing both took PadChest from 18.6 to 13.5 s of CPU time. Half of the rest was the garbage collector,
+which is now paused while a table is read. Three alternating runs on a busy machine, in CPU seconds:
+
+| Table | 0.3.0 | Now |
+|---|---|---|
+| PadChest, whose lists 0.3.0 did not parse | 7.7-10.1 | 7.5-7.9 |
+| NIH | 1.6-2.4 | 1.1-1.5 |
+| CheXpert | 4.4-7.2 | 2.9-3.9 |
+
+Earlier runs of 0.3.0 took 6.2-8.3 s for PadChest, so that table gains nothing.

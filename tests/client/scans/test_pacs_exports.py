@@ -173,7 +173,7 @@ def test_lists_and_other_findings(read, cell, expected):
     assert get_row_labels(label_file).get("a") == expected
 
 
-@pytest.mark.parametrize("name", ["pulmonary edema", "Oedema", "Infiltrate"])
+@pytest.mark.parametrize("name", ["pulmonary edema", "Oedema", "Infiltrate", "infiltrates"])
 def test_other_name_of_a_finding_is_not_ignored(read, name):
     with pytest.raises(ConfigurationError, match=f"would ignore ..{name}"):
         read("image,label", f"a,{name}", ignores_other_findings=True)

@@ -24,7 +24,7 @@ CERTAIN_VALUES = {
 PLACEHOLDER_KEYS = ("na", "n/a", "nan", "null", "unk", "unknown", "todo", "pending", "unread")
 
 _QUOTED_NAME = re.compile(r"""(['"])(.*?)\1""")
-_MIN_SIMILARITY = 0.8
+_MIN_SIMILARITY = 0.75
 _MAX_LISTED_NAME_COUNT = 30
 _NO_FINDING_NAMES = ("nofinding", "nofindings", "normal")
 _WHOLE_NUMBER = re.compile(r"\+?(-?\d{1,9})(?:[.,]0*)?")
