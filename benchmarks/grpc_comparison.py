@@ -111,12 +111,12 @@ def measure_peers(
     return Measurement(sample_count / duration, sample_count / (cpu_seconds[1] - cpu_seconds[0]))
 
 
-def measure_cutlayer(cpus: list[int], duration: float) -> Measurement:
+def measure_cutlayer(cpus: list[int], duration: float, load: str = "dense") -> Measurement:
     """`cutlayer bench` counts the CPU time of the node and all its workers."""
     options = (
         f"--servers 1 --server-cpus {','.join(map(str, cpus))} --replay-ratio 0 --json "
         f"--clients {CUTLAYER_CLIENTS_PER_CORE * len(cpus)} "
-        f"--warmup {WARMUP_SECONDS} --duration {duration}"
+        f"--warmup {WARMUP_SECONDS} --duration {duration} --load {load}"
     )
     command = [sys.executable, "-m", "cutlayer", "bench", *options.split()]
     result = json.loads(subprocess.check_output(command))
@@ -132,7 +132,9 @@ def print_report(results: dict[str, list[Measurement]]) -> None:
         cells = (f"{statistics.median(c):.0f} ({min(c):.0f}-{max(c):.0f})" for c in columns)
         print(f"{name:32}" + "".join(f"{cell:>26}" for cell in cells))
     best_rate = max(m.samples_per_second for name, m in medians.items() if "threads" in name)
-    print(f"throughput ratio {medians['cutlayer'].samples_per_second / best_rate:.2f} (target 4)")
+    for product, load in (("cutlayer", "dense"), ("cutlayer, default load", "default")):
+        ratio = medians[product].samples_per_second / best_rate
+        print(f"throughput ratio {ratio:.2f} ({load} load, target 4)")
     for product, peer, note in (
         ("cutlayer", "gRPC, one core", "target 1.25"),
         ("cutlayer", "gRPC, one on each core", "equally busy cores"),
@@ -166,6 +168,7 @@ def main(server_cpus: str, thread_counts: list[int], duration: float, repeat_cou
             for name, settings in peers.items():
                 results[name].append(measure_peers(clients, directory, *settings, duration))
             results["cutlayer"].append(measure_cutlayer(cpus, duration))
+            results["cutlayer, default load"].append(measure_cutlayer(cpus, duration, "default"))
             results["cutlayer, one core"].append(measure_cutlayer(cpus[:1], duration))
     print_report(results)
 

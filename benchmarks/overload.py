@@ -89,7 +89,7 @@ def run_phases(cluster: LocalCluster, load_prefix: list[str], client_count: int,
     load_seconds = restart_offset + SETTLING_SECONDS + duration
     options = f"--clients {client_count} --processes 4 --warmup 0 --duration {load_seconds}"
     command = [*load_prefix, sys.executable, "-m", "cutlayer", "bench", *options.split()]
-    command += ["--admin", cluster.admin_directory, "--history", history_file]
+    command += ["--load", "dense", "--admin", cluster.admin_directory, "--history", history_file]
     load = start_process([*command, "--start-at", str(start_at)], stdout=subprocess.DEVNULL)
 
     def record_phase(offset: float) -> None:

@@ -19,6 +19,7 @@ def test_bench_writes_a_history_that_gives_the_same_report(cluster, tmp_path):
     assert result.exit_code == 0, result.output
     summary = json.loads(result.stdout)
     assert summary["violations"] == 0
+    assert summary["loads"] == ["default (int4)"]
     assert summary["outcomes"]["acknowledged"] >= 3
     assert [phase["offered_samples_per_second"] for phase in summary["phases"]] == [200, None]
     assert {"samples_per_second", "latency_p50_ms", "latency_p99_ms", "min_client_steps"} < {

@@ -48,7 +48,8 @@ class FaultyClient:
     async def train_with_fault(self, batch: NumberedBatch, kind: str | None) -> Call:
         """Like `train_batch`. A fault needs an earlier step that was acknowledged."""
         client, sample_count = self._client, len(batch.labels)
-        offset = self._random.randrange(batch.activations.nbytes)
+        body = client.client.encode_step(batch.activations, batch.labels).body
+        offset = self._random.randrange(min(len(body), batch.activations.nbytes))
         seconds = self._random.uniform(0, 2)
         step_id = None
         match kind:

@@ -11,13 +11,14 @@ import msgspec
 
 from cutlayer.protocol.errors import ConfigurationError, FormatVersionError
 
-FORMAT_VERSION = 1
+FORMAT_VERSION = 2
 
 ACKNOWLEDGED = "acknowledged"
 ABANDONED = "abandoned"
 STALLED = "stalled"
 
 Intent = Literal["train", "resend", "conflict"]
+LoadKind = Literal["default", "dense"]
 
 
 class Record(msgspec.Struct, frozen=True, tag=True, omit_defaults=True, gc=False):
@@ -35,6 +36,13 @@ class Phase(Record, frozen=True):
     started_at: float
     finished_at: float
     rate: float | None = None
+
+
+class Workload(Record, frozen=True):
+    """What the clients of one load process send."""
+
+    load: LoadKind
+    wire_format: str
 
 
 class Participant(Record, frozen=True):
@@ -155,6 +163,7 @@ class NetworkUsage(Record, frozen=True):
 
 Event = (
     Phase
+    | Workload
     | Participant
     | Call
     | FinalEntry
@@ -212,10 +221,10 @@ def read_events(paths: Iterable[Path]) -> Iterator[Event]:
         try:
             with gzip.open(path) as file:
                 format_version = msgspec.json.decode(file.readline(), type=Header).format_version
-                if format_version != FORMAT_VERSION:
+                if not 1 <= format_version <= FORMAT_VERSION:
                     raise FormatVersionError(
                         f"history file {path} has format version {format_version}; "
-                        f"this release reads {FORMAT_VERSION}"
+                        f"this release reads 1 to {FORMAT_VERSION}"
                     )
                 yield from map(decode, file)
         except (OSError, EOFError, msgspec.DecodeError) as error:

@@ -16,7 +16,7 @@ import msgspec
 
 from cutlayer.bench.counting.tail import ROW_COUNT
 from cutlayer.bench.cpus import build_pinning_prefix
-from cutlayer.bench.history import Event, FinalEntry, Participant, Phase, read_events
+from cutlayer.bench.history import Event, FinalEntry, LoadKind, Participant, Phase, read_events
 from cutlayer.bench.load_process import LoadPlan
 from cutlayer.bench.monitor import export_counts
 from cutlayer.bench.processes import start_process
@@ -38,7 +38,8 @@ class LoadSettings:
     duration: float = 0.0
     warmup: float = 0.0
     rates: Sequence[float | None] = (None,)
-    wire_format: WireFormat = "float32"
+    load: LoadKind = "default"
+    wire_format: WireFormat | None = None
     name_prefix: str = field(default_factory=lambda: f"bench-{secrets.token_hex(3)}-")
     first_client: int = 0
     start_at: float | None = None
@@ -141,6 +142,7 @@ class LoadGenerator:
                     invitations=[invitations[participant.name] for participant in part],
                     directory=str(directory),
                     share=len(part) / len(participants),
+                    load=settings.load,
                     wire_format=settings.wire_format,
                     client_faults=settings.client_faults,
                     disturbance=settings.disturbance,
@@ -150,8 +152,8 @@ class LoadGenerator:
         return plans
 
     def _check_counting_rows(self) -> None:
-        if self._settings.wire_format != "float32":
-            raise ConfigurationError("the counting tail is exact only with --wire-format float32")
+        if self._settings.wire_format not in (None, "float32", "sparse"):
+            raise ConfigurationError("the counting tail needs --wire-format float32 or sparse")
         first_row, last_row = self._participants[0].row, self._participants[-1].row
         counts, _ = export_counts(self._admin)
         if last_row >= ROW_COUNT or counts[first_row : last_row + 1].any():

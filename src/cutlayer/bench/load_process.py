@@ -21,14 +21,17 @@ import uvloop
 
 from cutlayer.bench.client_faults import FaultyClient
 from cutlayer.bench.disturbances import DISTURBANCES, Disturbance, sleep_until
+from cutlayer.bench.head_batches import HeadBatchSource
 from cutlayer.bench.history import (
     ACKNOWLEDGED,
     STALLED,
     Call,
     GeneratorUsage,
+    LoadKind,
     Participant,
     Phase,
     Recorder,
+    Workload,
     open_recorder,
 )
 from cutlayer.bench.link import Link
@@ -37,14 +40,17 @@ from cutlayer.bench.recorded_client import RecordedClient
 from cutlayer.bench.workload import (
     BUSY_BATCH_SIZES,
     REGULAR_BATCH_SIZES,
+    BatchFactory,
     BatchSource,
     NumberedBatch,
+    is_counting_task,
 )
 from cutlayer.client.async_client import AsyncClient
+from cutlayer.protocol.api import SessionReply
 from cutlayer.protocol.errors import CutlayerError
 from cutlayer.protocol.records import ServerAddress
 from cutlayer.protocol.runtime import tune_process
-from cutlayer.protocol.tensors import WireFormat
+from cutlayer.protocol.tensors import WireFormat, load_kernels
 
 _BUSY_CLIENT_INTERVAL = 50
 _JOIN_TIMEOUT_SECONDS = 120.0
@@ -64,7 +70,8 @@ class LoadPlan(msgspec.Struct, frozen=True):
     invitations: list[str]
     directory: str
     share: float
-    wire_format: WireFormat
+    load: LoadKind
+    wire_format: WireFormat | None
     client_faults: tuple[str, ...]
     disturbance: str | None
     seed: int
@@ -157,6 +164,18 @@ def _report_loop_error(loop: asyncio.AbstractEventLoop, context: dict[str, Any])
         loop.default_exception_handler(context)
 
 
+def _choose_wire_format(plan: LoadPlan, session: SessionReply) -> WireFormat:
+    if plan.wire_format or plan.load == "dense":
+        return plan.wire_format or "float32"
+    return "sparse" if is_counting_task(session.task) else session.clinic.wire_format
+
+
+def _create_batch_source(plan: LoadPlan, session: SessionReply) -> BatchFactory:
+    if plan.load == "dense" or is_counting_task(session.task):
+        return BatchSource(session.task, plan.seed)
+    return HeadBatchSource(session.task, plan.seed)
+
+
 async def _run_plan(plan: LoadPlan, record: Recorder) -> None:
     asyncio.get_running_loop().set_exception_handler(_report_loop_error)
     directories = [Path(plan.directory, str(participant.row)) for participant in plan.participants]
@@ -164,13 +183,16 @@ async def _run_plan(plan: LoadPlan, record: Recorder) -> None:
     async with AsyncClient(directories[0]) as first_client:
         session = await first_client.get_session()
     servers = [route.address for route in session.routes]
-    source = BatchSource(session.task, plan.seed)
+    source, wire_format = _create_batch_source(plan, session), _choose_wire_format(plan, session)
+    record(Workload(plan.load, wire_format))
+    if wire_format == "int4":
+        load_kernels()
 
     async with contextlib.AsyncExitStack() as stack:
         trainers: list[tuple[RecordedClient, TrainBatch]] = []
         for participant, directory in zip(plan.participants, directories, strict=True):
             record(participant)
-            open_client = functools.partial(AsyncClient, directory, wire_format=plan.wire_format)
+            open_client = functools.partial(AsyncClient, directory, wire_format=wire_format)
             if plan.client_faults and participant.row % 2:
                 link = stack.enter_context(contextlib.closing(Link()))
                 addresses = await link.open(servers)

@@ -8,7 +8,7 @@ import time
 from collections.abc import Callable, Sequence
 
 from cutlayer.bench.history import ABANDONED, Call, Intent, Participant, Recorder
-from cutlayer.bench.workload import BatchSource, GradientInspector, NumberedBatch
+from cutlayer.bench.workload import BatchFactory, GradientInspector, NumberedBatch
 from cutlayer.client.async_client import AsyncClient
 from cutlayer.protocol.errors import CutlayerError, OutcomeUnknownError, UnavailableError
 from cutlayer.protocol.records import ServerAddress
@@ -23,7 +23,7 @@ class RecordedClient:
         self,
         participant: Participant,
         open_client: Callable[..., AsyncClient],
-        source: BatchSource,
+        source: BatchFactory,
         record: Recorder,
         addresses: Sequence[ServerAddress] | None = None,
     ) -> None:

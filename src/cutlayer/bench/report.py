@@ -27,6 +27,7 @@ _FAULT_COLUMNS = {
 def format_summary(summary: Figures) -> str:
     lines = _format_table(summary["faults"], _FAULT_COLUMNS)
     lines += _format_table(summary["phases"], _PHASE_COLUMNS)
+    lines += [f"Load: {load}" for load in summary["loads"]]
     verdict = "met" if summary["meets_latency_target"] else "missed"
     lines.append(
         f"{summary['clients']} clients: {summary['samples_per_second']:,.0f} samples/s; "

@@ -19,6 +19,7 @@ from cutlayer.bench.history import (
     Participant,
     Phase,
     ServerUsage,
+    Workload,
 )
 from cutlayer.protocol.errors import ConfigurationError
 
@@ -85,6 +86,7 @@ def summarize_history(history: History, *, with_series: bool = False) -> Figures
     summary = {
         **best,
         "clients": len(names),
+        "loads": sorted({f"{w.load} ({w.wire_format})" for w in history.select(Workload)}),
         "violations": len(violations),
         "violations_by_promise": dict(Counter(violation.promise for violation in violations)),
         "first_violations": [": ".join(v) for v in violations[:_LISTED_VIOLATION_COUNT]],

@@ -2,7 +2,7 @@
 
 import math
 import random
-from typing import NamedTuple
+from typing import NamedTuple, Protocol
 
 import numpy as np
 import torch
@@ -28,8 +28,14 @@ def is_counting_task(task: TaskSettings) -> bool:
     return task.tail.startswith(counting.__name__)
 
 
+class BatchFactory(Protocol):
+    task: TaskSettings
+
+    def make_batch(self, row: int, number: int, sample_count: int) -> NumberedBatch: ...
+
+
 class BatchSource:
-    """Random batches for all clients of one process.
+    """The dense load: random batches for all clients of one process.
 
     A batch is a window at a random offset into one pool of random values, which costs no copy.
     The offset counts elements, not samples, so two batches hardly ever share a sample.
@@ -77,12 +83,12 @@ class GradientInspector:
         """Return what is wrong with `gradient`, or "", and what it shows of the counting tail."""
         if gradient.shape != batch.activations.shape or gradient.dtype != torch.float32:
             return f"gradient is {gradient.dtype} of shape {tuple(gradient.shape)}", None
-        columns = gradient.flatten(1).numpy()
-        if not np.isfinite(columns).all():
+        if not np.isfinite(gradient.numpy()).all():
             return "gradient is not finite", None
         if not self._is_counting:
             return "", None
 
+        columns = gradient.flatten(1).numpy()
         counts = columns[0, counting.VIEW_COLUMNS].copy()
         sent = batch.activations.flatten(1).numpy()
         if not np.array_equal(columns[:, counting.ECHO_COLUMNS], sent[:, counting.ECHO_COLUMNS]):

@@ -10,14 +10,15 @@ import sys
 import tempfile
 from collections.abc import Iterable
 from pathlib import Path
-from typing import Any
+from typing import Any, get_args
 
 import click
 
 from cutlayer.bench import fault_kinds
 from cutlayer.bench.cpus import parse_cpu_list
-from cutlayer.bench.history import Event, Fault, History, read_events, write_history
+from cutlayer.bench.history import Event, Fault, History, LoadKind, read_events, write_history
 from cutlayer.bench.network import restart_in_private_network
+from cutlayer.protocol.task import WireFormat
 
 _FAULT_TIMEOUT_SECONDS = 2.5
 _UNPACED = "max"
@@ -62,7 +63,15 @@ _series_option = click.option("--series", is_flag=True, help="Add per-second fig
     help=f"Samples/s, or {_UNPACED} for no pacing. A comma-separated list is a sweep.",
 )
 @click.option(
-    "--wire-format", type=click.Choice(["float32", "bfloat16", "int8"]), default="float32"
+    "--load",
+    type=click.Choice(get_args(LoadKind)),
+    default="default",
+    help="The activations of trained heads, or dense random values.",
+)
+@click.option(
+    "--wire-format",
+    type=click.Choice(get_args(WireFormat)),
+    help="[default: the task's; --load dense: float32]",
 )
 @click.option("--processes", "process_count", type=_COUNT, help="Load processes.")
 @click.option("--seed", type=click.IntRange(0, 2**32), default=0)
