@@ -21,8 +21,9 @@ from cutlayer.protocol.errors import (
 
 if TYPE_CHECKING:
     from cutlayer.client.admin import Admin, AsyncAdmin
-    from cutlayer.client.async_client import AsyncClient, StepResult
+    from cutlayer.client.async_client import AsyncClient
     from cutlayer.client.client import Client
+    from cutlayer.client.pending_step import PendingStep, StepResult
     from cutlayer.client.trainer import Trainer
 
 __all__ = [
@@ -39,6 +40,7 @@ __all__ = [
     "InvalidBatchError",
     "InvalidRequestError",
     "OutcomeUnknownError",
+    "PendingStep",
     "StepConflictError",
     "StepExpiredError",
     "StepGapError",
@@ -53,7 +55,8 @@ _MODULES_BY_NAME = {
     "AsyncAdmin": "admin",
     "AsyncClient": "async_client",
     "Client": "client",
-    "StepResult": "async_client",
+    "PendingStep": "pending_step",
+    "StepResult": "pending_step",
     "Trainer": "trainer",
 }
 

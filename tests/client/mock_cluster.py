@@ -17,6 +17,7 @@ from cutlayer.protocol.invitation import digest_secret
 from cutlayer.protocol.records import MAX_PENDING_STEPS, ServerAddress
 from cutlayer.protocol.tensors import decode_batch, encode_gradient, encode_tensor
 from cutlayer.server.initialize import create_cluster_directory
+from tests.client.mock_stream import MockStream
 
 
 def encode_frame(kind, payload=b""):
@@ -110,6 +111,8 @@ class MockCluster:
         self.ledger = []
         self.outputs = None
         self.attempts = []
+        self.streams = []
+        self.may_commit = asyncio.Event()
         self.faults = collections.deque()
         self.paused_indexes = set()
         self.unavailable_indexes = set()
@@ -130,6 +133,7 @@ class MockCluster:
             application.router.add_post("/v1/predictions", self._handle_prediction)
             application.router.add_post("/v1/admin/invite", self._handle_invite)
             application.router.add_post("/v1/steps/{step_id}", self._handle_step)
+            application.router.add_post("/v1/step-stream", self._handle_stream)
             runner = web.AppRunner(application, handler_cancellation=True, shutdown_timeout=0.01)
             await runner.setup()
             self._cleanup.push_async_callback(runner.cleanup)
@@ -223,8 +227,13 @@ class MockCluster:
             servers_revision=self.servers_revision,
             task=self.task.task,
             clinic=self.task.clinic,
+            recent_digests=b"".join(each[:8] for each in self.ledger[-MAX_PENDING_STEPS:]).hex(),
         )
         return create_json_response(session)
+
+    async def _handle_stream(self, request):
+        self.streams.append(stream := MockStream(self, request))
+        return await stream.run()
 
     async def _handle_step(self, request):
         attempt = Attempt(self, request.match_info["index"], request)

@@ -1,51 +1,40 @@
 """The client library for asyncio. See docs/client.md."""
 
-import math
-import operator
+import functools
 import sys
 from collections.abc import Mapping, Sequence
-from dataclasses import dataclass
 from pathlib import Path
 from typing import Self, TypedDict, TypeVar, Unpack, get_args
 
 import msgspec
 import torch
 
-from cutlayer.client.acknowledged_steps import was_acknowledged
-from cutlayer.client.blocking import is_caller_failing
-from cutlayer.client.call import Call, limit_call
-from cutlayer.client.connection import (
-    BadReplyError,
-    LinkOptions,
-    Reply,
-    Request,
-    decode_message,
+from cutlayer.client.batch_sender import BatchSender
+from cutlayer.client.blocking import (
+    FLUSH_ON_CLOSE_SECONDS,
+    FLUSH_ON_FAILURE_SECONDS,
+    is_caller_failing,
 )
+from cutlayer.client.call import limit_call
+from cutlayer.client.connection import LinkOptions
+from cutlayer.client.encoded_batch import EncodedBatch
 from cutlayer.client.enrollment import redeem_invitation
+from cutlayer.client.pending_step import AsyncPendingStep, PendingStep
+from cutlayer.client.pending_step import StepResult as StepResult
 from cutlayer.client.session import Session
 from cutlayer.client.state import StateDirectory
-from cutlayer.client.step_file import StepKey
+from cutlayer.client.step_window import StepWindow
 from cutlayer.client.unresolved_steps import UnresolvedSteps
 from cutlayer.protocol import errors
-from cutlayer.protocol.api import ACKNOWLEDGED_HEADER, BatchResult, SessionReply
+from cutlayer.protocol.api import SessionReply
 from cutlayer.protocol.cache_records import ErasureReport
 from cutlayer.protocol.deployment import parse_address
 from cutlayer.protocol.invitation import Invitation
 from cutlayer.protocol.records import ServerAddress
-from cutlayer.protocol.task import TaskSettings
-from cutlayer.protocol.tensors import (
-    WireFormat,
-    compute_resend_key,
-    decode_batch,
-    decode_gradient,
-    decode_tensor,
-    encode_batch,
-    get_max_body_size,
-    get_max_tensor_body_size,
-)
+from cutlayer.protocol.tensors import WireFormat, encode_batch
 
-_MAX_STEP_ID = 10**18 - 1
-_MAX_FRAME_SIZE = 1 << 32
+DEFAULT_MAX_PENDING_STEPS = 32
+DEFAULT_MAX_PENDING_BYTES = 128 << 20
 
 Addresses = Mapping[int, ServerAddress | str] | Sequence[ServerAddress | str]
 ResultT = TypeVar("ResultT")
@@ -60,29 +49,8 @@ class ClientOptions(TypedDict, total=False):
     addresses: Addresses | None
     proxy: str | None
     max_bytes_per_second: float | None
-
-
-@dataclass(frozen=True)
-class StepResult:
-    """An acknowledged step. With `duplicate`, an earlier send of it trained the tail."""
-
-    step_id: int
-    version: int
-    gradient: torch.Tensor
-    loss: float
-    duplicate: bool
-
-
-@dataclass(frozen=True)
-class EncodedBatch:
-    """A snapshot of a batch; the caller may reuse its tensors."""
-
-    body: bytes
-    shape: torch.Size
-    device: torch.device
-
-    def exceeds_limits(self, task: TaskSettings) -> bool:
-        return self.shape[0] > task.max_batch_size or len(self.body) > get_max_body_size(task)
+    max_pending_steps: int
+    max_pending_bytes: int
 
 
 def _parse_addresses(addresses: Addresses | None) -> dict[int, ServerAddress]:
@@ -114,6 +82,13 @@ class AsyncClient:
         )
         self._channel = self._session.channel
         self._unresolved_steps = UnresolvedSteps(self.state)
+        self._window = StepWindow(
+            self._session,
+            self._unresolved_steps,
+            options.get("max_pending_steps", DEFAULT_MAX_PENDING_STEPS),
+            options.get("max_pending_bytes", DEFAULT_MAX_PENDING_BYTES),
+        )
+        self._sender = BatchSender(self._session, self._unresolved_steps, self._window)
         self.name = self._session.config.name
 
     @classmethod
@@ -150,20 +125,34 @@ class AsyncClient:
         """The server to which this client is connected."""
         return self._channel.server_index
 
+    @property
+    def pending_step_ids(self) -> tuple[int, ...]:
+        """The steps that `submit_step` has returned, and that are not acknowledged yet."""
+        return self._window.pending_step_ids
+
     async def __aenter__(self) -> Self:
         return self
 
     async def __aexit__(self, *exception_info: object) -> None:
         await self.close()
 
-    async def close(self) -> None:
-        """Close the connection after the current call. A later call opens a new one."""
+    async def close(self, timeout: float | None = None) -> None:
+        """Flush after the current call, and close the connection. A later call opens a new one.
+
+        Steps that are still pending after `timeout` are abandoned, and the error names them. Here
+        None means FLUSH_ON_CLOSE_SECONDS, or FLUSH_ON_FAILURE_SECONDS during an exception.
+        """
         # After an exception, the program may not have saved the result of its last step.
         is_clean = sys.exception() is None and not is_caller_failing.get()
+        if timeout is None:
+            timeout = FLUSH_ON_CLOSE_SECONDS if is_clean else FLUSH_ON_FAILURE_SECONDS
         async with self._channel.lock:
-            if is_clean:
-                self._unresolved_steps.remove_acknowledged_steps()
-            await self._channel.close()
+            try:
+                await self._window.close(timeout)
+                if is_clean:
+                    self._unresolved_steps.remove_acknowledged_steps()
+            finally:
+                await self._channel.close()
 
     async def call(
         self,
@@ -199,6 +188,27 @@ class AsyncClient:
         batch = self.encode_step(activations, labels)
         return await self.send_step(batch, step_id=step_id, timeout=timeout)
 
+    async def submit_step(
+        self,
+        activations: torch.Tensor,
+        labels: torch.Tensor,
+        *,
+        step_id: int | None = None,
+        timeout: float | None = None,
+    ) -> AsyncPendingStep:
+        """Like `train_step`, but return with the gradient, which is no acknowledgement.
+
+        It first waits while the window is full. `timeout` ends with the call: the client then
+        resends the step until it commits. If it fails for good, the next step, `flush`, `close` or
+        its `wait` raises an error with `unapplied_step_ids` and `unknown_step_ids`.
+        """
+        batch = self.encode_step(activations, labels)
+        return await self.submit_batch(batch, step_id=step_id, timeout=timeout)
+
+    async def flush(self, timeout: float | None = None) -> None:
+        """Return once every pending step is acknowledged. It raises like PendingStep.wait."""
+        await self._window.flush(timeout)
+
     async def predict(
         self, activations: torch.Tensor, *, timeout: float | None = None
     ) -> torch.Tensor:
@@ -222,147 +232,27 @@ class AsyncClient:
         return self.encode(activations, labels)
 
     async def send_prediction(self, batch: EncodedBatch, *, timeout: float | None) -> torch.Tensor:
-        async with limit_call("the prediction", timeout) as call, self._channel.lock:
-            _, outputs = await self._send_batch(batch, None, call)
-        return outputs
+        return await self._sender.send_prediction(batch, timeout)
 
     async def send_step(
         self, batch: EncodedBatch, *, step_id: int | None, timeout: float | None
     ) -> StepResult:
         """Do the part of train_step that follows `encode_step`."""
-        if step_id is not None:
-            step_id = _check_step_id(step_id)
-        self._unresolved_steps.confirm_results()
-        digest = compute_resend_key(batch.body)
-        async with limit_call("the step", timeout) as call:
-            self._find_unresolved_step(digest, step_id, call)
-            async with self._channel.lock:
-                try:
-                    if step_id is not None:
-                        return await self._send_numbered_step(batch, StepKey(step_id, digest), call)
-                    return await self._send_next_step(batch, digest, call)
-                except (errors.InvalidRequestError, errors.AuthenticationError) as error:
-                    if call.may_be_applied:
-                        self._report_unknown_outcome(batch, call, error)
-                    raise
+        result = await self._sender.send_step(batch, step_id, timeout, may_be_pending=False)
+        assert isinstance(result, StepResult)
+        return result
 
-    def _find_unresolved_step(self, digest: bytes, step_id: int | None, call: Call) -> int | None:
-        """Return the ID of the step that `call` repeats, and set `call.may_be_applied`."""
-        step_ids = self._unresolved_steps.list_step_ids(digest)
-        repeated_id = next((each for each in step_ids if step_id in (None, each)), None)
-        call.may_be_applied = repeated_id is not None
-        return repeated_id
-
-    async def _send_next_step(self, batch: EncodedBatch, digest: bytes, call: Call) -> StepResult:
-        await self._session.get_reply(call)
-        while True:
-            step_id = self._find_unresolved_step(digest, None, call) or self.last_step_id + 1
-            try:
-                result = await self._send_numbered_step(batch, StepKey(step_id, digest), call)
-                if not result.duplicate or call.may_be_applied:
-                    return result
-            except errors.StepConflictError:
-                pass
-            except errors.StepExpiredError:
-                if call.may_be_applied:
-                    raise
-            # Another call took the ID, so no attempt of this one can ever be applied under it.
-            self._find_unresolved_step(digest, None, call)
-            await self._session.refresh(call)
-
-    async def _send_numbered_step(
-        self, batch: EncodedBatch, key: StepKey, call: Call
-    ) -> StepResult:
-        call.description = f"step {key.step_id}"
-        call.may_be_applied = self._unresolved_steps.record_send(key)
-        try:
-            await self._unresolved_steps.sync_records()
-            result, gradient = await self._send_batch(batch, key, call)
-        except errors.StepConflictError:
-            call.may_be_applied = False
-            self._unresolved_steps.record_conflict(key)
-            raise
-        except BaseException:
-            self._unresolved_steps.record_failure(key, may_be_applied=call.may_be_applied)
-            raise
-        self._unresolved_steps.record_acknowledgement(key, is_duplicate=result.duplicate)
-        return StepResult(key.step_id, result.version, gradient, result.loss, result.duplicate)
-
-    def _report_unknown_outcome(
-        self, batch: EncodedBatch, call: Call, error: errors.CutlayerError
-    ) -> None:
-        """Raise an error that, unlike `error`, leaves open whether an earlier attempt applied."""
-        message = f"{error}. An earlier attempt of {call.description} may have been applied"
-        if isinstance(error, errors.AuthenticationError):
-            raise errors.AuthenticationError(message) from error
-        if self._session.reply is not None:
-            # The limits can change between attempts. A batch that is invalid without them was
-            # invalid on every server.
-            unlimited_task = msgspec.structs.replace(
-                self._session.reply.task,
-                max_batch_size=sys.maxsize,
-                max_label_values=sys.maxsize,
-                max_activation=math.inf,
-            )
-            decode_batch(batch.body, unlimited_task, labeled=True)
-        raise errors.OutcomeUnknownError(f"{message}; continue with the next batch") from error
-
-    async def _send_batch(
-        self, batch: EncodedBatch, key: StepKey | None, call: Call
-    ) -> tuple[BatchResult, torch.Tensor]:
-        """Send a step, or without `key` a prediction."""
-        step_id = key.step_id if key else 0
-        session = await self._session.get_reply(call)
-        if batch.exceeds_limits(session.task):
-            # The operator may have raised the limit.
-            session = await self._session.refresh(call)
-        if batch.exceeds_limits(session.task):
-            raise errors.BatchTooLargeError(
-                f"activations has shape {tuple(batch.shape)}; the task expects at most "
-                f"max_batch_size={session.task.max_batch_size} rows "
-                f"of shape {session.task.activation_shape}"
-            )
-
-        # The tail alone decides the shape of its outputs.
-        expected_shape = tuple(batch.shape) if step_id else None
-
-        def parse_reply(reply: Reply) -> tuple[BatchResult, torch.Tensor]:
-            result = decode_message(reply.body, BatchResult)
-            try:
-                if step_id:
-                    tensor = decode_gradient(reply.tensors, batch.body)
-                else:
-                    tensor = decode_tensor("outputs", reply.tensors)
-            except errors.CutlayerError as error:
-                raise BadReplyError(str(error)) from error
-            if result.step_id != step_id or expected_shape not in (None, tensor.shape):
-                raise BadReplyError(
-                    f"the reply is for step {result.step_id} with shape {tuple(tensor.shape)}; "
-                    f"expected step {step_id} with shape {expected_shape}"
-                )
-            self._session.observe_version(result.version, result.receipt)
-            return result, tensor
-
-        headers = self._session.get_receipt_headers()
-        if key and was_acknowledged(self.state.acknowledged_file, key):
-            headers[ACKNOWLEDGED_HEADER] = "true"
-        request = Request(
-            "POST",
-            f"/steps/{step_id}" if step_id else "/predictions",
-            batch.body,
-            headers,
-            get_max_tensor_body_size(tuple(batch.shape)) if step_id else _MAX_FRAME_SIZE,
-            is_streamed=True,
+    async def submit_batch(
+        self, batch: EncodedBatch, *, step_id: int | None, timeout: float | None
+    ) -> AsyncPendingStep:
+        """Do the part of submit_step that follows `encode_step`."""
+        step = await self._sender.send_step(batch, step_id, timeout, may_be_pending=True)
+        if isinstance(step, PendingStep):
+            return step
+        return PendingStep(
+            step.step_id, step.gradient, step.loss, functools.partial(_get_result, step)
         )
-        result, tensor = await self._channel.send(
-            request, parse_reply, call, is_read_only=not step_id
-        )
-        self._session.observe_result(result)
-        return result, tensor.to(batch.device)
 
 
-def _check_step_id(step_id: int) -> int:
-    is_integer = hasattr(step_id, "__index__") and not isinstance(step_id, bool)
-    if not is_integer or not 1 <= step_id <= _MAX_STEP_ID:
-        raise errors.InvalidBatchError(f"step_id is {step_id!r}; use an integer from 1, or None")
-    return operator.index(step_id)
+async def _get_result(result: StepResult, timeout: float | None) -> StepResult:
+    return result

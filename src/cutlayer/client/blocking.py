@@ -12,6 +12,9 @@ from concurrent.futures import Future
 from contextvars import ContextVar
 from typing import Any, Generic, Protocol, Self, TypeVar
 
+FLUSH_ON_CLOSE_SECONDS = 30.0
+FLUSH_ON_FAILURE_SECONDS = 3.0
+
 _CLOSE_TIMEOUT_SECONDS = 1.0
 _INTERRUPT_POLL_SECONDS = 0.5
 
@@ -63,9 +66,14 @@ def wait_for_result(future: Future[ResultT]) -> ResultT:
         future.cancel()
 
 
-async def _close_instance(instance: _Closeable, has_exception: bool) -> None:
+def run_close(close: Coroutine[Any, Any, None]) -> None:
+    """Run a `close` coroutine with `is_caller_failing` set for this thread."""
+    run_blocking(_close_instance(close, sys.exception() is not None))
+
+
+async def _close_instance(close: Coroutine[Any, Any, None], has_exception: bool) -> None:
     is_caller_failing.set(has_exception)
-    await instance.close()
+    await close
 
 
 def _release(instance: _Closeable, process_id: int) -> None:
@@ -75,10 +83,12 @@ def _release(instance: _Closeable, process_id: int) -> None:
     elif loop := _loops_by_process_id.get(process_id):
         # An uncaught exception sets sys.last_value before the finalizers run.
         has_exception = sys.exception() is not None or hasattr(sys, "last_value")
-        future = asyncio.run_coroutine_threadsafe(_close_instance(instance, has_exception), loop)
+        close = _close_instance(instance.close(), has_exception)
+        future = asyncio.run_coroutine_threadsafe(close, loop)
         if threading.current_thread().name != "cutlayer-client":
+            flush_seconds = FLUSH_ON_CLOSE_SECONDS * bool(getattr(instance, "pending_step_ids", ()))
             with contextlib.suppress(TimeoutError):
-                future.result(_CLOSE_TIMEOUT_SECONDS)
+                future.result(_CLOSE_TIMEOUT_SECONDS + flush_seconds)
 
 
 class BlockingWrapper(Generic[AsyncT]):
@@ -98,7 +108,7 @@ class BlockingWrapper(Generic[AsyncT]):
 
     def close(self) -> None:
         """Close the connection after the current call. A later call opens a new one."""
-        run_blocking(_close_instance(self._get_instance(), sys.exception() is not None))
+        run_close(self._get_instance().close())
 
     def __enter__(self) -> Self:
         return self

@@ -5,7 +5,7 @@ import contextlib
 import logging
 import math
 import random
-from collections.abc import AsyncIterator, Iterator
+from collections.abc import AsyncIterator, Callable, Iterator
 from dataclasses import dataclass, field
 
 from cutlayer.protocol.errors import (
@@ -80,7 +80,11 @@ class Call:
 
 
 @contextlib.asynccontextmanager
-async def limit_call(description: str, timeout: float | None) -> AsyncIterator[Call]:
+async def limit_call(
+    description: str,
+    timeout: float | None,
+    create_timeout_error: Callable[[Call], CutlayerError] = Call.create_timeout_error,
+) -> AsyncIterator[Call]:
     """Cancel the body after `timeout` seconds, and raise the error that its Call allows."""
     call = Call(description, DEFAULT_TIMEOUT_SECONDS if timeout is None else timeout)
     if not call.timeout >= 0:
@@ -91,4 +95,4 @@ async def limit_call(description: str, timeout: float | None) -> AsyncIterator[C
         async with asyncio.timeout(None if math.isinf(call.timeout) else call.timeout):
             yield call
     except TimeoutError:
-        raise call.create_timeout_error() from None
+        raise create_timeout_error(call) from None

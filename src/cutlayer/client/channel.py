@@ -1,12 +1,15 @@
 """Sends a request until a server answers it: timeouts, failover and backoff."""
 
 import asyncio
+import contextlib
+import math
 import ssl
 import time
 from collections import Counter, deque
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Coroutine
+from dataclasses import dataclass
 from pathlib import Path
-from typing import TypeVar
+from typing import Any, TypeVar
 
 import msgspec
 
@@ -59,13 +62,28 @@ class _StalledError(OSError):
         self.replacement = replacement
 
 
+@dataclass(frozen=True)
+class Attempt:
+    """One attempt of `call`. `silence_factor` scales the silence after which it fails over."""
+
+    connection: Connection
+    call: Call
+    silence_factor: float
+
+
 class Channel:
-    """At most one connection to a cluster. Hold `lock` around `send`."""
+    """One current connection to a cluster. Hold `lock` around `send`.
+
+    While steps are pending their window uses the channel, so `send` first awaits `wait_until_idle`.
+    """
 
     def __init__(self, router: Router) -> None:
         self.router = router
         self.lock = asyncio.Lock()
         self.renew_certificate: Callable[[Call], Awaitable[None]] | None = None
+        self.wait_until_idle: Callable[[Call], Awaitable[None]] | None = None
+        self.move_prepared_at: float | None = None
+        self._move: asyncio.Task[Connection | None] | None = None
         self._connection: Connection | None = None
         self._next_index: int | None = None
         self._recent_durations: deque[float] = deque(maxlen=3)
@@ -79,10 +97,37 @@ class Channel:
         if 0 <= index < len(self.router.routes):
             self._next_index = index
 
+    def prepare_move(self, index: int) -> None:
+        """Connect to server `index` in the background, and then set `move_prepared_at`."""
+
+        async def connect() -> Connection | None:
+            call, connection = Call("the move", math.inf, is_warning_due=False), None
+            # Without a connection, the next attempt renews the certificate or raises the error.
+            with contextlib.suppress(CertificateValidityError, CutlayerError):
+                connection = await self.router.find_server(call, self.router.schedule_probes(index))
+            self.move_prepared_at = time.monotonic()
+            return connection
+
+        if self._move is None and 0 <= index < len(self.router.routes):
+            self._move = asyncio.create_task(connect())
+
+    async def finish_move(self) -> None:
+        """Replace the connection with that of `prepare_move`, if it is open."""
+        if self._move and self._move.done():
+            move, self._move = self._move, None
+            await self._replace_connection(move.result())
+
     async def close(self) -> None:
-        connection, self._connection = self._connection, None
-        if connection is not None:
-            await connection.close()
+        await self._replace_connection(None)
+
+    async def _replace_connection(self, replacement: Connection | None) -> None:
+        connection, self._connection = self._connection, replacement
+        move, self._move, self.move_prepared_at = self._move, None, None
+        async with contextlib.AsyncExitStack() as cleanup:
+            if move and _discard_task(move) and (unused_connection := move.result()):
+                cleanup.push_async_callback(unused_connection.close)
+            if connection is not None:
+                await connection.close()
 
     async def call(
         self,
@@ -121,8 +166,35 @@ class Channel:
         """Retry until there is a valid reply or a final error; only `call` limits the duration.
 
         Sets `call.may_be_applied` after each attempt that ends, or is cancelled, with an unknown
-        outcome. `parse_reply` raises BadReplyError to reject a reply. The call fails once one
-        server has sent _MAX_UNUSABLE_REPLIES_PER_SERVER rejected replies or internal errors.
+        outcome. `parse_reply` raises BadReplyError to reject a reply.
+        """
+
+        async def run_attempt(attempt: Attempt) -> ResultT:
+            connection = attempt.connection
+            connection.is_request_sent = False
+            try:
+                exchange = connection.exchange(request)
+                return parse_reply(await self.watch_exchange(attempt, request, exchange))
+            except BaseException as error:
+                if not is_refusal(error):
+                    call.may_be_applied |= connection.is_request_sent and not is_read_only
+                raise
+
+        if self.wait_until_idle:
+            await self.wait_until_idle(call)
+        return await self.retry(run_attempt, call, requires_majority=request.requires_majority)
+
+    async def retry(
+        self,
+        run_attempt: Callable[[Attempt], Awaitable[ResultT]],
+        call: Call,
+        *,
+        requires_majority: bool = True,
+    ) -> ResultT:
+        """Repeat `run_attempt`, with failover, until it returns or raises a final error.
+
+        The call also fails once one server has sent _MAX_UNUSABLE_REPLIES_PER_SERVER rejected
+        replies or internal errors.
         """
         delays = generate_backoff_delays()
         silence_factor = 1.0
@@ -132,34 +204,24 @@ class Channel:
             if self.renew_certificate:
                 await self.renew_certificate(call)
             try:
-                connection = await self._connect(call, request, failed_index)
+                connection = await self._connect(call, requires_majority, failed_index)
             except CertificateValidityError:
                 await asyncio.sleep(next(delays))
                 continue
-            connection.is_request_sent = False
-            is_outcome_known = False
             try:
-                result = parse_reply(
-                    await self._watch_exchange(connection, request, call, silence_factor)
-                )
-                is_outcome_known = True
-                return result
-            except (*CONNECTION_ERRORS, CutlayerError) as error:
-                is_outcome_known = _is_final(error) or isinstance(error, UnavailableError)
-                if _is_final(error):
+                return await run_attempt(Attempt(connection, call, silence_factor))
+            except BaseException as error:
+                if not is_refusal(error):
+                    connection.abort()
+                if _is_final(error) or not isinstance(error, (*CONNECTION_ERRORS, CutlayerError)):
                     raise
                 failure = error
-            finally:
-                if not is_outcome_known:
-                    connection.abort()
-                    call.may_be_applied |= connection.is_request_sent and not is_read_only
 
             call.problems_by_server[str(connection.address)] = describe_error(failure)
             failed_index = connection.index
             if isinstance(failure, _StalledError):
-                self._connection = failure.replacement
                 silence_factor *= _FAILOVER_FACTOR
-                await connection.close()
+                await self._replace_connection(failure.replacement)
             else:
                 if isinstance(failure, CutlayerError):
                     call.warn_once()
@@ -169,7 +231,9 @@ class Channel:
                     raise call.create_unusable_reply_error() from failure
                 await asyncio.sleep(next(delays))
 
-    async def _connect(self, call: Call, request: Request, failed_index: int | None) -> Connection:
+    async def _connect(
+        self, call: Call, requires_majority: bool, failed_index: int | None
+    ) -> Connection:
         next_index, self._next_index = self._next_index, None
         if self._connection is not None and (self._connection.is_aborted or next_index is not None):
             await self.close()
@@ -180,16 +244,20 @@ class Channel:
             else:
                 delays = self.router.schedule_probes(last=failed_index)
             self._connection = await self.router.find_server(
-                call, delays, requires_majority=request.requires_majority
+                call, delays, requires_majority=requires_majority
             )
         return self._connection
 
-    async def _watch_exchange(
-        self, connection: Connection, request: Request, call: Call, silence_factor: float
-    ) -> Reply:
-        """Run one attempt. Raises _StalledError if the server is silent and the link is not."""
+    async def watch_exchange(
+        self, attempt: Attempt, request: Request, coroutine: Coroutine[Any, Any, ResultT]
+    ) -> ResultT:
+        """Run `coroutine`, which reads the reply to `request`.
+
+        Raises an error for `retry` if the server is silent and the link is not.
+        """
+        connection, call, silence_factor = attempt.connection, attempt.call, attempt.silence_factor
         started_at = progress_at = time.monotonic()
-        exchange = asyncio.create_task(connection.exchange(request))
+        exchange = asyncio.create_task(coroutine)
         try:
             while not exchange.done():
                 progress_at = max(progress_at, connection.received_at)
@@ -221,7 +289,7 @@ class Channel:
             _discard_task(exchange)
 
     async def _find_replacement(
-        self, connection: Connection, request: Request, call: Call, exchange: asyncio.Task[Reply]
+        self, connection: Connection, request: Request, call: Call, exchange: asyncio.Task[Any]
     ) -> Connection | None:
         """Return a connection to an available server, or None once `connection` gets a byte."""
         received_at = connection.received_at
@@ -253,7 +321,12 @@ class Channel:
                 await search.result().close()
 
 
-def _is_final(error: Exception) -> bool:
+def is_refusal(error: BaseException) -> bool:
+    """Return whether the attempt that raised `error` was certainly not applied."""
+    return _is_final(error) or isinstance(error, UnavailableError)
+
+
+def _is_final(error: BaseException) -> bool:
     """A plain CutlayerError is a server's internal error, whose outcome is unknown."""
     retried_types = (CutlayerError, UnavailableError, OutcomeUnknownError)
     return isinstance(error, CutlayerError) and type(error) not in retried_types

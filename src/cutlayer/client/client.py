@@ -10,8 +10,15 @@ from typing import Self, TypeVar, Unpack
 import msgspec
 import torch
 
-from cutlayer.client.async_client import AsyncClient, ClientOptions, StepResult
-from cutlayer.client.blocking import BlockingWrapper, run_blocking, start_coroutine, wait_for_result
+from cutlayer.client.async_client import AsyncClient, ClientOptions
+from cutlayer.client.blocking import (
+    BlockingWrapper,
+    run_blocking,
+    run_close,
+    start_coroutine,
+    wait_for_result,
+)
+from cutlayer.client.pending_step import PendingStep, StepResult
 from cutlayer.protocol.api import SessionReply
 from cutlayer.protocol.cache_records import ErasureReport
 
@@ -54,6 +61,10 @@ class Client(BlockingWrapper[AsyncClient]):
     def server_index(self) -> int | None:
         return self._get_instance().server_index
 
+    @property
+    def pending_step_ids(self) -> tuple[int, ...]:
+        return self._get_instance().pending_step_ids
+
     @contextlib.contextmanager
     def use_task_wire_format(self) -> Iterator[None]:
         """Follow the latest session's `[clinic] wire_format`, unless `wire_format` was passed."""
@@ -89,6 +100,30 @@ class Client(BlockingWrapper[AsyncClient]):
         # Encoded in the calling thread, whose accelerator stream produced the tensors.
         batch = client.encode_step(activations, labels)
         return start_coroutine(client.send_step(batch, step_id=step_id, timeout=timeout))
+
+    def submit_step(
+        self,
+        activations: torch.Tensor,
+        labels: torch.Tensor,
+        *,
+        step_id: int | None = None,
+        timeout: float | None = None,
+    ) -> PendingStep[StepResult]:
+        """Like `train_step`, but return with the gradient. See AsyncClient.submit_step."""
+        client = self._get_instance()
+        batch = client.encode_step(activations, labels)
+        step = run_blocking(client.submit_batch(batch, step_id=step_id, timeout=timeout))
+        return PendingStep(
+            step.step_id, step.gradient, step.loss, lambda timeout: run_blocking(step.wait(timeout))
+        )
+
+    def flush(self, timeout: float | None = None) -> None:
+        """Return once every pending step is acknowledged."""
+        run_blocking(self._get_instance().flush(timeout))
+
+    def close(self, timeout: float | None = None) -> None:
+        """Flush or raise, and close the connection. See AsyncClient.close."""
+        run_close(self._get_instance().close(timeout))
 
     def predict(self, activations: torch.Tensor, *, timeout: float | None = None) -> torch.Tensor:
         """Return the committed tail's outputs. Nothing is trained or cached."""

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import functools
 import ipaddress
 import os
 import socket
@@ -10,7 +11,7 @@ import struct
 import sys
 import time
 import urllib.request
-from collections.abc import Mapping
+from collections.abc import Awaitable, Callable, Container, Mapping
 from dataclasses import dataclass, field
 from typing import TypeVar
 
@@ -126,6 +127,8 @@ def describe_error(error: BaseException) -> str:
     """Return a one-line description that never includes a proxy's password."""
     if isinstance(error, aiohttp.ClientHttpProxyError):
         return f"the proxy refused CONNECT with {error.status} {error.message}"
+    if isinstance(error, aiohttp.ClientPayloadError):
+        return "the connection was lost during the reply"
     if isinstance(error, aiohttp.InvalidURL):
         return "the proxy URL is invalid"
     if isinstance(error, aiohttp.ClientConnectorCertificateError):
@@ -149,28 +152,24 @@ def _create_socket(address_info: aiohttp.AddrInfoType) -> socket.socket:
     return new_socket
 
 
-class _Upload(aiohttp.Payload):
-    """A request body that its Connection writes."""
+class RequestBody(aiohttp.Payload):
+    """A body that `write_body` writes. Without `size` it is chunked."""
 
-    def __init__(self, body: bytes, connection: "Connection") -> None:
-        super().__init__(body)
-        self._body = body
-        self._connection = connection
-
-    @property
-    def size(self) -> int:
-        return len(self._body)
+    def __init__(
+        self, write_body: Callable[[StreamWriter], Awaitable[None]], size: int | None
+    ) -> None:
+        super().__init__(write_body)
+        self._size = size
 
     @property
     def autoclose(self) -> bool:
         return True
 
     def decode(self, encoding: str = "utf-8", errors: str = "strict") -> str:
-        return str(self._body, encoding, errors)
+        raise TypeError("a RequestBody has no text form")
 
     async def write(self, writer: AbstractStreamWriter) -> None:
-        assert isinstance(writer, StreamWriter)
-        await self._connection.write_body(self._body, writer)
+        await self._value(writer)
 
 
 class Connection:
@@ -204,26 +203,36 @@ class Connection:
     async def exchange(self, request: Request) -> Reply:
         """Raises the server's CutlayerError, or one of CONNECTION_ERRORS."""
         self.is_request_sent = not request.body
+        write_body = functools.partial(self._write_request_body, request.body)
+        body = RequestBody(write_body, len(request.body)) if request.body else None
+        async with await self.open_response(request, body) as response:
+            if request.is_streamed:
+                return await self._read_frames(response.content, request.max_reply_size)
+            return Reply(await self._read_body(response.content, request.max_reply_size))
+
+    async def open_response(
+        self, request: Request, body: RequestBody | None
+    ) -> aiohttp.ClientResponse:
+        """Return a response with status 200, which the caller closes. It raises like `exchange`."""
         headers = dict(request.headers)
         if request.is_streamed:
             headers["Accept"] = STREAM_CONTENT_TYPE
             if self._rate:
                 # Slow reads alone would let the reply fill the receive buffers at full speed.
                 headers[RATE_HEADER] = str(self._rate)
-        async with self._session.request(
+        response = await self._session.request(
             request.method,
             f"https://{self.address}{API_PREFIX}{request.path}",
-            data=_Upload(request.body, self) if request.body else None,
+            data=body,
             headers=headers,
             proxy=self._proxy,
             allow_redirects=False,
-        ) as response:
-            self.received_at = time.monotonic()
-            if response.status != 200:
+        )
+        self.received_at = time.monotonic()
+        if response.status != 200:
+            async with response:
                 raise await self._read_error(response, request)
-            if request.is_streamed:
-                return await self._read_frames(response.content, request.max_reply_size)
-            return Reply(await self._read_body(response.content, request.max_reply_size))
+        return response
 
     def abort(self) -> None:
         """Stop sending at once, so that `is_request_sent` is final."""
@@ -235,8 +244,17 @@ class Connection:
         self.abort()
         await self._session.close()
 
-    async def write_body(self, body: bytes, writer: StreamWriter) -> None:
+    async def _write_request_body(self, body: bytes, writer: StreamWriter) -> None:
+        def mark_sent() -> None:
+            self.is_request_sent = True
+
         self._transport = writer.transport
+        await self.write_body(body, writer, mark_sent)
+
+    async def write_body(
+        self, body: bytes, writer: StreamWriter, mark_sent: Callable[[], None]
+    ) -> None:
+        """Write `body` at the allowed rate, and call `mark_sent` before its last bytes."""
         view = memoryview(body)
         chunk_size = min(self._pacer.chunk_size, _UPLOAD_CHUNK_SIZE)
         for offset in range(0, len(body), chunk_size):
@@ -244,7 +262,7 @@ class Connection:
                 raise ConnectionAbortedError("the upload was abandoned")
             chunk = view[offset : offset + chunk_size]
             if offset + chunk_size >= len(body):
-                self.is_request_sent = True
+                mark_sent()
             await writer.write(chunk)
             await self._pacer.wait(len(chunk))
 
@@ -280,24 +298,29 @@ class Connection:
         is_final = 400 <= response.status < 500
         return InvalidRequestError(message) if is_final else BadReplyError(message)
 
-    async def _read_frames(self, stream: aiohttp.StreamReader, max_tensor_size: int) -> Reply:
-        tensors = None
+    async def read_frame(
+        self, stream: aiohttp.StreamReader, kinds: Container[int], max_size: int = MAX_MESSAGE_SIZE
+    ) -> tuple[int, bytearray]:
+        """Return the next frame, which is of one of `kinds`. Skips PROGRESS, and raises ERROR."""
         while True:
             kind, size = FRAME_HEADER.unpack(await self._read_exactly(stream, FRAME_HEADER.size))
-            max_size = max_tensor_size if kind == FrameKind.TENSORS else MAX_MESSAGE_SIZE
-            if size > max_size:
-                raise BadReplyError(f"a frame has {size} bytes; expected at most {max_size}")
+            size_limit = max_size if kind in kinds else MAX_MESSAGE_SIZE
+            if size > size_limit:
+                raise BadReplyError(f"a frame has {size} bytes; expected at most {size_limit}")
             payload = await self._read_exactly(stream, size)
-            if kind == FrameKind.TENSORS and tensors is None:
-                tensors = payload
-            elif kind == FrameKind.RESULT and tensors is not None:
-                # Only a reply that was read to its end leaves the connection reusable.
-                await self._read_body(stream, 0)
-                return Reply(bytes(payload), tensors)
-            elif kind == FrameKind.ERROR:
+            if kind in kinds:
+                return kind, payload
+            if kind == FrameKind.ERROR:
                 raise _decode_error(payload)
-            elif kind != FrameKind.PROGRESS:
+            if kind != FrameKind.PROGRESS:
                 raise BadReplyError(f"unexpected frame of kind {kind}")
+
+    async def _read_frames(self, stream: aiohttp.StreamReader, max_tensor_size: int) -> Reply:
+        _, tensors = await self.read_frame(stream, [FrameKind.TENSORS], max_tensor_size)
+        _, result = await self.read_frame(stream, [FrameKind.RESULT])
+        # Only a reply that was read to its end leaves the connection reusable.
+        await self._read_body(stream, 0)
+        return Reply(bytes(result), tensors)
 
 
 def _decode_error(content: bytes | bytearray) -> CutlayerError:

@@ -50,6 +50,7 @@ class EarlyResult(msgspec.Struct, frozen=True):
     receipt: str
     loss: float
     move_to: int | None = None
+    duplicate: bool = False
 
 
 class BatchResult(msgspec.Struct, frozen=True):

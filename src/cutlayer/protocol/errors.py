@@ -6,10 +6,16 @@ import msgspec
 
 
 class CutlayerError(Exception):
-    """Base class of every error that cutlayer raises."""
+    """Base class of every error that cutlayer raises.
+
+    Of the steps that `submit_step` has returned, `unapplied_step_ids` were certainly not applied,
+    and `unknown_step_ids` may have been or may still be.
+    """
 
     code: ClassVar[str] = "error"
     http_status: ClassVar[int] = 500
+    unapplied_step_ids: tuple[int, ...] = ()
+    unknown_step_ids: tuple[int, ...] = ()
 
 
 class UnavailableError(CutlayerError):

@@ -63,13 +63,7 @@ class StepStream:
             job = self._current_job = self._batches.open_job(self._caller, step_id, body_size)
             try:
                 parts, _ = await self._batches.compute_tensors(job, self._content, previous)
-                version = self._link.version
-                await self._reply.send_gradient(
-                    api.EarlyResult(
-                        step_id, version.number, version.receipt, job.loss, job.move_to
-                    ),
-                    parts,
-                )
+                await self._reply.send_gradient(self._create_early_result(job), parts)
             except BaseException:
                 self._batches.close_job(job)
                 raise
@@ -79,6 +73,12 @@ class StepStream:
             job.upload.mark_answered()
             self._pending_count += 1
             self._computed_jobs.put_nowait(previous := job)
+
+    def _create_early_result(self, job: BatchJob) -> api.EarlyResult:
+        version, is_duplicate = self._link.version, job.trained_batch is None
+        return api.EarlyResult(
+            job.step_id, version.number, version.receipt, job.loss, job.move_to, is_duplicate
+        )
 
     async def _wait_for_step(self) -> tuple[int, int] | None:
         """Return the next step's ID and body size, or None at the end of the stream."""

@@ -1,0 +1,222 @@
+"""Gives each step its ID, records it, and sends it alone or through the window."""
+
+import contextlib
+import math
+import operator
+import sys
+from collections.abc import AsyncIterator
+from dataclasses import dataclass
+
+import msgspec
+import torch
+
+from cutlayer.client.acknowledged_steps import was_acknowledged
+from cutlayer.client.call import Call, limit_call
+from cutlayer.client.connection import BadReplyError, Reply, Request, decode_message
+from cutlayer.client.encoded_batch import EncodedBatch
+from cutlayer.client.pending_step import AsyncPendingStep, StepResult
+from cutlayer.client.session import Session
+from cutlayer.client.step_file import StepKey
+from cutlayer.client.step_window import PendingStepsError, StepWindow
+from cutlayer.client.unresolved_steps import UnresolvedSteps
+from cutlayer.protocol import errors
+from cutlayer.protocol.api import ACKNOWLEDGED_HEADER, MAX_STEP_ID, BatchResult
+from cutlayer.protocol.tensors import compute_resend_key, decode_batch
+
+_MAX_FRAME_SIZE = 1 << 32
+
+
+@dataclass(frozen=True)
+class _StepCall:
+    """With `may_be_pending`, the call returns with the gradient."""
+
+    batch: EncodedBatch
+    digest: bytes
+    may_be_pending: bool
+    call: Call
+
+
+class BatchSender:
+    """The steps and predictions of one AsyncClient, whose methods state the contracts."""
+
+    def __init__(self, session: Session, records: UnresolvedSteps, window: StepWindow) -> None:
+        self._session = session
+        self._channel = session.channel
+        self._records = records
+        self._window = window
+
+    async def send_prediction(self, batch: EncodedBatch, timeout: float | None) -> torch.Tensor:
+        async with limit_call("the prediction", timeout) as call, self._channel.lock:
+            await self._window.wait_until_empty(call)
+            await self._check_size(batch, call)
+            _, outputs = await self._send_batch(batch, None, call)
+        return outputs
+
+    async def send_step(
+        self,
+        batch: EncodedBatch,
+        step_id: int | None,
+        timeout: float | None,
+        *,
+        may_be_pending: bool,
+    ) -> AsyncPendingStep | StepResult:
+        if step_id is not None:
+            step_id = _check_step_id(step_id)
+        self._records.confirm_results()
+        digest = compute_resend_key(batch.body)
+        async with self._limit_call("the step", timeout) as call:
+            step = _StepCall(batch, digest, may_be_pending, call)
+            self._find_unresolved_step(step, step_id)
+            async with self._channel.lock:
+                try:
+                    if step_id is not None:
+                        return await self._send_numbered_step(step, step_id)
+                    return await self._send_next_step(step)
+                except (errors.InvalidRequestError, errors.AuthenticationError) as error:
+                    if call.may_be_applied:
+                        self._report_unknown_outcome(batch, call, error)
+                    raise
+
+    @contextlib.asynccontextmanager
+    async def _limit_call(self, description: str, timeout: float | None) -> AsyncIterator[Call]:
+        """Like `limit_call`, but an error of the pending steps takes precedence."""
+        try:
+            async with limit_call(description, timeout, self._window.create_timeout_error) as call:
+                yield call
+        except PendingStepsError as carrier:
+            raise carrier.error from carrier.error.__cause__
+
+    def _find_unresolved_step(self, step: _StepCall, step_id: int | None) -> int | None:
+        """Return the ID of the step that `step` repeats, and set its call's `may_be_applied`."""
+        step_ids = (
+            each
+            for each in self._records.list_step_ids(step.digest)
+            if step_id in (None, each) and StepKey(each, step.digest) not in self._window
+        )
+        repeated_id = next(step_ids, None)
+        step.call.may_be_applied = repeated_id is not None
+        return repeated_id
+
+    async def _send_next_step(self, step: _StepCall) -> AsyncPendingStep | StepResult:
+        call, is_ledger_known = step.call, False
+        await self._session.get_reply(call)
+        while True:
+            step_id = self._find_unresolved_step(step, None) or self._window.next_step_id
+            if is_ledger_known:
+                # A crashed run's step can commit only after its predecessors. Taking the ID of
+                # one of them rules that out.
+                step_id = min(step_id, self._window.next_step_id)
+            try:
+                result = await self._send_numbered_step(step, step_id)
+                if not (isinstance(result, StepResult) and result.duplicate) or call.may_be_applied:
+                    return result
+            except errors.StepConflictError:
+                pass
+            except errors.StepExpiredError:
+                if call.may_be_applied:
+                    raise
+            # Another call took the ID, so no attempt of this one can ever be applied under it.
+            self._find_unresolved_step(step, None)
+            await self._session.refresh(call)
+            is_ledger_known = True
+
+    async def _send_numbered_step(
+        self, step: _StepCall, step_id: int
+    ) -> AsyncPendingStep | StepResult:
+        batch, call, key = step.batch, step.call, StepKey(step_id, step.digest)
+        call.description = f"step {step_id}"
+        # The reply to an ID that is in the ledger waits for no commit.
+        uses_window = step.may_be_pending and step_id >= self._window.next_step_id
+        if uses_window:
+            await self._window.wait_for_capacity(step_id, len(batch.body), call)
+        else:
+            await self._window.wait_until_empty(call)
+        self._window.raise_unreported_error()
+        call.may_be_applied = self._records.record_send(key)
+        try:
+            await self._records.sync_records()
+            await self._check_size(batch, call)
+            if uses_window:
+                result = await self._window.submit(batch, key, call)
+            else:
+                reply, gradient = await self._send_batch(batch, key, call)
+                result = StepResult(step_id, reply.version, gradient, reply.loss, reply.duplicate)
+        except BaseException as error:
+            if type(error) is errors.StepConflictError:
+                call.may_be_applied = False
+                self._records.record_conflict(key)
+            else:
+                self._records.record_failure(key, may_be_applied=call.may_be_applied)
+            raise
+        if isinstance(result, StepResult):
+            self._records.record_acknowledgement(key, is_duplicate=result.duplicate)
+        return result
+
+    def _report_unknown_outcome(
+        self, batch: EncodedBatch, call: Call, error: errors.CutlayerError
+    ) -> None:
+        """Raise an error that, unlike `error`, leaves open whether an earlier attempt applied."""
+        message = f"{error}. An earlier attempt of {call.description} may have been applied"
+        if isinstance(error, errors.AuthenticationError | errors.StepGapError):
+            raise type(error)(message) from error
+        if self._session.reply is not None:
+            # The limits can change between attempts. A batch that is invalid without them was
+            # invalid on every server.
+            unlimited_task = msgspec.structs.replace(
+                self._session.reply.task,
+                max_batch_size=sys.maxsize,
+                max_label_values=sys.maxsize,
+                max_activation=math.inf,
+            )
+            decode_batch(batch.body, unlimited_task, labeled=True)
+        raise errors.OutcomeUnknownError(f"{message}; continue with the next batch") from error
+
+    async def _check_size(self, batch: EncodedBatch, call: Call) -> None:
+        session = await self._session.get_reply(call)
+        if batch.exceeds_limits(session.task):
+            # The operator may have raised the limit.
+            session = await self._session.refresh(call)
+        if batch.exceeds_limits(session.task):
+            raise errors.BatchTooLargeError(
+                f"activations has shape {tuple(batch.shape)}; the task expects at most "
+                f"max_batch_size={session.task.max_batch_size} rows "
+                f"of shape {session.task.activation_shape}"
+            )
+
+    async def _send_batch(
+        self, batch: EncodedBatch, key: StepKey | None, call: Call
+    ) -> tuple[BatchResult, torch.Tensor]:
+        """Send a step, or without `key` a prediction."""
+        step_id = key.step_id if key else 0
+
+        def parse_reply(reply: Reply) -> tuple[BatchResult, torch.Tensor]:
+            result = decode_message(reply.body, BatchResult)
+            tensor = batch.decode_reply(reply.tensors, is_step=bool(key))
+            if result.step_id != step_id:
+                raise BadReplyError(f"the reply is for step {result.step_id}; expected {step_id}")
+            self._session.observe_version(result.version, result.receipt)
+            return result, tensor
+
+        headers = self._session.get_receipt_headers()
+        if key and was_acknowledged(self._session.state.acknowledged_file, key):
+            headers[ACKNOWLEDGED_HEADER] = "true"
+        request = Request(
+            "POST",
+            f"/steps/{step_id}" if step_id else "/predictions",
+            batch.body,
+            headers,
+            batch.max_gradient_size if step_id else _MAX_FRAME_SIZE,
+            is_streamed=True,
+        )
+        result, tensor = await self._channel.send(
+            request, parse_reply, call, is_read_only=not step_id
+        )
+        self._session.observe_result(result)
+        return result, tensor
+
+
+def _check_step_id(step_id: int) -> int:
+    is_integer = hasattr(step_id, "__index__") and not isinstance(step_id, bool)
+    if not is_integer or not 1 <= step_id <= MAX_STEP_ID:
+        raise errors.InvalidBatchError(f"step_id is {step_id!r}; use an integer from 1, or None")
+    return operator.index(step_id)
