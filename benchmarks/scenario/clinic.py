@@ -15,7 +15,7 @@ from msgspec.structs import replace
 from benchmarks.learning.datasets import create_client_data
 from benchmarks.scenario.observations import Accuracy, Enrollment, Leave, Observer, open_observer
 from benchmarks.scenario.timeline import Member, Timeline
-from cutlayer.bench.history import ACKNOWLEDGED, Call, Participant, open_recorder
+from cutlayer.bench.history import Call, Participant, open_recorder
 from cutlayer.bench.recorded_client import RecordedClient
 from cutlayer.bench.workload import (
     BUSY_BATCH_SIZES,
@@ -23,12 +23,13 @@ from cutlayer.bench.workload import (
     BatchSource,
     NumberedBatch,
 )
-from cutlayer.client.async_client import AsyncClient, StepResult
+from cutlayer.client.async_client import AsyncClient
 from cutlayer.client.head_rules import adjust_logits, create_head_optimizer, step_head_optimizer
 from cutlayer.protocol.errors import CutlayerError
 from cutlayer.protocol.records import ServerAddress
 from cutlayer.protocol.runtime import tune_process
 from cutlayer.protocol.task import load_task
+from cutlayer.protocol.tensors import load_kernels
 from cutlayer.reference.model import build_head
 
 _STEP_TIMEOUT_SECONDS = 60.0
@@ -36,16 +37,6 @@ _MAX_CREDIT_SECONDS = 1.0
 _TEST_SAMPLE_COUNT = 500
 _TEST_BATCH_SIZE = 50
 _EVALUATION_SPREAD_SECONDS = 15.0
-
-
-class _ResultKeepingClient(AsyncClient):
-    """Keeps the gradient, which RecordedClient inspects but does not return."""
-
-    last_result: StepResult
-
-    async def train_step(self, activations, labels, **options) -> StepResult:
-        self.last_result = await super().train_step(activations, labels, **options)
-        return self.last_result
 
 
 class Clinic:
@@ -60,29 +51,27 @@ class Clinic:
         self._optimizer = create_head_optimizer(self._head)
         self._batch_numbers = itertools.count()
 
-    async def follow_timeline(self, recorded: RecordedClient, client: _ResultKeepingClient) -> None:
+    async def follow_timeline(self, recorded: RecordedClient, client: AsyncClient) -> None:
         """Do everything that follows the enrollment."""
         member = self._member
         if member.group == "leaver":
-            await self._train_until(recorded, client, "leave")
+            await self._train_until(recorded, "leave")
             sample_count = (await client.get_session()).sample_count
             started_at = time.time()
             await client.leave()
             self._observe(Leave(member.name, sample_count, started_at, time.time()))
             return
         if member.group == "absent":
-            await self._train_until(recorded, client, "absence")
+            await self._train_until(recorded, "absence")
             for event in ("absence", "evaluation", "last_evaluation"):
                 await self._evaluate_head(client, event)
                 await client.close()
             await self._timeline.wait_for_event("all_train")
-        await self._train_until(recorded, client, "end")
+        await self._train_until(recorded, "end")
         if member.group == "joiner":
             await self._evaluate_head(client, "end")
 
-    async def _train_until(
-        self, recorded: RecordedClient, client: _ResultKeepingClient, event: str
-    ) -> None:
+    async def _train_until(self, recorded: RecordedClient, event: str) -> None:
         batch_sizes = BUSY_BATCH_SIZES if self._member.is_busy else REGULAR_BATCH_SIZES
         due_at = time.time()
         while time.time() < self._timeline.get_time(event):
@@ -91,15 +80,15 @@ class Clinic:
             )
             images, labels = self._data.source.generate_samples(indices)
             activations = self._head(images)
-            batch = NumberedBatch(next(self._batch_numbers), activations.detach(), labels)
-            call = await recorded.train_batch(batch)
-            if call.outcome != ACKNOWLEDGED:
-                raise CutlayerError(f"a valid batch got a final error: {call}")
-            activations.backward(client.last_result.gradient)
-            step_head_optimizer(self._optimizer, call.step_id)
+            batch = NumberedBatch(next(self._batch_numbers), activations, labels)
+            if not (pending := await recorded.submit_batch(batch, batch.number + 1)):
+                raise CutlayerError(f"batch {batch.number} got a final error; see the history")
+            activations.backward(pending.gradient)
+            step_head_optimizer(self._optimizer, pending.step_id)
             now = time.time()
             due_at = max(due_at + len(labels) / self._member.rate, now - _MAX_CREDIT_SECONDS)
             await asyncio.sleep(min(due_at, self._timeline.get_time("all_train")) - now)
+        await recorded.flush()
 
     async def _evaluate_head(self, client: AsyncClient, event: str) -> None:
         spread_seconds = self._timeline.scale_seconds(_EVALUATION_SPREAD_SECONDS)
@@ -126,12 +115,14 @@ def run_clinic(
     """Write the member's history and observations to `output_directory`."""
     tune_process()
     participant = Participant(member.name, member.index, _STEP_TIMEOUT_SECONDS)
-    source = BatchSource(load_task().task, member.index)
+    task = load_task()
+    load_kernels()
+    source = BatchSource(task.task, member.index)
 
     def record_call(call: Call) -> None:
         """Millisecond times halve the compressed history."""
-        started_at, finished_at = round(call.started_at, 3), round(call.finished_at, 3)
-        record(replace(call, started_at=started_at, finished_at=finished_at))
+        times = {key: getattr(call, key) for key in ("started_at", "gradient_at", "finished_at")}
+        record(replace(call, **{key: round(value, 3) for key, value in times.items() if value}))
 
     async def enroll_and_train() -> None:
         clinic = Clinic(timeline, member, observe)
@@ -139,7 +130,9 @@ def run_clinic(
         started_at = time.time()
         await (await AsyncClient.join(invitation, state_directory, addresses=addresses)).close()
         observe(Enrollment(member.name, started_at, time.time()))
-        open_client = functools.partial(_ResultKeepingClient, state_directory)
+        open_client = functools.partial(
+            AsyncClient, state_directory, wire_format=task.clinic.wire_format
+        )
         recorded = RecordedClient(participant, open_client, source, record_call, addresses)
         async with recorded.client as client:
             await clinic.follow_timeline(recorded, client)

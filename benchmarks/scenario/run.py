@@ -41,7 +41,7 @@ class Run:
         self.faults = find_outages(self.observations.select(ServerUsage), self.statuses)
         erased_counts = {each.client: each.sample_count for each in self.observations.select(Leave)}
         self.final_entries = [
-            replace(entry, sample_count=entry.sample_count + erased_counts.get(entry.client, 0))
+            replace(entry, sample_count=erased_counts.get(entry.client, entry.sample_count))
             for entry in self.observations.select(FinalEntry)
         ]
         self._clients = History(read_events(sorted(directory.rglob("*.history"))))

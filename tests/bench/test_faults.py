@@ -10,13 +10,15 @@ import pytest
 from cutlayer.bench.checker import check_history
 from cutlayer.bench.client_faults import FaultyClient
 from cutlayer.bench.counting.tail import COUNTING_TASK_FILE
-from cutlayer.bench.fault_kinds import CLIENT_FAULTS
-from cutlayer.bench.history import ACKNOWLEDGED, Call, FinalEntry, History, Participant
+from cutlayer.bench.fault_kinds import CLIENT_FAULTS, EXCLUSION_FAULTS
+from cutlayer.bench.history import ACKNOWLEDGED, Call, Exclusion, FinalEntry, History, Participant
 from cutlayer.bench.link import Link
 from cutlayer.bench.load import read_final_entries
 from cutlayer.bench.recorded_client import RETRYABLE_OUTCOMES, RecordedClient
 from cutlayer.bench.run import ClusterSettings, start_local_cluster
+from cutlayer.bench.window_faults import FaultyWindowClient
 from cutlayer.bench.workload import BatchSource
+from cutlayer.client.admin import AsyncAdmin
 from cutlayer.client.async_client import AsyncClient
 from cutlayer.protocol.task import load_task
 
@@ -57,6 +59,18 @@ class Recording:
         self._stack.push_async_callback(faulty.close)
         return client, faulty, link
 
+    async def add_faulty_window_client(self, kinds):
+        link, servers = (
+            self._stack.enter_context(contextlib.closing(Link())),
+            self.cluster.addresses,
+        )
+        client = self.add_client(await link.open(servers), timeout=30)
+        admin = AsyncAdmin(self.cluster.admin_directory)
+        self._stack.push_async_callback(admin.close)
+        faulty = FaultyWindowClient(client, link, servers, kinds, 0, admin, self.events.append)
+        self._stack.push_async_callback(faulty.close)
+        return client, faulty, link
+
     def check(self):
         participants = History(self.events).select(Participant)
         history = History(self.events + read_final_entries(self.cluster.admin, participants, True))
@@ -81,6 +95,19 @@ async def test_client_fault_applies_each_batch_once(recording, kind):
     assert 4 <= sum(entry.cells) <= (6 if kind == "client-crash" else 4)
 
 
+@pytest.mark.parametrize("kind", CLIENT_FAULTS + EXCLUSION_FAULTS)
+async def test_client_fault_with_pending_steps_applies_each_batch_once(recording, kind):
+    client, faulty, link = await recording.add_faulty_window_client([kind])
+    for fault in (None, None, None, kind, None, None, kind, None):
+        assert await faulty.submit_with_fault(client.make_batch(8), fault)
+        assert link.pending_fault is None
+    await faulty.finish_training()
+    history = recording.check()
+    assert bool(history.select(Exclusion)) == (kind in EXCLUSION_FAULTS)
+    if kind not in ("client-crash", *EXCLUSION_FAULTS):
+        assert history.select(FinalEntry)[0].last_step_id == 8
+
+
 async def test_step_sent_to_every_server_trains_once(recording):
     client = recording.add_client(timeout=30)
     copies = client.open_pinned_copies(recording.cluster.addresses)
@@ -96,6 +123,7 @@ async def test_step_sent_to_every_server_trains_once(recording):
 @pytest.mark.parametrize("kind", ["crash-in-merge", "pause", "wipe", "stale-majority"])
 async def test_server_fault_under_load_loses_and_repeats_nothing(recording, kind):
     clients = [recording.add_client() for _ in range(4)]
+    window_clients = [recording.add_client() for _ in range(2)]
     injection = asyncio.create_task(asyncio.to_thread(recording.faults.run_fault, kind, 1.5))
 
     async def train_until_recovery(client):
@@ -104,7 +132,15 @@ async def test_server_fault_under_load_loses_and_repeats_nothing(recording, kind
             await asyncio.sleep(0.05)
         return await client.train_batch(client.make_batch(2))
 
+    async def submit_until_recovery(client):
+        while not injection.done():
+            assert await client.submit_batch(client.make_batch(2))
+            await asyncio.sleep(0.02)
+        await client.flush()
+
+    submissions = asyncio.gather(*map(submit_until_recovery, window_clients))
     last_calls = await asyncio.gather(*map(train_until_recovery, clients))
+    await submissions
     assert {call.outcome for call in last_calls} == {ACKNOWLEDGED}
     recording.events.append(injection.result())
     recording.check()

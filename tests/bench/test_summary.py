@@ -44,6 +44,29 @@ def test_histories_merge_with_retries_in_the_latency_and_duplicates_uncounted(tm
     assert "generator was the limit" not in format_summary(summary)
 
 
+def test_gradient_latency_ends_before_the_acknowledgement_and_includes_retries():
+    events = [
+        Participant("a", 0),
+        Phase(0, 100, 110),
+        Call("a", 0, 10, 101, 102, 0, outcome="unavailable"),
+        Call("a", 0, 10, 102, 104, 0, outcome="outcome_unknown", step_id=1, gradient_at=102.25),
+        Call("a", 0, 10, 104, 105, 0, step_id=1, version=1, gradient_at=102.25),
+        FinalEntry("a", 1, 10),
+    ]
+    summary = summarize_history(History(events))
+    assert (summary["gradient_p99_ms"], summary["latency_p99_ms"]) == (1250, 4000)
+    assert (summary["samples_per_second"], summary["violations"]) == (1, 0)
+
+
+def test_history_of_format_version_1_is_read(tmp_path):
+    path = write_history(tmp_path / "a", "a")
+    _, *lines = gzip.decompress(path.read_bytes()).splitlines()
+    assert not any(b"gradient_at" in line for line in lines)
+    path.write_bytes(gzip.compress(b"\n".join([b'{"type":"Header","format_version":1}', *lines])))
+    summary = summarize_files(path)
+    assert summary["gradient_p99_ms"] == summary["latency_p99_ms"] == 2500
+
+
 def test_saturated_generator_is_reported(tmp_path):
     summary = summarize_files(write_history(tmp_path / "a", "a", cpu_share=0.99))
     assert "generator was the limit" in format_summary(summary)

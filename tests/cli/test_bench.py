@@ -19,6 +19,7 @@ def test_bench_writes_a_history_that_gives_the_same_report(cluster, tmp_path):
     assert result.exit_code == 0, result.output
     summary = json.loads(result.stdout)
     assert summary["violations"] == 0
+    assert summary["gradient_p50_ms"] < summary["latency_p50_ms"]
     assert summary["loads"] == ["default (int4)"]
     assert summary["outcomes"]["acknowledged"] >= 3
     assert [phase["offered_samples_per_second"] for phase in summary["phases"]] == [200, None]
@@ -33,6 +34,7 @@ def test_bench_writes_a_history_that_gives_the_same_report(cluster, tmp_path):
     [
         ("--rate 100,nan", "--rate"),
         ("--rate 0", "--rate"),
+        ("--max-pending-steps 65", "--max-pending-steps"),
         ("--clients 0", "--clients"),
         ("--duration inf", "--duration"),
         ("--server-cpus 9999", "CPU list"),

@@ -1,9 +1,11 @@
 """Checks a history against the promises of docs/guarantees.md.
 
-Only `_check_refusal` compares clocks. The other checks rest on step IDs and versions, so histories
-from many machines can be merged.
+Only `_check_refusal` compares two clocks. The other checks rest on step IDs and versions, so
+histories from many machines can be merged.
 """
 
+import itertools
+import math
 from collections import Counter, defaultdict
 from collections.abc import Iterator, Sequence
 from typing import NamedTuple
@@ -13,6 +15,7 @@ from cutlayer.bench.history import (
     ACKNOWLEDGED,
     Call,
     Digest,
+    Exclusion,
     Export,
     Fault,
     FinalEntry,
@@ -20,9 +23,15 @@ from cutlayer.bench.history import (
     Participant,
 )
 from cutlayer.bench.step_bounds import StepBounds
-from cutlayer.protocol.errors import OutcomeUnknownError, StepConflictError, UnavailableError
+from cutlayer.protocol.errors import (
+    AuthenticationError,
+    OutcomeUnknownError,
+    StepConflictError,
+    UnavailableError,
+)
 
 _TIMEOUT_SLACK_SECONDS = 3.0
+_REFUSAL_SECONDS = 3.0
 _NOT_APPLIED_OUTCOMES = {UnavailableError.code, StepConflictError.code}
 _EXPECTED_OUTCOMES = {ACKNOWLEDGED, ABANDONED, UnavailableError.code, OutcomeUnknownError.code}
 
@@ -41,10 +50,12 @@ def check_history(history: History) -> list[Violation]:
     violations: list[Violation] = []
     for participant in history.select(Participant):
         batches = batches_by_client[participant.name]
+        exclusions = [each for each in history.select(Exclusion) if each.client == participant.name]
         for calls in batches:
             for call in calls:
-                violations += _check_call(call, participant.timeout)
+                violations += _check_call(call, participant.timeout, exclusions)
         violations += _check_step_ids(batches)
+        violations += _check_order(batches)
         violations += _check_refusal(batches, history.select(Fault))
         if participant.name in final_entries:
             violations += _check_final_entry(batches, final_entries[participant.name])
@@ -56,6 +67,11 @@ def check_history(history: History) -> list[Violation]:
         violations += _check_exports(history.select(Export), bounds)
     violations += _check_digests(history.select(Digest))
     violations += [
+        Violation("P7", f"a step was applied after its client's exclusion: {exclusion}")
+        for exclusion in history.select(Exclusion)
+        if exclusion.final_step_id != exclusion.confirmed_step_id
+    ]
+    violations += [
         Violation("P9", f"the servers did not recover from {fault}")
         for fault in history.select(Fault)
         if fault.recovery_seconds is None
@@ -63,18 +79,25 @@ def check_history(history: History) -> list[Violation]:
     return violations
 
 
-def _check_call(call: Call, timeout: float | None) -> Iterator[Violation]:
-    if timeout and call.finished_at - call.started_at > timeout + _TIMEOUT_SLACK_SECONDS:
+def _check_call(
+    call: Call, timeout: float | None, exclusions: Sequence[Exclusion]
+) -> Iterator[Violation]:
+    wait_started_at = max(call.started_at, call.gradient_at or 0)
+    seconds = max(wait_started_at - call.started_at, call.finished_at - wait_started_at)
+    if timeout and seconds > timeout + _TIMEOUT_SLACK_SECONDS:
         yield Violation("P8", f"the call outlasted its timeout of {timeout} s: {call}")
     if call.outcome == StepConflictError.code:
         if call.intent != "conflict":
             yield Violation("P1", f"the step ID was used by a batch that was refused: {call}")
+    elif call.outcome == AuthenticationError.code:
+        if not any(each.started_at <= call.finished_at <= each.finished_at for each in exclusions):
+            yield Violation("P8", f"an active client was refused as unauthenticated: {call}")
     elif call.outcome not in _EXPECTED_OUTCOMES:
         yield Violation("P8", f"a valid batch was neither acknowledged nor refused: {call}")
+    if call.problem and (call.outcome == ACKNOWLEDGED or call.gradient_at):
+        yield Violation("P3", f"the gradient is not that of the batch: {call}")
     if call.outcome != ACKNOWLEDGED:
         return
-    if call.problem:
-        yield Violation("P3", f"the gradient is not that of the batch: {call}")
     if call.intent == "conflict":
         yield Violation("P3", f"another payload was accepted under a used step ID: {call}")
     if call.version < call.seen_version + (not call.duplicate):
@@ -94,6 +117,15 @@ def _check_step_ids(batches: Batches) -> Iterator[Violation]:
                 yield Violation("P2", f"an acknowledged step ID was used again: {reply}")
 
 
+def _check_order(batches: Batches) -> Iterator[Violation]:
+    steps = [c for calls in batches for c in calls if c.gradient_at and c.outcome == ACKNOWLEDGED]
+    for previous, step in itertools.pairwise(steps):
+        if step.step_id <= previous.step_id:
+            yield Violation("P1", f"pending steps were applied out of order: {previous}, {step}")
+        if step.version < previous.version:
+            yield Violation("P4", f"the version went backward: {previous}, {step}")
+
+
 def _check_refusal(batches: Batches, faults: Sequence[Fault]) -> Iterator[Violation]:
     outages = [fault for fault in faults if not fault.has_majority]
     for calls in batches:
@@ -102,16 +134,55 @@ def _check_refusal(batches: Batches, faults: Sequence[Fault]) -> Iterator[Violat
                 for call in calls:
                     if call.outcome == ACKNOWLEDGED and call.finished_at < fault.finished_at:
                         yield Violation("P8", f"acknowledged during {fault}: {call}")
+            for call in calls:
+                is_late = fault.started_at + _REFUSAL_SECONDS < call.started_at
+                if is_late and call.started_at < (call.gradient_at or 0) < fault.finished_at:
+                    yield Violation("P8", f"a gradient was returned during {fault}: {call}")
+
+
+def _classify_batches(batches: Batches, last_step_id: int) -> tuple[list[Call], list[Call]]:
+    """Return the first call of each batch that was certainly applied, and of each that may be.
+
+    Steps commit without gaps, so each ID up to `last_step_id` belongs to exactly one batch. That
+    decides most pending steps that were never acknowledged.
+    """
+    certain: list[Call] = []
+    unresolved: list[tuple[Call, bool, set[int]]] = []
+    acknowledged_ids: set[int] = set()
+    max_acknowledged_id = max_sent_id = 0
+    for calls in batches:
+        step_id = max(call.step_id for call in calls)
+        if any(call.outcome == ACKNOWLEDGED for call in calls):
+            certain.append(calls[0])
+            acknowledged_ids.add(step_id)
+            max_acknowledged_id = max(max_acknowledged_id, step_id)
+        elif calls[-1].is_unapplied or all(c.outcome in _NOT_APPLIED_OUTCOMES for c in calls):
+            continue
+        elif step_id:
+            unresolved.append((calls[0], True, {step_id}))
+        else:
+            step_id = max_sent_id + 1
+            unresolved.append((calls[0], False, set(range(max_acknowledged_id + 1, step_id + 1))))
+        max_sent_id = max(max_sent_id, step_id)
+
+    possible = certain.copy()
+    unowned_ids = set(range(1, last_step_id + 1)) - acknowledged_ids
+    candidate_counts = Counter(step_id for _, _, step_ids in unresolved for step_id in step_ids)
+    for call, has_known_id, step_ids in unresolved:
+        if not has_known_id or step_ids <= unowned_ids:
+            possible.append(call)
+            if has_known_id and candidate_counts[max(step_ids)] == 1:
+                certain.append(call)
+    return certain, possible
 
 
 def _check_final_entry(batches: Batches, entry: FinalEntry) -> Iterator[Violation]:
     """Every acknowledged batch counts once, a refused one never, and the others at most once."""
-    certain = [calls[0] for calls in batches if any(c.outcome == ACKNOWLEDGED for c in calls)]
-    possible = [
-        calls[0] for calls in batches if any(c.outcome not in _NOT_APPLIED_OUTCOMES for c in calls)
-    ]
-    last_step_id = max((call.step_id for calls in batches for call in calls), default=0)
-    ranges: list[tuple[str, float, int, int]] = [
+    certain, possible = _classify_batches(batches, entry.last_step_id)
+    last_step_id = max(
+        (c.step_id for calls in batches for c in calls if c.outcome == ACKNOWLEDGED), default=0
+    )
+    ranges: list[tuple[str, float | None, int, int]] = [
         ("last_step_id", entry.last_step_id, max(len(certain), last_step_id), len(possible)),
         (
             "sample_count",
@@ -132,7 +203,7 @@ def _check_final_entry(batches: Batches, entry: FinalEntry) -> Iterator[Violatio
         if sum(entry.cells) != entry.last_step_id:
             yield Violation("P9", f"the weights and the ledger disagree: {entry}")
     for name, value, minimum, maximum in ranges:
-        if not minimum <= value <= maximum:
+        if value is not None and not minimum <= value <= maximum:
             yield Violation(
                 "P2" if value < minimum else "P1",
                 f"{name} of {entry.client!r} is {value}; expected {minimum} to {maximum}",
@@ -140,22 +211,34 @@ def _check_final_entry(batches: Batches, entry: FinalEntry) -> Iterator[Violatio
 
 
 def _check_views(calls: Sequence[Call], bounds: StepBounds) -> Iterator[Violation]:
-    """The weights include the version seen before the call, and only what its reply commits."""
+    """The weights include the version seen before the call, and only what its reply commits.
+
+    An early gradient may also show steps that are later voided. It may come from the first send
+    of a step that is acknowledged as a duplicate, or from a resend of one that never is.
+    """
     for call in calls:
         if (view := call.view) is None:
             continue
-        if call.duplicate and view.own_count < call.step_id:
+        min_own_count, max_own_count = _get_own_count_range(call)
+        if call.duplicate and view.own_count < min_own_count:
             yield Violation("P2", f"the weights lack the step that is a duplicate: {call}")
-        if not call.duplicate and view.own_count != call.step_id - 1:
-            promise = "P4" if view.own_count < call.step_id - 1 else "P1"
+        elif not min_own_count <= view.own_count <= max_own_count:
+            promise = "P4" if view.own_count < min_own_count else "P1"
             yield Violation(promise, f"the weights miscount the client's steps: {call}")
         if view.decreased_row_count:
             yield Violation("P4", f"the weights lack steps that earlier weights had: {call}")
         for row, count in ((None, view.total_count), (view.witness_row, view.witness_count)):
             if count < (minimum := bounds.get_minimum(row, call.seen_version)):
                 yield Violation("P4", f"row {row} had {minimum} steps in the seen version: {call}")
-            if count > (maximum := bounds.get_maximum(row, call.version)):
+            if not call.gradient_at and count > (maximum := bounds.get_maximum(row, call.version)):
                 yield Violation("P9", f"row {row} has at most {maximum} committed steps: {call}")
+
+
+def _get_own_count_range(call: Call) -> tuple[float, float]:
+    if call.gradient_at:
+        may_be_resend = call.duplicate or call.outcome != ACKNOWLEDGED
+        return call.step_id - 1, call.step_id - 1 + may_be_resend
+    return (call.step_id, math.inf) if call.duplicate else (call.step_id - 1, call.step_id - 1)
 
 
 def _check_exports(exports: Sequence[Export], bounds: StepBounds) -> Iterator[Violation]:

@@ -5,6 +5,7 @@ import random
 from collections import deque
 from collections.abc import Sequence
 
+from cutlayer.bench.fault_kinds import LINK_FAULTS
 from cutlayer.bench.history import ACKNOWLEDGED, Call
 from cutlayer.bench.link import DIRECTIONS, Link, LinkFault
 from cutlayer.bench.recorded_client import RecordedClient
@@ -12,8 +13,22 @@ from cutlayer.bench.workload import NumberedBatch
 from cutlayer.protocol.errors import UnavailableError
 from cutlayer.protocol.records import ServerAddress
 
-_FAULT_PROBABILITY = 0.15
+FAULT_PROBABILITY = 0.15
 _RESENDABLE_BATCH_COUNT = 3
+
+
+def draw_link_fault(
+    kind: str, client: RecordedClient, batch: NumberedBatch, generator: random.Random
+) -> LinkFault:
+    """Return a fault of `kind` at a random byte of the transfer of `batch`."""
+    body = client.client.encode_step(batch.activations, batch.labels).body
+    offset = generator.randrange(min(len(body), batch.activations.nbytes))
+    seconds = generator.uniform(0, 2)
+    if kind == "silent-link":
+        return LinkFault("black-hole", generator.choice(DIRECTIONS), offset, 30.0)
+    if kind == "late-original":
+        return LinkFault("late-original", "upload", 0, seconds**3 / 4)
+    return LinkFault("cut", "upload" if kind == "cut-upload" else "download", offset)
 
 
 class FaultyClient:
@@ -40,7 +55,7 @@ class FaultyClient:
 
     async def train_batch(self, batch: NumberedBatch) -> Call:
         """Acknowledge one step: `batch`, or a replacement if it is refused or abandoned."""
-        is_faulty = self._acknowledged and self._random.random() < _FAULT_PROBABILITY
+        is_faulty = self._kinds and self._acknowledged and self._random.random() < FAULT_PROBABILITY
         return await self.train_with_fault(
             batch, self._random.choice(self._kinds) if is_faulty else None
         )
@@ -48,20 +63,10 @@ class FaultyClient:
     async def train_with_fault(self, batch: NumberedBatch, kind: str | None) -> Call:
         """Like `train_batch`. A fault needs an earlier step that was acknowledged."""
         client, sample_count = self._client, len(batch.labels)
-        body = client.client.encode_step(batch.activations, batch.labels).body
-        offset = self._random.randrange(min(len(body), batch.activations.nbytes))
-        seconds = self._random.uniform(0, 2)
         step_id = None
         match kind:
-            case "cut-upload":
-                self._link.pending_fault = LinkFault("cut", "upload", offset)
-            case "cut-download":
-                self._link.pending_fault = LinkFault("cut", "download", offset)
-            case "silent-link":
-                direction = self._random.choice(DIRECTIONS)
-                self._link.pending_fault = LinkFault("black-hole", direction, offset, 30.0)
-            case "late-original":
-                self._link.pending_fault = LinkFault("late-original", "upload", 0, seconds**3 / 4)
+            case str() if kind in LINK_FAULTS:
+                self._link.pending_fault = draw_link_fault(kind, client, batch, self._random)
             case "resend":
                 old_step_id, old_batch = self._random.choice(self._acknowledged)
                 await client.send_batch(old_batch, old_step_id, "resend")

@@ -108,25 +108,28 @@ def _run_client(
     generator = np.random.default_rng(index)
     head = build_head()
     optimizer = create_head_optimizer(head)
-    versions: list[int] = []
+    first_version = step_count = 0
     max_step_seconds = 0.0
     time.sleep(max(0.0, join_time - time.monotonic()))
-    with Client.join(invitation, state_directory) as client:
-        while not versions or time.monotonic() < stop_time:
+    with Client.join(invitation, state_directory) as client, client.use_task_wire_format():
+        client.get_session()
+        while not step_count or time.monotonic() < stop_time:
             images, labels = clinic.generate_samples(generator.choice(scan_count, _BATCH_SIZE))
             activations = head(images)
             send_time = time.monotonic()
-            result = client.train_step(activations, labels, timeout=_TIMEOUT_SECONDS)
+            pending = client.submit_step(activations, labels, timeout=_TIMEOUT_SECONDS)
             max_step_seconds = max(max_step_seconds, time.monotonic() - send_time)
-            activations.backward(result.gradient)
-            step_head_optimizer(optimizer, result.step_id)
-            versions.append(result.version)
+            activations.backward(pending.gradient)
+            step_head_optimizer(optimizer, pending.step_id)
+            first_version = first_version or pending.wait(_TIMEOUT_SECONDS).version
+            step_count += 1
+        client.flush(timeout=_TIMEOUT_SECONDS)
         session = client.get_session()
         return ClientReport(
             name=session.name,
             scan_count=scan_count,
-            first_version=versions[0],
-            step_count=len(versions),
+            first_version=first_version,
+            step_count=step_count,
             ledger_step_count=session.last_step_id,
             max_step_seconds=max_step_seconds,
             accuracy=_measure_accuracy(client, head, clinic, session.label_counts),

@@ -12,10 +12,10 @@ SERVER_FAULTS = (
     *SINGLE_SERVER_FAULTS,
     *NETWORK_FAULTS,
 )
-CLIENT_FAULTS = (
-    *("cut-upload", "cut-download", "silent-link", "late-original"),
-    *("client-crash", "resend", "conflict", "every-server"),
-)
+LINK_FAULTS = ("cut-upload", "cut-download", "silent-link", "late-original")
+CLIENT_FAULTS = (*LINK_FAULTS, "client-crash", "resend", "conflict", "every-server")
+EXCLUSION_FAULTS = ("suspend", "leave")
+"""Client faults that apply only to clients with pending steps."""
 
 
 def select_faults(
@@ -25,7 +25,7 @@ def select_faults(
     server_faults: tuple[str, ...] = SERVER_FAULTS
     if local_server_count < 3:
         server_faults = SINGLE_SERVER_FAULTS if local_server_count else ()
-    possible = server_faults + CLIENT_FAULTS
+    possible = server_faults + CLIENT_FAULTS + EXCLUSION_FAULTS
     if impossible := [kind for kind in kinds if kind not in possible]:
         raise ConfigurationError(
             f"the faults {impossible} need a local cluster with --servers 3 or more"
@@ -33,5 +33,5 @@ def select_faults(
     kinds = kinds or possible
     return (
         tuple(kind for kind in kinds if kind in server_faults),
-        tuple(kind for kind in kinds if kind in CLIENT_FAULTS),
+        tuple(kind for kind in kinds if kind not in server_faults),
     )

@@ -68,7 +68,11 @@ class View(Record, frozen=True):
 
 
 class Call(Record, frozen=True):
-    """One call of `train_step`. Calls with one `batch_number` have the same payload.
+    """One call of `train_step`, or of `submit_step` together with the `wait` that follows it.
+
+    Calls with one `batch_number` have the same payload. Only a pending step has `gradient_at`, the
+    time of its early gradient. If its `wait` times out, each further `wait` is another Call.
+    `is_unapplied` means that an error listed it in `unapplied_step_ids`.
 
     `outcome` is ACKNOWLEDGED, an error's code, ABANDONED (a simulated crash) or STALLED (no
     acknowledgement by the end of the run). `seen_version` is the highest version in the caller's
@@ -88,14 +92,32 @@ class Call(Record, frozen=True):
     duplicate: bool = False
     problem: str = ""
     view: View | None = None
+    gradient_at: float | None = None
+    is_unapplied: bool = False
+
+
+class Exclusion(Record, frozen=True):
+    """An interval in which a client was suspended or had left, from the request on.
+
+    The step IDs are the ledger's, once the exclusion was confirmed and at the end of the interval.
+    """
+
+    client: str
+    started_at: float
+    finished_at: float
+    confirmed_step_id: int
+    final_step_id: int
 
 
 class FinalEntry(Record, frozen=True):
-    """A client's ledger entry after its last call, and its exported row of the counting tail."""
+    """A client's ledger entry after its last call, and its exported row of the counting tail.
+
+    The ledger has no `sample_count` for a client that has left.
+    """
 
     client: str
     last_step_id: int
-    sample_count: int
+    sample_count: int | None
     cells: tuple[float, ...] = ()
 
 
@@ -166,6 +188,7 @@ Event = (
     | Workload
     | Participant
     | Call
+    | Exclusion
     | FinalEntry
     | Export
     | Digest

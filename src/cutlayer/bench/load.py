@@ -22,6 +22,7 @@ from cutlayer.bench.monitor import export_counts
 from cutlayer.bench.processes import start_process
 from cutlayer.bench.workload import is_counting_task
 from cutlayer.client.admin import Admin
+from cutlayer.client.async_client import DEFAULT_MAX_PENDING_STEPS
 from cutlayer.protocol.errors import ConfigurationError, CutlayerError, UnavailableError
 from cutlayer.protocol.task import TaskSettings
 from cutlayer.protocol.tensors import WireFormat
@@ -40,6 +41,7 @@ class LoadSettings:
     rates: Sequence[float | None] = (None,)
     load: LoadKind = "default"
     wire_format: WireFormat | None = None
+    max_pending_steps: int = DEFAULT_MAX_PENDING_STEPS
     name_prefix: str = field(default_factory=lambda: f"bench-{secrets.token_hex(3)}-")
     first_client: int = 0
     start_at: float | None = None
@@ -140,10 +142,12 @@ class LoadGenerator:
                 LoadPlan(
                     participants=part,
                     invitations=[invitations[participant.name] for participant in part],
+                    admin_directory=str(self._admin.async_admin.directory.path),
                     directory=str(directory),
                     share=len(part) / len(participants),
                     load=settings.load,
                     wire_format=settings.wire_format,
+                    max_pending_steps=settings.max_pending_steps,
                     client_faults=settings.client_faults,
                     disturbance=settings.disturbance,
                     seed=settings.seed * 1_000_003 + part[0].row,
@@ -182,7 +186,8 @@ def read_final_entries(
     for client in status.clients:
         if client.name in rows:
             cells = () if counts is None else tuple(counts[rows[client.name]].tolist())
-            events.append(FinalEntry(client.name, client.last_step_id, client.sample_count, cells))
+            sample_count = None if client.state == "left" else client.sample_count
+            events.append(FinalEntry(client.name, client.last_step_id, sample_count, cells))
     return events
 
 

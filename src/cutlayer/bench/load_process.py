@@ -14,13 +14,14 @@ import sys
 import time
 from collections.abc import Awaitable, Callable, Sequence
 from pathlib import Path
-from typing import Any
+from typing import Any, NamedTuple
 
 import msgspec
 import uvloop
 
 from cutlayer.bench.client_faults import FaultyClient
 from cutlayer.bench.disturbances import DISTURBANCES, Disturbance, sleep_until
+from cutlayer.bench.fault_kinds import CLIENT_FAULTS
 from cutlayer.bench.head_batches import HeadBatchSource
 from cutlayer.bench.history import (
     ACKNOWLEDGED,
@@ -37,6 +38,7 @@ from cutlayer.bench.history import (
 from cutlayer.bench.link import Link
 from cutlayer.bench.pacer import Pacer
 from cutlayer.bench.recorded_client import RecordedClient
+from cutlayer.bench.window_faults import FaultyWindowClient
 from cutlayer.bench.workload import (
     BUSY_BATCH_SIZES,
     REGULAR_BATCH_SIZES,
@@ -45,6 +47,7 @@ from cutlayer.bench.workload import (
     NumberedBatch,
     is_counting_task,
 )
+from cutlayer.client.admin import AsyncAdmin
 from cutlayer.client.async_client import AsyncClient
 from cutlayer.protocol.api import SessionReply
 from cutlayer.protocol.errors import CutlayerError
@@ -57,7 +60,13 @@ _JOIN_TIMEOUT_SECONDS = 120.0
 _DRAIN_SECONDS = 180.0
 _LAG_SAMPLE_COUNT = 10
 
-TrainBatch = Callable[[NumberedBatch], Awaitable[Call]]
+
+class _Sender(NamedTuple):
+    """`train_batch` returns when the next batch may follow, or False after a final error."""
+
+    client: RecordedClient
+    train_batch: Callable[[NumberedBatch], Awaitable[bool]]
+    finish_training: Callable[[], Awaitable[None]]
 
 
 class LoadPlan(msgspec.Struct, frozen=True):
@@ -68,10 +77,12 @@ class LoadPlan(msgspec.Struct, frozen=True):
 
     participants: list[Participant]
     invitations: list[str]
+    admin_directory: str
     directory: str
     share: float
     load: LoadKind
     wire_format: WireFormat | None
+    max_pending_steps: int
     client_faults: tuple[str, ...]
     disturbance: str | None
     seed: int
@@ -85,9 +96,22 @@ def _is_busy(participant: Participant) -> bool:
     return participant.row % _BUSY_CLIENT_INTERVAL == 0
 
 
-async def _run_client(
-    client: RecordedClient, train_batch: TrainBatch, pacer: Pacer, end: float, plan: LoadPlan
-) -> None:
+def _uses_pending_steps(participant: Participant, plan: LoadPlan) -> bool:
+    """With faults, which set a timeout, half of the clients keep `train_step` under test."""
+    return plan.max_pending_steps > 0 and (participant.timeout is None or participant.row % 4 < 2)
+
+
+async def _submit_batch(client: RecordedClient, batch: NumberedBatch) -> bool:
+    """Pass the step ID, as Trainer does."""
+    return await client.submit_batch(batch, batch.number + 1) is not None
+
+
+async def _train_batch(client: RecordedClient | FaultyClient, batch: NumberedBatch) -> bool:
+    return (await client.train_batch(batch)).outcome == ACKNOWLEDGED
+
+
+async def _run_client(sender: _Sender, pacer: Pacer, end: float, plan: LoadPlan) -> None:
+    client = sender.client
     is_busy = _is_busy(client.participant)
     generator = random.Random(f"{plan.seed}-{client.participant.row}")
     while time.time() < end:
@@ -95,10 +119,11 @@ async def _run_client(
         batch = client.make_batch(sample_count)
         send_at = pacer.reserve_slot(time.time(), len(batch.labels), is_busy)
         if send_at >= end:
-            return
+            break
         await sleep_until(send_at)
-        if (await train_batch(batch)).outcome != ACKNOWLEDGED:
-            return
+        if not await sender.train_batch(batch):
+            break
+    await sender.finish_training()
 
 
 async def _run_disturbance(
@@ -124,7 +149,7 @@ async def _record_usage(process_name: str, record: Recorder) -> None:
 
 async def _generate_load(
     plan: LoadPlan,
-    trainers: Sequence[tuple[RecordedClient, TrainBatch]],
+    senders: Sequence[_Sender],
     servers: Sequence[ServerAddress],
     record: Recorder,
 ) -> None:
@@ -137,11 +162,11 @@ async def _generate_load(
     usage = asyncio.create_task(_record_usage(plan.participants[0].name, record))
     tasks = [
         asyncio.create_task(
-            _run_disturbance(client, DISTURBANCES[plan.disturbance], servers, phases)
+            _run_disturbance(sender.client, DISTURBANCES[plan.disturbance], servers, phases)
             if plan.disturbance
-            else _run_client(client, train_batch, pacer, end, plan)
+            else _run_client(sender, pacer, end, plan)
         )
-        for client, train_batch in trainers
+        for sender in senders
     ]
     await asyncio.wait(tasks, timeout=max(0, end - time.time()) + _DRAIN_SECONDS)
     usage.cancel()
@@ -176,6 +201,26 @@ def _create_batch_source(plan: LoadPlan, session: SessionReply) -> BatchFactory:
     return HeadBatchSource(session.task, plan.seed)
 
 
+def _create_faulty_sender(
+    plan: LoadPlan,
+    client: RecordedClient,
+    link: Link,
+    servers: Sequence[ServerAddress],
+    record: Recorder,
+    stack: contextlib.AsyncExitStack,
+) -> _Sender:
+    kinds, seed = plan.client_faults, plan.seed + client.participant.row
+    if _uses_pending_steps(client.participant, plan):
+        admin = AsyncAdmin(plan.admin_directory)
+        stack.push_async_callback(admin.close)
+        window_client = FaultyWindowClient(client, link, servers, kinds, seed, admin, record)
+        stack.push_async_callback(window_client.close)
+        return _Sender(client, window_client.submit_batch, window_client.finish_training)
+    faulty = FaultyClient(client, link, servers, [k for k in kinds if k in CLIENT_FAULTS], seed)
+    stack.push_async_callback(faulty.close)
+    return _Sender(client, functools.partial(_train_batch, faulty), client.flush)
+
+
 async def _run_plan(plan: LoadPlan, record: Recorder) -> None:
     asyncio.get_running_loop().set_exception_handler(_report_loop_error)
     directories = [Path(plan.directory, str(participant.row)) for participant in plan.participants]
@@ -189,27 +234,30 @@ async def _run_plan(plan: LoadPlan, record: Recorder) -> None:
         load_kernels()
 
     async with contextlib.AsyncExitStack() as stack:
-        trainers: list[tuple[RecordedClient, TrainBatch]] = []
+        senders: list[_Sender] = []
         for participant, directory in zip(plan.participants, directories, strict=True):
             record(participant)
-            open_client = functools.partial(AsyncClient, directory, wire_format=wire_format)
-            if plan.client_faults and participant.row % 2:
-                link = stack.enter_context(contextlib.closing(Link()))
-                addresses = await link.open(servers)
-                client = RecordedClient(participant, open_client, source, record, addresses)
-                seed = plan.seed + participant.row
-                faulty = FaultyClient(client, link, servers, plan.client_faults, seed)
-                stack.push_async_callback(faulty.close)
-                trainers.append((client, faulty.train_batch))
-            else:
-                client = RecordedClient(participant, open_client, source, record)
-                trainers.append((client, client.train_batch))
+            open_client = functools.partial(
+                AsyncClient,
+                directory,
+                wire_format=wire_format,
+                max_pending_steps=max(1, plan.max_pending_steps),
+            )
+            is_faulty = plan.client_faults and participant.row % 2
+            link = stack.enter_context(contextlib.closing(Link()))
+            addresses = await link.open(servers) if is_faulty else None
+            client = RecordedClient(participant, open_client, source, record, addresses)
             stack.push_async_callback(client.close)
-        await asyncio.gather(*(client.client.get_session() for client, _ in trainers))
+            if is_faulty:
+                senders.append(_create_faulty_sender(plan, client, link, servers, record, stack))
+            else:
+                send = _submit_batch if _uses_pending_steps(participant, plan) else _train_batch
+                senders.append(_Sender(client, functools.partial(send, client), client.flush))
+        await asyncio.gather(*(sender.client.client.get_session() for sender in senders))
         # Full collections would traverse torch's objects and stall every client.
         gc.freeze()
         print(msgspec.json.encode(session.task).decode(), flush=True)
-        await _generate_load(plan, trainers, servers, record)
+        await _generate_load(plan, senders, servers, record)
 
 
 def main() -> None:

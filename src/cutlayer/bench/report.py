@@ -8,6 +8,8 @@ _PHASE_COLUMNS = {
     "latency_p50_ms": ("p50 ms", ",.0f"),
     "latency_p99_ms": ("p99 ms", ",.0f"),
     "latency_max_ms": ("max ms", ",.0f"),
+    "gradient_p50_ms": ("gradient p50", ",.0f"),
+    "gradient_p99_ms": ("gradient p99", ",.0f"),
     "min_client_steps": ("min steps", "d"),
     "mean_batch_size": ("batch", ".1f"),
     "server_cpu_ms_per_sample": ("CPU ms/sample", ".3f"),

@@ -32,7 +32,7 @@ Figures = dict[str, Any]
 
 
 class Steps:
-    """The acknowledged batches, each from its first send to its first gradient.
+    """The acknowledged batches, each from its first send to its first acknowledgement.
 
     A batch that was only ever answered as a duplicate has a latency, but adds no samples.
     """
@@ -46,26 +46,40 @@ class Steps:
                 if replies := [call for call in calls if call.outcome == ACKNOWLEDGED]:
                     sample_count = max(0 if r.duplicate else r.sample_count for r in replies)
                     finished_at = min(reply.finished_at for reply in replies)
-                    rows.append((client_index, calls[0].started_at, finished_at, sample_count))
-        columns = np.array(rows, np.float64).reshape(-1, 4).T
-        self.clients, self.started_at, self.finished_at, self.sample_counts = columns
+                    gradient_at = min(call.gradient_at or finished_at for call in calls)
+                    started_at = calls[0].started_at
+                    rows.append((client_index, sample_count, started_at, gradient_at, finished_at))
+        columns = np.array(rows, np.float64).reshape(-1, 5).T
+        self.clients, self.sample_counts = columns[:2]
+        self.started_at, self.gradient_at, self.finished_at = columns[2:]
 
     def measure_interval(self, start: float, end: float) -> Figures:
         """Return the throughput of the steps finished, and the latency of those started, within."""
         is_finished = (start <= self.finished_at) & (self.finished_at < end)
         is_started = (start <= self.started_at) & (self.started_at < end)
-        latencies = 1000 * (self.finished_at - self.started_at)[is_started]
-        percentiles = np.percentile(latencies, [50, 99, 100]) if latencies.size else [None] * 3
-        step_counts = np.bincount(self.clients[is_finished].astype(int), None, self.client_count)
+        latencies = (self.finished_at - self.started_at)[is_started]
+        gradient_latencies = (self.gradient_at - self.started_at)[is_started]
+        clients, sample_counts = (
+            self.clients[is_finished].astype(int),
+            self.sample_counts[is_finished],
+        )
+        step_counts = np.bincount(clients, None, self.client_count)
+        client_rates = np.bincount(clients, sample_counts, self.client_count) / (end - start)
         return {
-            "samples_per_second": float(self.sample_counts[is_finished].sum() / (end - start)),
-            **{
-                f"latency_{name}_ms": value if value is None else float(value)
-                for name, value in zip(("p50", "p99", "max"), percentiles, strict=True)
-            },
+            "samples_per_second": float(sample_counts.sum() / (end - start)),
+            **_compute_percentiles("latency", latencies),
+            **_compute_percentiles("gradient", gradient_latencies),
             "steps": int(is_finished.sum()),
             "min_client_steps": int(step_counts.min()),
+            "median_client_samples_per_second": float(np.median(client_rates)),
+            "max_client_samples_per_second": float(client_rates.max()),
         }
+
+
+def _compute_percentiles(prefix: str, seconds: np.ndarray) -> Figures:
+    values = np.percentile(1000 * seconds, [50, 99, 100]).tolist() if seconds.size else [None] * 3
+    names = (f"{prefix}_{name}_ms" for name in ("p50", "p99", "max"))
+    return dict(zip(names, values, strict=True))
 
 
 def summarize_history(history: History, *, with_series: bool = False) -> Figures:

@@ -79,8 +79,13 @@ class GradientInspector:
         self._random = random.Random(row)
         self._previous_counts = np.zeros(counting.ROW_COUNT, np.float32)
 
-    def inspect_gradient(self, batch: NumberedBatch, gradient: Tensor) -> tuple[str, View | None]:
-        """Return what is wrong with `gradient`, or "", and what it shows of the counting tail."""
+    def inspect_gradient(
+        self, batch: NumberedBatch, gradient: Tensor, *, is_early: bool = False
+    ) -> tuple[str, View | None]:
+        """Return what is wrong with `gradient`, or "", and what it shows of the counting tail.
+
+        An early gradient may show steps that are later voided, so it is no baseline for the next.
+        """
         if gradient.shape != batch.activations.shape or gradient.dtype != torch.float32:
             return f"gradient is {gradient.dtype} of shape {tuple(gradient.shape)}", None
         if not np.isfinite(gradient.numpy()).all():
@@ -106,5 +111,6 @@ class GradientInspector:
             witness_count=float(counts[witness_row]),
             decreased_row_count=int((counts < self._previous_counts).sum()),
         )
-        self._previous_counts = counts
+        if not is_early:
+            self._previous_counts = counts
         return "", view

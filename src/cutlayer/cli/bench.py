@@ -18,6 +18,7 @@ from cutlayer.bench import fault_kinds
 from cutlayer.bench.cpus import parse_cpu_list
 from cutlayer.bench.history import Event, Fault, History, LoadKind, read_events, write_history
 from cutlayer.bench.network import restart_in_private_network
+from cutlayer.protocol.records import MAX_PENDING_STEPS
 from cutlayer.protocol.task import WireFormat
 
 _FAULT_TIMEOUT_SECONDS = 2.5
@@ -73,6 +74,11 @@ _series_option = click.option("--series", is_flag=True, help="Add per-second fig
     type=click.Choice(get_args(WireFormat)),
     help="[default: the task's; --load dense: float32]",
 )
+@click.option(
+    "--max-pending-steps",
+    type=click.IntRange(0, MAX_PENDING_STEPS),
+    help="Each client's window; 0 uses train_step.  [default: the library's]",
+)
 @click.option("--processes", "process_count", type=_COUNT, help="Load processes.")
 @click.option("--seed", type=click.IntRange(0, 2**32), default=0)
 @click.option("--workers", "worker_count", type=_COUNT, help="Workers per local server.")
@@ -85,7 +91,9 @@ _series_option = click.option("--series", is_flag=True, help="Add per-second fig
     "--fault",
     "faults",
     multiple=True,
-    type=click.Choice(fault_kinds.SERVER_FAULTS + fault_kinds.CLIENT_FAULTS),
+    type=click.Choice(
+        fault_kinds.SERVER_FAULTS + fault_kinds.CLIENT_FAULTS + fault_kinds.EXCLUSION_FAULTS
+    ),
     metavar="KIND",
     help="Only this fault; repeatable. See docs/benchmarking.md.",
 )
