@@ -21,7 +21,7 @@ from cutlayer.client.step_window import PendingStepsError, StepWindow
 from cutlayer.client.unresolved_steps import UnresolvedSteps
 from cutlayer.protocol import errors
 from cutlayer.protocol.api import ACKNOWLEDGED_HEADER, MAX_STEP_ID, BatchResult
-from cutlayer.protocol.tensors import compute_resend_key, decode_batch
+from cutlayer.protocol.tensors import compute_batch_digest, decode_batch
 
 _MAX_FRAME_SIZE = 1 << 32
 
@@ -63,7 +63,7 @@ class BatchSender:
         if step_id is not None:
             step_id = _check_step_id(step_id)
         self._records.confirm_results()
-        digest = compute_resend_key(batch.body)
+        digest = compute_batch_digest(batch.body)
         async with self._limit_call("the step", timeout) as call:
             step = _StepCall(batch, digest, may_be_pending, call)
             self._find_unresolved_step(step, step_id)

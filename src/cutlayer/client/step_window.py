@@ -28,7 +28,6 @@ from cutlayer.client.unresolved_steps import UnresolvedSteps
 from cutlayer.protocol import errors
 from cutlayer.protocol.api import BatchResult, EarlyResult, SessionReply
 from cutlayer.protocol.records import MAX_PENDING_STEPS, find_short_digest
-from cutlayer.protocol.tensors import compute_batch_digest
 
 _MAX_MOVE_DELAY_SECONDS = 1.0
 
@@ -284,7 +283,7 @@ class StepWindow:
         digests, step_count = bytes.fromhex(session.recent_digests), len(self._steps)
         while self._steps and (step := self._steps[0]).is_returned:
             digest = find_short_digest(digests, session.last_step_id, step.key.step_id)
-            if not (digest and compute_batch_digest(step.batch.body).startswith(digest)):
+            if not (digest and step.key.digest.startswith(digest)):
                 break
             result = BatchResult(step.key.step_id, session.version, session.receipt, duplicate=True)
             self._acknowledge_step(replace(result, servers_revision=session.servers_revision))
