@@ -65,7 +65,7 @@ def test_gradient_is_that_of_the_decoded_batch(client, make_batch, sent_batches,
             compact_client.train_step(activations.flip(0), labels, step_id=1)
     assert masked.duplicate and unmasked.duplicate
     assert not masked.gradient[activations == 0].any()
-    tolerance = expected.abs().mean() * (2.1 if wire_format == "int4" else 0)
+    tolerance = expected.square().mean().sqrt() * (0.8 if wire_format == "int4" else 0)
     assert (unmasked.gradient - expected).abs().max() <= tolerance
     assert (masked.gradient - expected * (activations != 0)).abs().max() <= tolerance
 

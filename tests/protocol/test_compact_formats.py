@@ -13,6 +13,7 @@ from hypothesis import strategies as st
 from safetensors.torch import load, save
 from torch.nn import functional
 
+from cutlayer.client.head_rules import create_head_optimizer, step_head_optimizer
 from cutlayer.protocol.errors import InvalidBatchError
 from cutlayer.protocol.task import TaskSettings, load_task
 from cutlayer.protocol.tensor_body import MAX_HEADER_SIZE
@@ -99,7 +100,7 @@ def test_request_of_an_independent_encoder_is_answered():
     assert (batch.activations - ACTIVATIONS).abs().max() <= ACTIVATIONS.max() / 29.9
     reply = b"".join(encode_gradient(GRADIENT, batch))
     gradient = torch.from_numpy(independent_codec.read_gradient(reply, request))
-    assert (gradient - GRADIENT).abs().max() <= 2 * GRADIENT.abs().mean()
+    assert (gradient - GRADIENT).abs().max() <= 0.75 * GRADIENT.square().mean().sqrt()
 
 
 def test_sparse_preserves_every_bit():
@@ -124,6 +125,14 @@ def test_int4_gradient_is_unbiased_and_preserves_each_channels_sum():
     assert errors.sum((3, 4)).abs().max() < 1.001
 
 
+@pytest.mark.parametrize(("shape", "limit"), [((8, 64, 16, 16), 0.375), ((64, 256), 0.047)])
+@pytest.mark.parametrize("power", [1, 5])
+def test_int4_gradient_error_is_bounded_and_smaller_for_small_rows(shape, limit, power):
+    gradient = draw_normal(shape) ** power
+    decoded = run_step(torch.ones(shape), gradient, "int4")[3]
+    assert (decoded - gradient).norm() < limit * gradient.norm()
+
+
 def test_int4_preserves_small_and_shifted_channels_beside_a_large_one():
     activations = draw_normal((64, 4)) * torch.tensor([1e4, 1, 1e-3, 1])
     activations[:, 3] += 1000
@@ -139,7 +148,7 @@ def test_int4_gradient_survives_extreme_distributions(value, count):
     gradient = torch.zeros(4, 16, 1 << 12)
     gradient.view(-1)[:count] = value
     decoded = run_step(torch.ones_like(gradient), gradient, "int4")[3]
-    assert abs(decoded.double().sum() - value * count) <= max(1e-3 * abs(value) * count, 1e-36)
+    assert abs(decoded.double().sum() - value * count) <= max(2e-3 * abs(value) * count, 1e-36)
 
 
 def test_int4_decodes_to_and_encodes_from_channels_last_bfloat16():
@@ -167,18 +176,26 @@ def test_int4_bytes_are_the_same_on_every_machine():
     activations = (torch.arange(4 * 64 * 25) ** 2 % 1009 - 500).relu().view(4, 64, 5, 5) / 64
     assert (
         compute_resend_key(encode_step(activations, "int4")).hex()
-        == "3c8e7771bd0128a83bd7449b0f8c6458"
+        == "9ee2b0117613de45a3d21b1675927677"
     )
 
 
-def test_int4_sends_under_a_twentieth_of_the_reference_models_bytes():
+def test_int4_trains_a_new_reference_head_with_a_sixteenth_of_the_bytes():
+    torch.manual_seed(0)
     images, labels = SyntheticClinic(0).generate_test_samples(32)
-    activations = build_head(0)(images)
-    loss = functional.cross_entropy(build_tail()(activations), labels)
-    request = encode_batch(activations, labels, "int4")
-    batch = decode_batch(request, load_task().task, labeled=True)
-    reply = b"".join(encode_gradient(torch.autograd.grad(loss, activations)[0], batch))
-    assert len(request) + len(reply) < 2 * activations.nbytes / 20
+    head, tail, losses = build_head(0), build_tail(), []
+    optimizer = create_head_optimizer(head)
+    for step_id in range(1, 21):
+        activations = head(images)
+        request = encode_batch(activations, labels, "int4")
+        batch = decode_batch(request, load_task().task, labeled=True)
+        losses.append(functional.cross_entropy(tail(batch.activations.requires_grad_()), labels))
+        [gradient] = torch.autograd.grad(losses[-1], batch.activations)
+        reply = b"".join(encode_gradient(gradient, batch))
+        activations.backward(decode_gradient(reply, request))
+        step_head_optimizer(optimizer, step_id, 1.0)
+    assert losses[-1] < losses[0] - 0.02
+    assert len(request) + len(reply) < 2 * activations.nbytes / 16
 
 
 @pytest.mark.parametrize("wire_format", FORMATS)

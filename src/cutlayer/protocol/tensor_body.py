@@ -37,11 +37,21 @@ class _HeaderEntry(msgspec.Struct, frozen=True):
 
 
 class ParsedTensor(NamedTuple):
-    """`tensor` shares memory with `data`."""
+    """`data` is a view of the body."""
 
     dtype_name: str
+    shape: tuple[int, ...]
     data: memoryview
-    tensor: Tensor
+    is_aligned: bool
+
+    @property
+    def tensor(self) -> Tensor:
+        """A view of `data`, or of a copy if that is immutable or unaligned."""
+        dtype = _DTYPES[self.dtype_name]
+        if not self.data:
+            return torch.empty(0, dtype=dtype).view(self.shape)
+        data = self.data if self.is_aligned and not self.data.readonly else bytearray(self.data)
+        return torch.frombuffer(data, dtype=dtype).view(self.shape)
 
 
 def serialize_tensors(tensors: Mapping[str, Tensor]) -> list[memoryview]:
@@ -58,7 +68,7 @@ def serialize_tensors(tensors: Mapping[str, Tensor]) -> list[memoryview]:
 
 
 def parse_tensors(body: bytes | bytearray) -> dict[str, ParsedTensor]:
-    """Return views of `body`, or of a copy if it is immutable. Raises InvalidBatchError."""
+    """Return views of `body`. Raises InvalidBatchError."""
     header_size = int.from_bytes(body[:LENGTH_SIZE], "little")
     if header_size > MAX_HEADER_SIZE:
         raise InvalidBatchError(
@@ -85,19 +95,11 @@ def parse_tensors(body: bytes | bytearray) -> dict[str, ParsedTensor]:
                 "with fewer than 2^63 values"
             )
         data = memoryview(body)[data_start + start : data_start + offset]
-        if data.readonly or (data_start + start) % dtype.itemsize:
-            data = memoryview(bytearray(data))
-        values = torch.frombuffer(data, dtype=dtype) if data else torch.empty(0, dtype=dtype)
-        tensors[name] = ParsedTensor(entry.dtype, data, values.view(entry.shape))
+        is_aligned = (data_start + start) % dtype.itemsize == 0
+        tensors[name] = ParsedTensor(entry.dtype, entry.shape, data, is_aligned)
     if data_start + offset != len(body):
         raise _create_format_error(f"it has {len(body)} bytes; expected {data_start + offset}")
     return tensors
-
-
-def list_tensor_names(body: bytes) -> list[str]:
-    """Return the names in a valid `body`, without reading its data."""
-    data_start = LENGTH_SIZE + int.from_bytes(body[:LENGTH_SIZE], "little")
-    return [name for name, _ in _parse_header(body[LENGTH_SIZE:data_start])]
 
 
 def _parse_header(header: bytes | bytearray) -> list[tuple[str, _HeaderEntry]]:

@@ -12,7 +12,14 @@ import xxhash
 from numpy.typing import NDArray
 from torch import Tensor
 
-from cutlayer.protocol.errors import BatchTooLargeError, InvalidBatchError
+from cutlayer.protocol.batch_checks import UNKNOWN_LABEL as UNKNOWN_LABEL
+from cutlayer.protocol.batch_checks import (
+    check_argument,
+    check_labels,
+    check_magnitude,
+    check_shape,
+)
+from cutlayer.protocol.errors import InvalidBatchError
 from cutlayer.protocol.formats import sparse
 from cutlayer.protocol.formats.fields import get_vector
 from cutlayer.protocol.formats.masking import is_relu_output
@@ -23,12 +30,9 @@ from cutlayer.protocol.tensor_body import (
     MAX_HEADER_SIZE,
     MAX_RANK,
     ParsedTensor,
-    list_tensor_names,
     parse_tensors,
     serialize_tensors,
 )
-
-UNKNOWN_LABEL = -1.0
 
 _WIRE_FORMATS: dict[torch.dtype, WireFormat] = {
     torch.float32: "float32",
@@ -77,7 +81,7 @@ def encode_batch(
     graph of `activations`. `is_rectified` asserts that ReLU for activations without a graph.
     Raises InvalidBatchError for a batch that no task accepts.
     """
-    _check_argument("activations", activations, (torch.float32,))
+    check_argument("activations", activations, (torch.float32,))
     if wire_format in _COMPACT_NAMES and activations.dim() > 1:
         # The rows of "int4" share their scales, and a prediction must not depend on other rows.
         if wire_format == "int4" and labels is not None:
@@ -92,7 +96,7 @@ def encode_batch(
     else:
         tensors = _compress("activations", activations, wire_format)
     if labels is not None:
-        _check_argument("labels", labels, (torch.int64, torch.float32))
+        check_argument("labels", labels, (torch.int64, torch.float32))
         tensors["labels"] = _make_contiguous(labels)
     return b"".join(serialize_tensors(tensors))
 
@@ -113,9 +117,9 @@ def decode_batch(
     tensors = {name: entry.tensor for name, entry in parsed.items()}
     _check_names(tensors, labeled)
     shape = _get_activation_shape(tensors)
-    _check_shape(shape, task)
+    check_shape(shape, task)
     if labeled:
-        _check_labels(tensors["labels"], shape[0], task)
+        check_labels(tensors["labels"], shape[0], task)
     wire_format, mask, magnitude_bound = _get_compact_format(tensors), None, math.inf
     if wire_format == "int4":
         from cutlayer.protocol.formats import int4
@@ -129,7 +133,7 @@ def decode_batch(
         activations = _decompress("activations", tensors)
         wire_format = _WIRE_FORMATS[tensors["activations"].dtype]
     if magnitude_bound > min(task.max_activation, _MAX_FLOAT):
-        _check_magnitude(activations, task)
+        check_magnitude(activations, task)
     decoded_size = 0 if wire_format == "float32" else activations.nbytes
     decoded_size += 0 if mask is None else mask.nbytes
     digest = _compute_digest(parsed)
@@ -144,8 +148,7 @@ def encode_gradient(gradient: Tensor, batch: Batch) -> list[memoryview]:
     if batch.wire_format == "int4":
         from cutlayer.protocol.formats import int4
 
-        seed = int.from_bytes(batch.digest)
-        return serialize_tensors(int4.encode_gradient(gradient, batch.gradient_mask, seed))
+        return serialize_tensors(int4.encode_gradient(gradient, batch.gradient_mask, batch.digest))
     if batch.wire_format != "sparse":
         return encode_tensor("gradient", gradient.float(), batch.wire_format)
     gradient = _make_contiguous(gradient.float())
@@ -161,7 +164,7 @@ def decode_gradient(reply_body: bytes | bytearray, request_body: bytes) -> Tenso
 
     Raises InvalidBatchError if the reply is malformed.
     """
-    if "activations" in list_tensor_names(request_body):
+    if "activations" in parse_tensors(request_body):
         return decode_tensor("gradient", reply_body)
     request, reply = _parse_body(request_body), _parse_body(reply_body)
     shape = _get_activation_shape(request)
@@ -183,7 +186,7 @@ def compute_resend_key(body: bytes) -> bytes:
 
     It does not depend on the autograd graph, which a restarted program's saved batch lacks.
     """
-    is_dense = "activations" in list_tensor_names(body)
+    is_dense = "activations" in parse_tensors(body)
     return xxhash.xxh3_128_digest(body) if is_dense else compute_batch_digest(body)
 
 
@@ -268,20 +271,6 @@ def _check_names(tensors: Mapping[str, Tensor], labeled: bool) -> None:
         raise InvalidBatchError(f"the body has tensors {sorted(tensors)}; send {expected_names}")
 
 
-def _check_shape(shape: tuple[int, ...], task: TaskSettings) -> None:
-    if not shape or shape[0] < 1:
-        raise InvalidBatchError(f"activations has shape {shape}; send at least one row")
-    if shape[1:] != task.activation_shape:
-        expected_shape = ", ".join(map(str, task.activation_shape))
-        raise InvalidBatchError(
-            f"activations has shape {shape}; the task expects (N, {expected_shape})"
-        )
-    if shape[0] > task.max_batch_size:
-        raise BatchTooLargeError(
-            f"activations has {shape[0]} rows; send at most max_batch_size = {task.max_batch_size}"
-        )
-
-
 def _get_group_rank(rank: int) -> int:
     return 2 if rank > 2 else 1
 
@@ -326,67 +315,7 @@ def _decompress(name: str, tensors: dict[str, Tensor]) -> Tensor:
 def _compute_digest(parsed: dict[str, ParsedTensor]) -> bytes:
     digest = xxhash.xxh3_128()
     for name in sorted(parsed.keys() - {_MASK_FLAG}):
-        dtype_name, data, tensor = parsed[name]
-        digest.update(f"{name}:{dtype_name}:{tuple(tensor.shape)}".encode())
+        dtype_name, shape, data, _ = parsed[name]
+        digest.update(f"{name}:{dtype_name}:{shape}".encode())
         digest.update(data)
     return digest.digest()
-
-
-def _check_argument(name: str, value: object, dtypes: tuple[torch.dtype, ...]) -> None:
-    if not isinstance(value, Tensor):
-        raise InvalidBatchError(f"{name} has type {type(value).__name__}; pass a torch.Tensor")
-    if value.layout != torch.strided or value.is_nested or value.is_meta:
-        raise InvalidBatchError(f"{name} is a sparse, nested or meta tensor; pass a dense one")
-    if value.dtype not in dtypes:
-        expected_dtypes = " or ".join(map(str, dtypes))
-        raise InvalidBatchError(f"{name} has dtype {value.dtype}; convert it to {expected_dtypes}")
-    if value.dim() == 0 or value.numel() == 0:
-        raise InvalidBatchError(f"{name} has shape {tuple(value.shape)}; pass at least one row")
-
-
-def _check_magnitude(activations: Tensor, task: TaskSettings) -> None:
-    minimum, maximum = map(float, activations.aminmax())
-    if not (math.isfinite(minimum) and math.isfinite(maximum)):
-        raise InvalidBatchError("activations contains NaN or infinity; send finite values only")
-    if (magnitude := max(-minimum, maximum)) > task.max_activation:
-        raise InvalidBatchError(
-            f"activations has a value of magnitude {magnitude:.3g}, above max_activation = "
-            f"{task.max_activation:.3g}; normalize the head's output"
-        )
-
-
-def _check_labels(labels: Tensor, row_count: int, task: TaskSettings) -> None:
-    values = labels.numpy() if labels.dtype != torch.bfloat16 else np.empty(0)
-    if task.loss == "cross_entropy":
-        _check_label_type(labels, (torch.int64,), (row_count,))
-        invalid_values = values[(values < 0) | (values >= task.class_count)]
-        expected_values = f"class indices from 0 to {task.class_count - 1}"
-    elif task.loss == "multilabel":
-        _check_label_type(labels, (torch.float32,), (row_count, task.class_count))
-        invalid_values = values[(values != 0) & (values != 1) & (values != UNKNOWN_LABEL)]
-        expected_values = "1, 0, or -1 for unknown"
-    else:
-        _check_label_type(labels, (torch.int64, torch.float32), (row_count, *labels.shape[1:]))
-        if values[0].size > task.max_label_values:
-            raise BatchTooLargeError(
-                f"labels has {values[0].size} values per row; send at most max_label_values = "
-                f"{task.max_label_values}"
-            )
-        invalid_values = values[~np.isfinite(values)]
-        expected_values = "finite values"
-    if invalid_values.size:
-        raise InvalidBatchError(
-            f"labels contains {invalid_values[0]}; the task expects {expected_values}"
-        )
-
-
-def _check_label_type(
-    labels: Tensor, dtypes: tuple[torch.dtype, ...], shape: tuple[int, ...]
-) -> None:
-    if labels.dtype not in dtypes:
-        expected_dtypes = " or ".join(map(str, dtypes))
-        raise InvalidBatchError(
-            f"labels has dtype {labels.dtype}; the task expects {expected_dtypes}"
-        )
-    if labels.shape != shape:
-        raise InvalidBatchError(f"labels has shape {tuple(labels.shape)}; the task expects {shape}")

@@ -9,7 +9,9 @@ from collections.abc import Mapping
 import numpy as np
 import torch
 import zstandard
+from blake3 import blake3
 from torch import Tensor
+from zstandard import ZstdCompressionParameters
 
 from cutlayer.protocol.errors import InvalidBatchError
 from cutlayer.protocol.formats import int4_kernels as kernels
@@ -20,12 +22,17 @@ from cutlayer.protocol.formats.int4_kernels import ESCAPE_CODE, MAX_CODE, Array
 ACTIVATION_SCALE_RATIO = 0.75
 # Its limit in the channel's own standard deviations, so that a large channel erases no small one.
 MAX_CHANNEL_SCALE_RATIO = 2.0
-# The gradient's scale, in mean magnitudes of its values.
-GRADIENT_SCALE_RATIO = 2.0
+# The gradient's scale, relative to its root mean square. The relative error is at most half of it.
+GRADIENT_SCALE_RATIO = 0.75
+# Smaller rows get smaller scales: fewer errors average out, and their bytes cost little.
+REFERENCE_ROW_SIZE = 16384
 
 _MIN_SCALE = float(np.finfo(np.float32).tiny)
-_MAX_LEVEL = 1 << 14
-_MAX_GRADIENT_SCALE = 2.0**128 / _MAX_LEVEL  # It applies if a sum of magnitudes overflows.
+_MAX_LEVEL = 32000
+_MAX_SCALE = float(np.finfo(np.float32).max) / _MAX_LEVEL
+# Activations repeat where an image is flat. Gradients do not, so they get the smallest match table.
+_ACTIVATION_COMPRESSION = ZstdCompressionParameters(compression_level=1, min_match=7, hash_log=16)
+_GRADIENT_COMPRESSION = ZstdCompressionParameters(compression_level=1, min_match=7, hash_log=6)
 
 
 def encode_activations(activations: Tensor) -> dict[str, Tensor]:
@@ -44,12 +51,13 @@ def encode_activations(activations: Tensor) -> dict[str, Tensor]:
     with np.errstate(all="ignore"):
         means = sums / (row_count * position_count)
         variances = np.maximum(square_sums / (row_count * position_count) - means * means, 0)
-        scales = _choose_scales(variances, maxima.astype(np.float64) - minima)
+        ranges = maxima.astype(np.float64) - minima
+        scales = _choose_scales(variances, ranges, _get_size_factor(values))
         kernels.quantize_activations(values, minima, 1 / scales, codes, code_sums, counts)
         # These offsets preserve each channel's mean.
         offsets = ((sums - (code_sums - counts) * scales) / counts.clip(1)).astype(np.float32)
     return {
-        "activations_codes": _compress_codes(codes.reshape(-1)),
+        "activations_codes": _compress_codes(codes.reshape(-1), _ACTIVATION_COMPRESSION),
         "activations_scale": torch.from_numpy(scales),
         "activations_offset": torch.from_numpy(offsets),
     }
@@ -79,23 +87,24 @@ def decode_activation_codes(tensors: Mapping[str, Tensor], shape: tuple[int, ...
     return _decompress_codes(tensors, "activations_codes", math.prod(shape))
 
 
-def encode_gradient(gradient: Tensor, mask: Array | None, seed: int) -> dict[str, Tensor]:
+def encode_gradient(gradient: Tensor, mask: Array | None, seed: bytes) -> dict[str, Tensor]:
     """Encode a finite float32 or bfloat16 `gradient` where the codes in `mask` are not 0."""
     values = _get_channels_last_array(gradient)
     mask = np.ones(values.shape, np.uint8) if mask is None else mask.reshape(values.shape)
     level_count = int(np.count_nonzero(mask))
-    sums = np.zeros((values.shape[0], values.shape[2]), np.float32)
-    kernels.sum_magnitudes(values, mask, sums)
-    scale = GRADIENT_SCALE_RATIO * float(sums.sum(dtype=np.float64)) / max(level_count, 1)
-    scale = min(max(scale, float(sums.max()) / _MAX_LEVEL, _MIN_SCALE), _MAX_GRADIENT_SCALE)
-    remainders = np.random.default_rng(seed).random(sums.shape, np.float32)
+    square_sums = np.zeros(values.shape[2])
+    kernels.sum_squares(values, mask, square_sums)
+    norm = math.sqrt(square_sums.sum())
+    scale = GRADIENT_SCALE_RATIO * _get_size_factor(values) * norm / math.sqrt(level_count or 1)
+    scale = min(max(scale, norm / _MAX_LEVEL, _MIN_SCALE), _MAX_SCALE)
+    remainders = _draw_uniform(seed, values.shape[::2])
     levels, codes = np.empty(level_count + 1, np.int16), np.empty(level_count, np.uint8)
     kernels.quantize_gradient(values, mask, 1 / scale, remainders, levels)
     kernels.encode_levels(levels, codes)
     return {
-        "gradient_codes": _compress_codes(codes),
+        "gradient_codes": _compress_codes(codes, _GRADIENT_COMPRESSION),
         "gradient_outliers": torch.from_numpy(levels.compress(codes == ESCAPE_CODE)),
-        "gradient_scale": torch.tensor([scale], dtype=torch.float32),
+        "gradient_scale": torch.from_numpy(np.array([scale], np.float32)),
     }
 
 
@@ -115,11 +124,21 @@ def decode_gradient(
     return gradient
 
 
-def _choose_scales(variances: Array, ranges: Array) -> Array:
+def _choose_scales(variances: Array, ranges: Array, size_factor: float) -> Array:
     """Equal scales give the least error for the compressed size, but each must span its range."""
     shared_scale = ACTIVATION_SCALE_RATIO * math.sqrt(math.fsum(variances) / len(variances))
-    scales = np.minimum(shared_scale, MAX_CHANNEL_SCALE_RATIO * np.sqrt(variances))
+    scales = size_factor * np.minimum(shared_scale, MAX_CHANNEL_SCALE_RATIO * np.sqrt(variances))
     return np.asarray(np.maximum(scales, ranges / MAX_CODE).clip(_MIN_SCALE), np.float32)
+
+
+def _draw_uniform(seed: bytes, shape: tuple[int, ...]) -> Array:
+    """Return float32 values in [0, 1). Seeding a NumPy generator for each batch is slower."""
+    integers = np.frombuffer(blake3(seed).digest(4 * math.prod(shape)), np.uint32)
+    return (integers >> 8).astype(np.float32).reshape(shape) / (1 << 24)
+
+
+def _get_size_factor(values: Array) -> float:
+    return math.sqrt(min(1, values[0].size / REFERENCE_ROW_SIZE))
 
 
 def _create_channels_last_tensor(shape: tuple[int, ...], dtype: torch.dtype) -> Tensor:
@@ -132,10 +151,11 @@ def _get_channels_last_array(tensor: Tensor) -> Array:
     return (values.view(torch.uint16) if values.dtype == torch.bfloat16 else values).numpy()
 
 
-def _compress_codes(codes: Array) -> Tensor:
+def _compress_codes(codes: Array, parameters: ZstdCompressionParameters) -> Tensor:
     data = np.empty((len(codes) + 1) // 2, np.uint8)
     kernels.pack_codes(codes, data)
-    return torch.frombuffer(bytearray(zstandard.compress(data.data, level=1)), dtype=torch.uint8)
+    frame = zstandard.ZstdCompressor(compression_params=parameters).compress(data.data)
+    return torch.frombuffer(bytearray(frame), dtype=torch.uint8)
 
 
 def _decompress_codes(tensors: Mapping[str, Tensor], name: str, code_count: int) -> Array:

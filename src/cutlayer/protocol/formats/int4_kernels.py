@@ -74,14 +74,15 @@ def dequantize_activations(codes: Array, scales: Array, offsets: Array, values: 
                     values[row, position, channel] = value
 
 
-@compile_kernel(*(f"void({t}[:, :, ::1], u1[:, :, ::1], f4[:, ::1])" for t in _FLOAT_TYPES))
-def sum_magnitudes(values: Array, mask: Array, sums: Array) -> None:
-    """Accumulate the magnitudes of each row and channel where `mask` is not 0."""
+@compile_kernel(*(f"void({t}[:, :, ::1], u1[:, :, ::1], f8[::1])" for t in _FLOAT_TYPES))
+def sum_squares(values: Array, mask: Array, sums: Array) -> None:
+    """Accumulate each channel's squares where `mask` is not 0."""
     for row in range(values.shape[0]):
         for position in range(values.shape[1]):
             for channel in range(values.shape[2]):
-                magnitude = abs(_convert_to_float(values[row, position, channel]))
-                sums[row, channel] += magnitude if mask[row, position, channel] else np.float32(0)
+                weight = np.float32(mask[row, position, channel] != 0)
+                value = np.float64(_convert_to_float(values[row, position, channel]) * weight)
+                sums[channel] += value * value
 
 
 @compile_kernel(
@@ -102,7 +103,7 @@ def quantize_gradient(
         for position in range(values.shape[1]):
             for channel in range(values.shape[2]):
                 value = _convert_to_float(values[row, position, channel]) * factor
-                value = value if mask[row, position, channel] else np.float32(0)
+                value *= np.float32(mask[row, position, channel] != 0)
                 total = remainders[row, channel] + value
                 level = np.floor(total)
                 remainders[row, channel] = total - level
