@@ -301,3 +301,12 @@ def test_ids_that_a_spreadsheet_rounded_are_refused(read):
         with pytest.raises(ConfigurationError, match=r"row 2 has the ID .*E\+15.* as text"):
             read(content)
     assert list_rows(read(header + "1e15;Edema;12E34\n")) == [("1e15", 0, "12E34")]
+
+
+def test_findings_in_an_unused_column_are_refused(read):
+    content = "image,label,secondary,age\na.png,Edema,Edema,1\nb.png,Edema\n"
+    assert list_labels(read(content, True)) == [(1, 0, 0)] * 2
+    content += "c.png,Edema,Épanchement,2\n"
+    with pytest.raises(ConfigurationError, match="row 4 has 'Épanchement' in column 'secondary'"):
+        read(content, True)
+    assert list_labels(read(content, True, label_column="label")) == [(1, 0, 0)] * 3

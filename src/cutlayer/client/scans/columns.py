@@ -6,7 +6,14 @@ from collections.abc import Callable, Sequence
 
 from cutlayer.client.scans.headers import COLUMN_HEADERS_BY_KEYWORD
 from cutlayer.client.scans.image_directory import IMAGE_EXTENSION
-from cutlayer.client.scans.label_values import POSITIVE, create_finding_values, normalize_text
+from cutlayer.client.scans.label_rows import LabelRow
+from cutlayer.client.scans.label_values import (
+    NEGATIVE,
+    POSITIVE,
+    ClassNames,
+    create_finding_values,
+    normalize_text,
+)
 from cutlayer.client.scans.table import Table
 from cutlayer.protocol.errors import ConfigurationError
 
@@ -44,6 +51,8 @@ _ABSENT_FINDINGS_FIX = (
 
 NamedFindings = dict[int, tuple[str, str]]
 """The image and the normalized label of each row that names a class or finding, by row number."""
+# A column with more distinct cells holds IDs or free text.
+_MAX_DISTINCT_LABEL_COUNT = 5000
 
 
 def find_columns(header: Sequence[str], names: Sequence[str]) -> list[int]:
@@ -140,3 +149,21 @@ def _has_mostly(keys: Sequence[str], predicate: Callable[[str], object]) -> bool
 
 def _varies_within(groups: Sequence[str], keys: Sequence[str]) -> bool:
     return len(set(zip(groups, keys, strict=True))) > len(set(groups))
+
+
+def refuse_further_findings(
+    table: Table, rows: Sequence[LabelRow], column: int, classes: ClassNames
+) -> None:
+    """A finding that only the unused `column` names would train as negative."""
+    texts = {text for text in table.get_column(column) if not text.isdecimal()}
+    if len(texts) > _MAX_DISTINCT_LABEL_COUNT:
+        return
+    named = {text: indices for text in texts if (indices := classes.find_named_classes(text))}
+    for row in rows if named else ():
+        text = "".join(table.rows[row.number][column : column + 1])
+        if isinstance(row.label, tuple) and NEGATIVE in (row.label[i] for i in named.get(text, ())):
+            raise ConfigurationError(
+                f"row {row.number} has {text[:80]!r} in column {table.header[column]!r}, but not "
+                "in its label; join all findings in the label column with |, or name that column "
+                "with --label-column to ignore the others"
+            )

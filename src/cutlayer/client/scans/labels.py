@@ -14,6 +14,7 @@ from cutlayer.client.scans.columns import (
     VIEW_HEADERS,
     find_columns,
     find_file_name_columns,
+    refuse_further_findings,
     refuse_presence_columns,
     refuse_uniform_findings,
     require_equal_columns,
@@ -201,6 +202,9 @@ class _RowParser:
         )
         if has_row_per_finding and len(findings) == len(rows):
             refuse_uniform_findings(findings)
+        if self._is_multilabel and not self._options.label_column:
+            for column in self._list_unused_columns():
+                refuse_further_findings(table, rows, column, self._classes)
 
     def find_possible_classes(self, cells: Cells) -> set[int]:
         """Return the classes that a skipped row names, or whose cell is positive or unreadable."""
