@@ -56,7 +56,8 @@ async def test_a_failed_rebase_is_repeated(runner, make_batch):
     with pytest.raises(UnavailableError, match="out of memory"):
         await queue.train(*arguments)
     await queue.train(*arguments)
-    assert [call[0] for call in replica.method_calls] == ["rebase", "rebase", "train"]
+    method_names = [call[0] for call in replica.method_calls]
+    assert method_names == ["rebase", "rebase", "update_scaling", "train"]
 
 
 def start_step(queue, draw_replay_batch=lambda row_count: None):

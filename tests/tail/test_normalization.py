@@ -1,18 +1,17 @@
-"""No client changes another's outputs through buffers or through the scale of its activations."""
+"""No client changes another's outputs through buffers."""
 
 import pytest
 import safetensors.torch
 import torch
 from torch import nn
 
-from cutlayer.client import models
 from cutlayer.protocol.deployment import ServerDirectory
 from cutlayer.protocol.records import ServerAddress
 from cutlayer.protocol.tensors import Batch
 from cutlayer.server.initialize import create_cluster_directory
-from cutlayer.tail.normalization import add_input_clamp, calibrate_statistics
-from tests.tail.harness import TASK_DIRECTORY, Harness, create_batch, create_task
-from tests.tail.sample_tails import ACTIVATION_SHAPE
+from cutlayer.tail.normalization import calibrate_statistics
+from tests.tail.harness import Harness, create_batch, create_task
+from tests.tail.sample_tails import ACTIVATION_SHAPE, build_batch_norm
 
 STATEFUL_TAILS = [
     "build_batch_norm",
@@ -27,17 +26,6 @@ STATEFUL_TAILS = [
 def build_deep_tail():
     blocks = [(nn.Linear(64, 64, bias=False), nn.BatchNorm1d(64), nn.ReLU()) for _ in range(20)]
     return nn.Sequential(*(layer for block in blocks for layer in block))
-
-
-def create_harness_with_statistics(scale):
-    """Return a harness with statistics of activations of `scale`, as release 0.3.0 stored them."""
-    harness = Harness(create_task("build_batch_norm"))
-    for seed in range(150):
-        harness.module(create_batch(32, seed, scale).activations)
-    weights = harness.layout.flatten_state(harness.module.eval().state_dict())
-    harness.state = harness.rule.create_state(weights)
-    harness.rebase()
-    return harness
 
 
 @pytest.mark.parametrize("row_count", [1, 32])
@@ -58,20 +46,6 @@ def test_batches_change_no_output_through_buffers(tail, row_count):
     assert harness.train(batch)[0].loss == pytest.approx(expected_loss)
 
 
-@pytest.mark.parametrize("scale", [0.01, 10, 1e4])
-def test_client_of_another_scale_costs_no_accuracy(scale):
-    harness = Harness(create_task("build_batch_norm", learning_rate=3e-3))
-    for seed in range(80):
-        harness.run_round(create_batch(32, seed), create_batch(32, 100 + seed, scale))
-    for seed in range(80):
-        harness.run_round(create_batch(32, 200 + seed, scale))
-    # Small activations are not scaled up, and here no head learns to enlarge them.
-    for test_scale in (1, max(1, scale)):
-        batch = create_batch(500, 999, test_scale)
-        classes = harness.replica.predict(batch.activations).argmax(dim=1)
-        assert (classes == batch.labels).float().mean() > 0.9
-
-
 def test_gradient_of_a_row_is_the_same_in_a_batch_of_one():
     harness, batch = Harness(create_task("build_batch_norm")), create_batch(4)
     batch.activations.mul_(torch.tensor([0, 0.01, 1, 1e4]).view(4, 1, 1, 1))
@@ -82,41 +56,18 @@ def test_gradient_of_a_row_is_the_same_in_a_batch_of_one():
         torch.testing.assert_close(row_gradient[0], 4 * gradient[index])
 
 
-@pytest.mark.parametrize("scale", [0.02, 1, 100])
-def test_tail_with_trained_statistics_keeps_its_predictions(scale):
-    harness = create_harness_with_statistics(scale)
-    activations = create_batch(scale=scale).activations
-    outputs = harness.replica.predict(activations)
-    torch.testing.assert_close(outputs, harness.module(activations))
-    calibrate_statistics(harness.module, ACTIVATION_SHAPE)
-    torch.testing.assert_close(outputs, harness.module(activations))
-
-
-@pytest.mark.parametrize("layer_count", [1, 2])
-def test_small_weights_before_trained_statistics_do_not_lower_the_limit(layer_count):
-    torch.manual_seed(0)
-    layers = [nn.Conv2d(4, 4, 3, padding=1) for _ in range(layer_count)]
-    for layer in layers:
-        nn.init.normal_(layer.weight, std=0.02)
-    tail = nn.Sequential(*layers, nn.BatchNorm2d(4, momentum=1))
-    activations = create_batch(32, scale=10).activations
+def test_calibration_keeps_trained_statistics():
+    tail, activations = build_batch_norm(), create_batch(scale=100).activations
     tail(activations)
-    expected = tail.eval()(activations)
-    add_input_clamp(tail)
-    assert torch.equal(tail(activations), expected)
-    assert tail(1e4 * activations).std() < 3 * expected.std()
+    expected_outputs = tail.eval()(activations)
+    calibrate_statistics(tail, ACTIVATION_SHAPE)
+    assert torch.equal(tail(activations), expected_outputs)
 
 
-@pytest.mark.parametrize("trained_scale", [None, 100])
-def test_offline_tail_matches_the_servers_at_every_scale(trained_scale):
+def test_export_counts_the_merged_batches():
     harness = Harness(create_task("build_batch_norm"))
-    if trained_scale:
-        harness = create_harness_with_statistics(trained_scale)
-    tail = models.build_tail(harness.task, f"{TASK_DIRECTORY}/sample_tails.py:build_batch_norm")
-    tail.load_state_dict(harness.export())
-    for scale in (0.01, 1, 100, 1e4):
-        activations = create_batch(scale=scale).activations
-        torch.testing.assert_close(tail(activations), harness.replica.predict(activations))
+    harness.run_round(create_batch(seed=1), create_batch(seed=2))
+    assert harness.export()["0.num_batches_tracked"] == 2
 
 
 def test_init_keeps_the_signal_of_a_deep_untrained_tail(tmp_path):

@@ -33,6 +33,8 @@ EXACT_SGD = {
 def test_local_steps_and_merge_match_sequential_sgd(tail, device):
     harness = Harness(create_task(tail, **EXACT_SGD), device)
     module, slots = harness.module.eval(), []
+    if tail == "build_batch_norm":
+        module[2].bias.requires_grad_(False)  # A bias before BatchNorm gets no gradient.
     tolerance = {"atol": 1e-5, "rtol": 1e-3} if device == "cpu" else {"atol": 1e-3, "rtol": 1e-2}
     for seed in range(3):
         batch = create_batch(seed=seed)

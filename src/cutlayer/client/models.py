@@ -15,7 +15,6 @@ from cutlayer.client.task_description import TaskDescription
 from cutlayer.protocol.errors import ConfigurationError
 from cutlayer.protocol.task import import_function
 from cutlayer.reference import model, resnet
-from cutlayer.tail.normalization import add_input_clamp
 
 _Builders = Mapping[str, Callable[[], nn.Module]]
 
@@ -67,7 +66,6 @@ def build_head(
 def build_tail(description: TaskDescription, own_function: str | None = None) -> nn.Module:
     """Build the task's tail if it is built in, or call `own_function`. The tail is frozen."""
     tail = _build_module("tail", description.task.tail, _BUILT_IN_TAILS, own_function)
-    add_input_clamp(tail)
     return tail.eval().requires_grad_(False)
 
 

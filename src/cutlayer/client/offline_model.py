@@ -17,6 +17,7 @@ from cutlayer.client.models import build_head, build_tail, load_weights
 from cutlayer.client.task_description import TaskDescription
 from cutlayer.client.tensor_file import read_tensor_file, write_tensor_file
 from cutlayer.protocol.errors import ConfigurationError, FormatVersionError
+from cutlayer.tail.input_scaling import InputScaler
 
 _logger = logging.getLogger(__name__)
 
@@ -70,6 +71,15 @@ def is_model_file(path: Path) -> bool:
     return True
 
 
+def _fold_input_scaling(head: nn.Module, tail: nn.Module, images: torch.Tensor) -> None:
+    """An export fits the median client, from whose scale this head may be far."""
+    with torch.no_grad():
+        activations = run_head(head.eval(), images)
+    scaler = InputScaler(tail, activations.shape[1:])
+    scaling, state = scaler.update_scaling(None, activations), tail.state_dict()
+    tail.load_state_dict(state | scaler.folding.fold_scaling(state, scaling))
+
+
 def finetune_head(
     description: TaskDescription,
     head: nn.Module,
@@ -83,13 +93,14 @@ def finetune_head(
     """Train `head` against the frozen `tail` with the task's loss, and return the label counts.
 
     `update_count` and `label_counts` are those of the head's training so far. Both continue, so a
-    class that `dataset` lacks is still predicted.
+    class that `dataset` lacks is still predicted. `tail` takes over the head's input scaling.
     """
     loss = description.create_loss()
     loader = DataLoader(dataset, batch_size=description.default_batch_size, shuffle=True)
     for _, labels in loader:
         label_counts = loss.add_label_counts(label_counts, labels)
     counts = torch.tensor(label_counts, dtype=torch.float32)
+    _fold_input_scaling(head, tail, next(iter(loader))[0])
     optimizer = create_head_optimizer(head.train())
     tail.eval()
     for epoch in range(1, epochs + 1):

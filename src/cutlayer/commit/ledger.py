@@ -1,5 +1,8 @@
 """The step ledger: one entry per client decides whether a step is new."""
 
+import itertools
+import statistics
+
 import msgspec
 
 from cutlayer.commit.version import Version
@@ -13,11 +16,14 @@ from cutlayer.protocol.records import (
     SHORT_DIGEST_SIZE,
     ClientRecord,
     Identity,
+    InputScaling,
     LedgerEntry,
     find_short_digest,
 )
 
 EMPTY_ENTRY = LedgerEntry()
+MIN_REFERENCE_CLIENT_COUNT = 3
+MAX_REFERENCE_CLIENT_COUNT = 255
 
 
 class Step(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -31,6 +37,7 @@ class Step(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     loss: float
     clipped: bool
     time: float
+    input_scaling: InputScaling | None = None
 
 
 def authenticate_client(version: Version, identity: Identity) -> ClientRecord:
@@ -87,4 +94,24 @@ def record_step(
         loss=step.loss,
         seen_at=step.time,
         recent_digests=round_digests + step.digest[:SHORT_DIGEST_SIZE],
+        input_scaling=step.input_scaling,
     )
+
+
+def find_reference_scaling(ledger: dict[str, LedgerEntry]) -> InputScaling:
+    """Return the earliest clients' median scaling, for exports and for clients without a step.
+
+    It is the identity if at least half of them have that. `expected_rms` is 0 until there are
+    enough values that no single client determines their median.
+    """
+    entries = (entry for entry in ledger.values() if entry.sample_count)
+    scalings = [
+        entry.input_scaling or InputScaling()
+        for entry in itertools.islice(entries, MAX_REFERENCE_CLIENT_COUNT)
+    ]
+    median = InputScaling()
+    if 2 * sum(scaling.is_identity for scaling in scalings) < len(scalings):
+        median = sorted(scalings, key=InputScaling.get_typical_gain)[len(scalings) // 2]
+    values = [scaling.expected_rms for scaling in scalings if scaling.expected_rms]
+    expected_rms = statistics.median(values) if len(values) >= MIN_REFERENCE_CLIENT_COUNT else 0.0
+    return InputScaling(median.gain, median.channels, expected_rms)

@@ -43,6 +43,30 @@ class InvitationRecord(msgspec.Struct, frozen=True, gc=False, forbid_unknown_fie
     replaces_key: bool = False
 
 
+class InputScaling(msgspec.Struct, frozen=True, gc=False, array_like=True):
+    """The map from a client's activations to the input of a tail with frozen statistics.
+
+    Attributes:
+        gain: a power of two.
+        channels: empty, or float32 values to subtract from the channels, followed by their gains.
+        expected_rms: the root mean square of an input that fits the statistics; 0 if unknown.
+        mismatch_row_count: the rows of the latest consecutive batches that this did not suit.
+    """
+
+    gain: float = 1.0
+    channels: bytes = b""
+    expected_rms: float = 0.0
+    mismatch_row_count: int = 0
+
+    @property
+    def is_identity(self) -> bool:
+        return self.gain == 1 and not self.channels
+
+    def get_typical_gain(self) -> float:
+        """Return the gain of the last channel, which orders clients by their scale."""
+        return self.gain * (memoryview(self.channels).cast("f")[-1] if self.channels else 1)
+
+
 class LedgerEntry(msgspec.Struct, frozen=True, gc=False, forbid_unknown_fields=True):
     """A client's last merged step, and totals over all its steps.
 
@@ -59,6 +83,7 @@ class LedgerEntry(msgspec.Struct, frozen=True, gc=False, forbid_unknown_fields=T
     loss: float = 0.0
     seen_at: float = 0.0
     recent_digests: bytes = b""
+    input_scaling: InputScaling | None = None
 
     def get_short_digests(self) -> bytes:
         """An entry of stored format 1 has the last step's digest only."""

@@ -4,7 +4,7 @@ import contextlib
 import logging
 import time
 from collections.abc import Iterator, Sequence
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from functools import partial
 
 import torch
@@ -12,7 +12,7 @@ from aiohttp import StreamReader
 
 from cutlayer.commit.ledger import EMPTY_ENTRY, record_step
 from cutlayer.protocol import api, errors
-from cutlayer.protocol.records import Identity, LedgerEntry
+from cutlayer.protocol.records import Identity, InputScaling, LedgerEntry
 from cutlayer.protocol.task import TaskSettings
 from cutlayer.protocol.tensors import (
     Batch,
@@ -27,6 +27,7 @@ from cutlayer.server.compute_queue import ComputeQueue
 from cutlayer.server.node_link import NodeLink, PendingRequest
 from cutlayer.server.uploads import MAX_BUFFERED_BYTES, Upload, UploadBudget, read_body
 from cutlayer.tail.allocation import convert_allocation_failure
+from cutlayer.tail.input_folding import scale_activations
 from cutlayer.tail.replica import Replica
 
 logger = logging.getLogger(__name__)
@@ -57,6 +58,7 @@ class BatchJob:
     started_at: float = field(default_factory=time.monotonic)
     computed_at: float = 0.0
     entry: LedgerEntry = EMPTY_ENTRY
+    reference_scaling: InputScaling | None = None
     trained_batch: Batch | None = None
     loss: float = 0.0
     move_to: int | None = None
@@ -128,6 +130,7 @@ class BatchService:
         with measure("admission"):
             admitted = await job.request.receive(messages.Admitted)
         job.entry, job.move_to = admitted.entry, admitted.move_to
+        job.reference_scaling = admitted.reference_scaling
         with _report_lack_of_memory(errors.OutcomeUnknownError, "outcome unknown"):
             if admitted.is_new:
                 return await self._train_batch(job, batch, previous), self._link.version
@@ -142,7 +145,9 @@ class BatchService:
         stage_seconds["commit"].append(now - job.computed_at)
         stage_seconds["step"].append(now - job.started_at)
         with _report_lack_of_memory(errors.OutcomeUnknownError, "outcome unknown"):
-            self._cache.add_committed_step(job.caller.identity.name, job.trained_batch, job.entry)
+            inputs = scale_activations(job.trained_batch.activations, job.entry.input_scaling)
+            batch = replace(job.trained_batch, activations=inputs)
+            self._cache.add_committed_step(job.caller.identity.name, batch, job.entry)
         return version
 
     async def _train_batch(
@@ -160,6 +165,8 @@ class BatchService:
                 batch,
                 job.entry.label_counts,
                 self._cache.draw_replay_batch,
+                job.entry.input_scaling,
+                job.reference_scaling.expected_rms if job.reference_scaling else 0.0,
             )
         except BaseException:
             self._link.send(messages.Abandoned(job.request.request_id))
@@ -173,13 +180,16 @@ class BatchService:
         self, job: BatchJob, batch: Batch
     ) -> tuple[Sequence[memoryview], messages.NewVersion]:
         row_count = len(batch.activations)
+        scaling = job.entry.input_scaling if job.entry.step_id else job.reference_scaling
         if not job.step_id:
-            predict = partial(Replica.predict, activations=batch.activations)
+            predict = partial(Replica.predict, activations=batch.activations, scaling=scaling)
             outputs, version = await self._queue.run_committed(
                 row_count, predict, is_retryable=True
             )
             return encode_tensor("outputs", outputs, "float32"), version
-        recompute = partial(Replica.recompute, batch=batch, label_counts=job.entry.label_counts)
+        recompute = partial(
+            Replica.recompute, batch=batch, label_counts=job.entry.label_counts, scaling=scaling
+        )
         output, version = await self._queue.run_committed(row_count, recompute, is_retryable=True)
         job.loss = output.loss
         return encode_gradient(output.gradient, batch), version

@@ -14,6 +14,7 @@ import torch
 
 from cutlayer.commit.ledger import Step
 from cutlayer.protocol.errors import InvalidBatchError, UnavailableError
+from cutlayer.protocol.records import InputScaling
 from cutlayer.protocol.tensors import Batch
 from cutlayer.server.compute_runner import MAX_BLOCKING_SECONDS, ComputeRunner
 from cutlayer.server.node_link import NodeLink, PendingRequest
@@ -86,13 +87,17 @@ class ComputeQueue:
         batch: Batch,
         label_counts: LabelCounts,
         draw_replay_batch: Callable[[int], ReplayBatch | None],
+        scaling: InputScaling | None = None,
+        reference_rms: float = 0.0,
     ) -> tuple[StepOutput, Step]:
         """Take the local step, and hand its gradient to the node."""
         row_count = len(batch.activations)
 
         def train(slot: FlatArray, accumulate: bool) -> StepOutput:
+            nonlocal scaling
+            scaling = self._replica.update_scaling(scaling, batch.activations, reference_rms)
             replay = draw_replay_batch(row_count)
-            return self._replica.train(batch, label_counts, slot, replay, accumulate)
+            return self._replica.train(batch, label_counts, slot, replay, accumulate, scaling)
 
         async with self._take_turn(row_count, is_retryable=True):
             await self._rebase(row_count)
@@ -115,6 +120,7 @@ class ComputeQueue:
                     loss=output.loss,
                     clipped=output.clipped,
                     time=time.time(),
+                    input_scaling=scaling,
                 )
                 self._slots.add_step(request.request_id, step)
             return output, step

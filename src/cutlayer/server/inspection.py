@@ -7,7 +7,7 @@ from collections.abc import Callable, Iterator, Sequence
 import msgspec
 import safetensors.torch
 
-from cutlayer.commit.ledger import EMPTY_ENTRY
+from cutlayer.commit.ledger import EMPTY_ENTRY, find_reference_scaling
 from cutlayer.commit.version import Version
 from cutlayer.protocol import api
 from cutlayer.protocol.cache_records import CacheHealth
@@ -141,6 +141,8 @@ class Inspection:
     def _encode_tail(self, version: Version) -> bytes:
         weights = self._node.merge_rule.get_weights(version.tensors)
         state_dict = self._node.layout.build_state_dict(weights, version.batch_count)
+        scaling = find_reference_scaling(version.ledger)
+        state_dict |= self._node.input_folding.fold_scaling(state_dict, scaling)
         return safetensors.torch.save(state_dict, {"version": str(version.number)})
 
 

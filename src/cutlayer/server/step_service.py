@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from cutlayer.commit import actions
 from cutlayer.commit.admission import Request
-from cutlayer.commit.ledger import EMPTY_ENTRY
+from cutlayer.commit.ledger import EMPTY_ENTRY, find_reference_scaling
 from cutlayer.commit.version import Tensors, Version
 from cutlayer.protocol.errors import CutlayerError, ErrorReply, UnavailableError
 from cutlayer.protocol.records import Restore
@@ -149,7 +149,8 @@ class StepService:
         if worker.is_retiring:
             move_to = self._driver.machine.context.index
         entry = answer.version.ledger.get(client, EMPTY_ENTRY)
-        worker.channel.send(Admitted(request.request_id, is_new, entry, move_to))
+        reference = None if entry.input_scaling else find_reference_scaling(answer.version.ledger)
+        worker.channel.send(Admitted(request.request_id, is_new, entry, move_to, reference))
 
     def _publish(self, publish: actions.Publish) -> None:
         self._statistics.record_commit(publish.request_ids, publish.version)

@@ -4,7 +4,7 @@ import msgspec
 
 from cutlayer.commit.ledger import Step
 from cutlayer.protocol.errors import ErrorReply
-from cutlayer.protocol.records import Identity, LedgerEntry, Restore
+from cutlayer.protocol.records import Identity, InputScaling, LedgerEntry, Restore
 from cutlayer.protocol.task import Task
 
 
@@ -72,6 +72,7 @@ class Admitted(_Message, frozen=True):
     is_new: bool
     entry: LedgerEntry
     move_to: int | None
+    reference_scaling: InputScaling | None = None  # Only if `entry` has no scaling.
 
 
 class Failed(_Message, frozen=True):

@@ -10,8 +10,10 @@ from torch.utils._pytree import tree_leaves, tree_map_only
 
 from cutlayer.protocol.task import Task
 from cutlayer.tail.buffers import find_buffer_updates, find_owner, restore_buffers
+from cutlayer.tail.input_scaling import InputScaler
+from cutlayer.tail.layer_graph import find_redundant_biases
 from cutlayer.tail.model import MATRIX_LAYERS, FlatArray, Layout, build_tail
-from cutlayer.tail.normalization import add_input_clamp, find_running_statistics
+from cutlayer.tail.normalization import find_running_statistics
 
 
 class BoundModule:
@@ -43,10 +45,15 @@ class BoundModule:
         # A buffer outside the state_dict that depends on no batch is the tail's own cache.
         cache_names = updates.batch_independent - self.module.state_dict().keys()
         self._buffer_names = [name for name in names if name not in cache_names]
-        add_input_clamp(self.module)
+        self.input_scaler = InputScaler(self.module, task.task.activation_shape)
         self.layout = layout = Layout(self.module)
         self.flat = torch.tensor(layout.flatten_state(self.module.state_dict()), device=device)
         self.module.to(device)
+        # Batch statistics cancel these. Frozen ones would divide their steps by a small deviation.
+        redundant_names = find_redundant_biases(self.module, self.input_scaler.graph)
+        for name, parameter in self.module.named_parameters():
+            if name in redundant_names and parameter.requires_grad:
+                parameter.register_hook(torch.zeros_like)  # type: ignore[no-untyped-call]
         self._is_training: bool | None = None
         self.parameters = [self.module.get_parameter(entry.names[0]) for entry in layout.parameters]
         self._may_change_inputs = _may_change_inputs(self.module)

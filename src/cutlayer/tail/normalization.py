@@ -1,22 +1,20 @@
 """Normalization layers with running statistics (journal/normalization.md).
 
 Their statistics are frozen, so that no batch changes another client's outputs through them. Frozen
-layers do not cancel the scale of a head, so large input rows are scaled down.
+layers do not cancel the scale of a head, so `input_scaling` does.
 """
 
-import itertools
+import math
 from collections.abc import Sequence
 
 import torch
 from torch import Tensor, nn
 from torch.nn.modules.batchnorm import _BatchNorm, _NormBase
 
-from cutlayer.tail.model import MATRIX_LAYERS
-
-# A row whose root mean square (RMS) is at most this always reaches the tail unchanged.
-MAX_ROW_RMS = 2.0
+CALIBRATION_INPUT_RMS = math.sqrt(0.5)  # The root mean square of rectified standard normal values.
 INITIAL_OUTPUT_RMS = 0.5
 CALIBRATION_ROW_COUNT = 8
+EXTREME_ROW_FACTOR = 100
 
 
 def find_running_statistics(module: nn.Module) -> dict[nn.Module, tuple[Tensor, Tensor]]:
@@ -37,16 +35,16 @@ def uses_batch_statistics(module: nn.Module) -> bool:
     )
 
 
-def clamp_row_scale(rows: Tensor, max_rms: float) -> Tensor:
-    """Scale down the rows whose RMS exceeds `max_rms`. The others stay exactly as they are."""
-    excess = (compute_row_rms(rows) / max_rms).clamp(min=1)
-    return scale_rows(rows, excess.reciprocal())
-
-
 def compute_row_rms(rows: Tensor) -> Tensor:
-    flat_rows = rows.reshape(len(rows), -1)
-    rms: Tensor = torch.linalg.vector_norm(flat_rows, dim=1) / flat_rows.shape[1] ** 0.5
-    return rms
+    rows = rows.unsqueeze(1) if rows.ndim == 1 else rows
+    norms: Tensor = torch.linalg.vector_norm(rows, dim=tuple(range(1, rows.ndim)))
+    return norms / math.sqrt(math.prod(rows.shape[1:]))
+
+
+def find_extreme_rows(rows: Tensor) -> Tensor:
+    """Return a mask of the rows whose RMS is far above both 1 and the median."""
+    rms = compute_row_rms(rows)
+    return rms > EXTREME_ROW_FACTOR * rms.median().clamp(min=1)
 
 
 def scale_rows(rows: Tensor, factors: Tensor) -> Tensor:
@@ -54,36 +52,6 @@ def scale_rows(rows: Tensor, factors: Tensor) -> Tensor:
     if (factors == 1).all():
         return rows
     return rows * factors.to(rows.dtype).view(-1, *[1] * (rows.ndim - 1))
-
-
-def add_input_clamp(tail: nn.Module) -> None:
-    """Make a tail with running statistics clamp the RMS of its input rows, as on the servers.
-
-    The limit grows with the scale that the first statistics record, so a tail that was trained on
-    large activations still gets them unchanged.
-    """
-
-    def clamp_inputs(_: nn.Module, inputs: tuple[Tensor]) -> Tensor:
-        mean, variance = map(first_layer.get_buffer, ("running_mean", "running_var"))
-        scale = (variance + mean.square()).mean().sqrt()
-        # Trained statistics record the inputs' scale times the gain of the layers before them.
-        if mean.any():
-            scale = scale / _estimate_gain(tail, first_layer).clamp(max=1)
-        return clamp_row_scale(inputs[0], MAX_ROW_RMS * max(1.0, scale.item()))
-
-    if statistics := find_running_statistics(tail):
-        first_layer = next(iter(statistics))
-        tail.register_forward_pre_hook(clamp_inputs)
-
-
-def _estimate_gain(tail: nn.Module, last_layer: nn.Module) -> Tensor:
-    """Return the factor by which the matrices before `last_layer` multiply the RMS of noise."""
-    gain = torch.ones(())
-    for layer in itertools.takewhile(lambda layer: layer is not last_layer, tail.modules()):
-        weight = dict(layer.named_parameters(recurse=False)).get("weight")
-        if isinstance(layer, MATRIX_LAYERS) and weight is not None:
-            gain = gain * torch.linalg.vector_norm(weight.detach()) / len(weight) ** 0.5
-    return gain
 
 
 def calibrate_statistics(tail: nn.Module, activation_shape: Sequence[int]) -> None:

@@ -13,15 +13,17 @@ from torch import Tensor
 from torch.nn import functional
 
 from cutlayer.protocol.errors import ConfigurationError, InvalidBatchError
+from cutlayer.protocol.records import InputScaling
 from cutlayer.protocol.task import Task
 from cutlayer.protocol.tensors import Batch
 from cutlayer.tail import schedule
 from cutlayer.tail.allocation import convert_allocation_failure
 from cutlayer.tail.bound_module import BoundModule
+from cutlayer.tail.input_folding import scale_activations
 from cutlayer.tail.losses import LabelCounts, create_loss
 from cutlayer.tail.merge import MAX_GRADIENT
 from cutlayer.tail.model import FlatArray
-from cutlayer.tail.normalization import uses_batch_statistics
+from cutlayer.tail.normalization import find_extreme_rows, uses_batch_statistics
 from cutlayer.tail.replay_loss import ReplayBatch, compute_replay_losses
 from cutlayer.tail.row_clipping import clip_row_gradients
 
@@ -83,6 +85,14 @@ class Replica:
         self._committed.load(weights)
 
     @convert_allocation_failure()
+    def update_scaling(
+        self, scaling: InputScaling | None, activations: Tensor, reference_rms: float = 0.0
+    ) -> InputScaling | None:
+        """Return the `scaling` with which to train on `activations` (see InputScaler)."""
+        with _reject_batch_on_error():
+            return self._local.input_scaler.update_scaling(scaling, activations, reference_rms)
+
+    @convert_allocation_failure()
     def train(
         self,
         batch: Batch,
@@ -90,6 +100,7 @@ class Replica:
         slot: FlatArray,
         replay: ReplayBatch | None = None,
         accumulate: bool = False,
+        scaling: InputScaling | None = None,
     ) -> StepOutput:
         """Compute a batch's gradients, overwrite `slot` (see Layout) and take the local step.
 
@@ -98,7 +109,7 @@ class Replica:
         """
         if accumulate:
             addend = np.empty_like(slot)
-            output = self.train(batch, label_counts, addend, replay)
+            output = self.train(batch, label_counts, addend, replay, scaling=scaling)
             slot += addend
             return output
         settings, layout, local = self._task.merge, self.layout, self._local
@@ -107,7 +118,7 @@ class Replica:
         previous_buffers = local.buffers.clone()
         with local.preserve_buffers():
             gradient, loss, label_counts, parameter_gradients = self._compute_gradients(
-                local, batch, label_counts, local.parameters
+                local, batch, label_counts, local.parameters, scaling
             )
             new_buffers = self._write_buffers(slot, previous_buffers, row_count)
         slot_gradient = torch.from_numpy(slot[: layout.parameter_count])
@@ -128,20 +139,23 @@ class Replica:
         return StepOutput(gradient, loss, clip_factor < 1, label_counts)
 
     @convert_allocation_failure()
-    def recompute(self, batch: Batch, label_counts: LabelCounts) -> StepOutput:
+    def recompute(
+        self, batch: Batch, label_counts: LabelCounts, scaling: InputScaling | None = None
+    ) -> StepOutput:
         """Return a duplicate's gradient on the committed weights, and change nothing.
 
         The batch was applied before, so `label_counts` are taken to include it already.
         """
         with self._committed.preserve_buffers():
             gradient, loss, label_counts, _ = self._compute_gradients(
-                self._committed, batch, label_counts, [], is_counted=bool(label_counts)
+                self._committed, batch, label_counts, [], scaling, is_counted=bool(label_counts)
             )
         return StepOutput(gradient, loss, False, label_counts)
 
     @convert_allocation_failure()
-    def predict(self, activations: Tensor) -> Tensor:
+    def predict(self, activations: Tensor, scaling: InputScaling | None = None) -> Tensor:
         """Return the committed tail's outputs in evaluation mode. Raises InvalidBatchError."""
+        activations = scale_activations(activations, scaling)
         with self._committed.preserve_buffers(), torch.no_grad(), _reject_batch_on_error():
             outputs = self._committed.forward(activations, training=False)
             outputs = outputs.to("cpu", torch.float32, copy=True)
@@ -154,6 +168,7 @@ class Replica:
         batch: Batch,
         label_counts: LabelCounts,
         parameters: Sequence[Tensor],
+        scaling: InputScaling | None,
         is_counted: bool = False,
     ) -> tuple[Tensor, float, LabelCounts, Sequence[Tensor]]:
         """Return the activations' gradient, the loss, new label counts and parameter gradients."""
@@ -164,7 +179,7 @@ class Replica:
         activations = batch.activations.detach().requires_grad_()
         with _reject_batch_on_error():
             loss = self._loss.compute(
-                model.forward(activations, training=True),
+                model.forward(scale_activations(activations, scaling), training=True),
                 batch.labels.to(self._device),
                 torch.tensor(label_counts, dtype=torch.float32, device=self._device),
             )
@@ -201,7 +216,10 @@ class Replica:
         if uses_batch_statistics(local.module):
             # The largest rows would otherwise determine the statistics of all.
             activations = functional.rms_norm(activations, list(activations.shape[1:])).nan_to_num()
-        weights = replay.weights.to(self._device)
+        weights = replay.weights
+        if local.input_scaler.graph.norm_names:
+            weights = weights * ~find_extreme_rows(activations)
+        weights = weights.to(self._device)
         row_limit = self._task.merge.max_gradient_norm * math.sqrt(schedule.REFERENCE_BATCH_SIZE)
         with clip_row_gradients(local.module, weights * row_limit):
             outputs = local.forward(activations, training=False)
