@@ -1,20 +1,23 @@
-"""Plants one bug at a time in a copy of the server, and expects `cutlayer bench` to report it.
+"""Plants one bug at a time in a copy of the source, and expects `cutlayer bench` to report it.
 
 python -m benchmarks.faults.planted_bugs [NAME ...]
 """
 
-import json
 import os
 import shutil
 import subprocess
 import sys
 import tempfile
+from collections import Counter
 from pathlib import Path
 from typing import NamedTuple
 
 import click
 
 import cutlayer
+from cutlayer.bench.checker import Violation, check_history
+from cutlayer.bench.history import History, read_events
+from cutlayer.protocol.records import MAX_PENDING_STEPS
 
 
 class Edit(NamedTuple):
@@ -24,9 +27,12 @@ class Edit(NamedTuple):
 
 
 class Bug(NamedTuple):
+    """With `expected_text`, some violation must contain it. With None, there must be none."""
+
     faults: list[str]
     edits: list[Edit]
     seconds: int = 10
+    expected_text: str | None = ""
 
 
 SKIP_MERGE_CHECK = Edit(
@@ -35,7 +41,7 @@ SKIP_MERGE_CHECK = Edit(
     "for step in ():\n            entry",
 )
 BUGS = {
-    "none": Bug(["resend", "conflict", "every-server", "cut-download"], []),
+    "none": Bug(["resend", "conflict", "every-server", "cut-download"], [], expected_text=None),
     "skip-ledger-check": Bug(
         ["cut-download"],
         [
@@ -95,10 +101,78 @@ BUGS = {
         seconds=90,
     ),
 }
+MOVE_AT_EVERY_STEP = Edit(
+    "server/step_service.py",
+    "is_new, entry, move_to)",
+    "is_new, entry, (self._driver.machine.context.index + 1) % 3)",
+)
+WINDOW_BUGS = {
+    "none-with-moves": Bug(["client-crash", "suspend", "leave"], [MOVE_AT_EVERY_STEP], 20, None),
+    "acknowledge-with-gradient": Bug(
+        ["suspend"],
+        [Edit("server/step_stream.py", "await self._batches.wait_for_commit(job)", "pass")],
+        expected_text="in the seen version",
+    ),
+    "slot-keeps-last-step": Bug(
+        ["resend"],
+        [Edit("server/compute_queue.py", "replay, accumulate)", "replay, False)")],
+        expected_text="the weights and the ledger disagree",
+    ),
+    "rebase-without-pending-steps": Bug(
+        ["resend"],
+        [Edit("server/compute_queue.py", "self._slots.list_unmerged_slots()", "[]")],
+        expected_text="the weights miscount the client's steps",
+    ),
+    "early-version-ahead-of-weights": Bug(
+        ["resend"],
+        [Edit("server/step_stream.py", "version.number,", "version.number + 1,")],
+        expected_text="in the seen version",
+    ),
+    "conflict-only-at-last-step": Bug(
+        ["conflict"],
+        [
+            Edit(
+                "commit/ledger.py",
+                "if applied_digest not",
+                "if step_id == entry.step_id and applied_digest not",
+            )
+        ],
+        expected_text="another payload was accepted",
+    ),
+    "lost-stream-reported-as-committed": Bug(
+        ["kill", "cut-download"],
+        [Edit("client/step_window.py", "if not (digest and compute", "if digest and not (compute")],
+        30,
+        "in the seen version",
+    ),
+    "unknown-reported-as-unapplied": Bug(
+        ["suspend"],
+        [Edit("client/step_window.py", "= unknown_ids, unapplied_ids", "= (), unknown_ids")],
+        30,
+        "counter",
+    ),
+    "train-after-exclusion": Bug(
+        ["suspend", "leave"],
+        [SKIP_MERGE_CHECK, Edit("commit/admission.py", "require_active_client(self", "(self")],
+        expected_text="after its client's exclusion",
+    ),
+    "gradient-without-majority": Bug(
+        ["partition-all"],
+        [
+            Edit(
+                "commit/machine.py",
+                "= self._find_problem(coordinator)",
+                "= self._find_problem(coordinator) * (self._coordinator_seen_at is None)",
+            )
+        ],
+        60,
+        "a gradient was returned during",
+    ),
+}
 
 
-def count_violations(bug: Bug) -> dict[str, int]:
-    """Return the number of violations of each promise in a benchmark of a server with `bug`."""
+def list_violations(bug: Bug, max_pending_steps: int) -> list[Violation]:
+    """Return the violations in a benchmark with `bug`."""
     with tempfile.TemporaryDirectory(prefix="cutlayer-") as directory:
         package = shutil.copytree(Path(cutlayer.__file__).parent, Path(directory, "cutlayer"))
         for edit in bug.edits:
@@ -106,26 +180,35 @@ def count_violations(bug: Bug) -> dict[str, int]:
             if source.count(edit.old) != 1:
                 raise click.ClickException(f"{edit.path} does not contain {edit.old!r} once")
             (package / edit.path).write_text(source.replace(edit.old, edit.new))
+        history_file = Path(directory, "history.gz")
         command = [
             *(sys.executable, "-m", "cutlayer", "bench", "--json", "--duration", str(bug.seconds)),
             *("--workers", "1", "--clients", "12", "--processes", "1", "--warmup", "0"),
+            *(f"--max-pending-steps={max_pending_steps}", f"--history={history_file}"),
             *(f"--fault={fault}" for fault in bug.faults),
         ]
         environment = os.environ | {"PYTHONPATH": directory}
         result = subprocess.run(command, env=environment, capture_output=True, text=True)
-    if not result.stdout:
-        raise click.ClickException(result.stderr)
-    return dict(sorted(json.loads(result.stdout)["violations_by_promise"].items()))
+        if not result.stdout:
+            raise click.ClickException(result.stderr)
+        return check_history(History(read_events([history_file])))
 
 
 @click.command()
-@click.argument("names", nargs=-1, type=click.Choice(list(BUGS)))
+@click.argument("names", nargs=-1, type=click.Choice([*BUGS, *WINDOW_BUGS]))
 def main(names: tuple[str, ...]) -> None:
     wrong_count = 0
-    for name in names or BUGS:
-        violations = count_violations(BUGS[name])
-        wrong_count += bool(violations) != bool(BUGS[name].edits)
-        print(f"{name}: {violations or 'no violation'}", flush=True)
+    bugs = BUGS | WINDOW_BUGS
+    for name in names or bugs:
+        violations = list_violations(bugs[name], MAX_PENDING_STEPS * (name in WINDOW_BUGS))
+        if (text := bugs[name].expected_text) is None:
+            is_expected = not violations
+        else:
+            is_expected = any(text in violation.message for violation in violations)
+        wrong_count += not is_expected
+        counts = dict(Counter(sorted(violation.promise for violation in violations)))
+        verdict = "as expected" if is_expected else "NOT AS EXPECTED"
+        print(f"{name}: {counts or 'no violation'}, {verdict}", flush=True)
     sys.exit(1 if wrong_count else 0)
 
 
