@@ -65,6 +65,7 @@ median steps of 91, 116 and 51 ms with the records, and 89, 103 and 120 ms witho
 
 ## Known limit
 
-The `acknowledged` ring does not know of `recover`, which can make the ledger reuse IDs. Its entry is
-replaced when the reused ID is acknowledged. If that acknowledgement never reaches this directory,
-and the old payload is resent under its old `step_id` 64 steps later, it is reported as a duplicate.
+Each session adds the ledger's digests to the `acknowledged` ring, and empties it first if
+`servers_revision` has changed, as it does in a recovery (independent-check.md). One case remains. A
+client stays open and idle through a recovery, a copy of its directory trains 64 steps past a lost ID,
+and the first request of that client resends the lost step. It is reported as a duplicate.

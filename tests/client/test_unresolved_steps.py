@@ -65,6 +65,27 @@ async def test_expired_step_is_neither_acknowledged_nor_trained_again(mock):
     assert len(mock.ledger) == 1 + MAX_PENDING_STEPS
 
 
+@pytest.mark.parametrize("is_restarted", [False, True])
+async def test_interrupted_batch_of_an_earlier_epoch_does_not_expire(
+    mock, make_batch, is_restarted
+):
+    client = await mock.join()
+    await interrupt_step(mock, client, BATCH, apply_then_hold)
+    client = mock.open_client() if is_restarted else client
+    await client.train_step(*make_batch())
+    mock.ledger += [bytes(16)] * MAX_PENDING_STEPS
+    assert await send_batch(client) == (1, True)
+    assert await send_batch(client) == (3 + MAX_PENDING_STEPS, False)
+
+
+async def test_acknowledgement_from_before_a_recovery_is_no_evidence(mock):
+    await send_batch(await mock.join())
+    mock.ledger[:] = [bytes(16)] * (1 + MAX_PENDING_STEPS)
+    mock.servers_revision += 1
+    with pytest.raises(StepExpiredError):
+        await send_batch(mock.open_client(), step_id=1)
+
+
 async def test_old_step_is_a_duplicate_only_with_its_acknowledged_payload(mock, make_batch):
     await send_batch(await mock.join())
     mock.ledger += [b"foreign"] * MAX_PENDING_STEPS

@@ -5,6 +5,7 @@ from collections.abc import Mapping
 
 from msgspec.structs import replace
 
+from cutlayer.client.acknowledged_steps import store_session_digests
 from cutlayer.client.call import Call, logger
 from cutlayer.client.channel import Channel
 from cutlayer.client.connection import (
@@ -84,6 +85,10 @@ class Session:
             request = Request("POST", "/leave")
             await self.channel.send(request, lambda _: None, call, is_read_only=True)
             return await self.refresh(call)
+        try:
+            store_session_digests(self.state.acknowledged_file, reply)
+        except OSError as error:
+            logger.warning("cannot update %s: %s", self.state.acknowledged_file, error)
         self.reply = reply
         self.last_step_id = reply.last_step_id
         self._servers_revision = reply.servers_revision
