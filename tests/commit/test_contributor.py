@@ -4,7 +4,9 @@ from cutlayer.commit.actions import Context
 from cutlayer.commit.contributor import Contributor
 from cutlayer.commit.registry import RevokeInvitations
 from cutlayer.commit.version import Cursor
+from cutlayer.protocol.errors import UnavailableError
 from cutlayer.server.peers import _Outbox
+from tests.simulation.model import CountingRule, create_slot
 
 
 def test_the_oldest_contribution_survives_a_resend_after_void_proposals():
@@ -21,3 +23,16 @@ def test_the_oldest_contribution_survives_a_resend_after_void_proposals():
         assert outbox.frames[0] == 1
         cursors = {1: Cursor(contributor.incarnation, max(sequences))}
         contributor.observe_proposal(SimpleNamespace(cursors=cursors), 0.0)
+
+
+def test_steps_that_a_reset_refuses_during_their_encoding_are_never_sent():
+    context = Context(1, 3, CountingRule(bool), None, 1e9, is_state_small=False)
+    contributor = Contributor(context, 0)
+    contributor.add_steps({5: None}, create_slot("a", 1), 0)
+    contributor.flush_if_due(0)
+    encoding = context.actions.pop()
+    assert contributor.has_work
+    contributor.reset(SimpleNamespace(cursors={}), "no majority")
+    encoding.on_result(encoding.compute())
+    (refusal,) = context.actions
+    assert (refusal.request_id, type(refusal.error)) == (5, UnavailableError)

@@ -125,7 +125,7 @@ async def test_exclusions_end_once_they_cover_most_relays():
 async def test_recipient_requests_nothing_after_its_own_stall():
     send = Mock()
     recipient = Relay(1, send, Mock())
-    recipient.receive(0, Piece(0, 7, 0, 2, memoryview(b"")))
+    recipient.receive(0, Piece(0, 7, 0, 2, 0, memoryview(b"")))
     time.sleep(2 * relay.MAX_INTERVAL_SECONDS)
     for _ in range(3):
         await asyncio.sleep(0)

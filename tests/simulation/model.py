@@ -35,8 +35,8 @@ class CountingRule:
     def __init__(self, should_overflow):
         self._should_overflow = should_overflow
 
-    def encode_sum(self, slot_sum):
-        return slot_sum.astype(np.uint8).tobytes()
+    def encode_sum(self, *slots):
+        return sum(slots).astype(np.uint8).tobytes()
 
     def compute_update(self, state, sums, *, batch_count, replica_count, merged_sample_count):
         return None if self._should_overflow() else {"counts": _add_counts(sums)}

@@ -47,6 +47,7 @@ class Process:
             merge_rule=world.merge_rule,
             update_cache=lambda *arguments: {},
             max_write_bytes_per_second=world.max_write_bytes_per_second,
+            is_state_small=not world.first_version.tensors["padding"],
             now=world.now + self._clock_offset,
         )
         files = server.disk.visible
@@ -147,6 +148,8 @@ class Process:
             case actions.ApplyDelta():
                 finish_apply = self.machine.finish_apply
                 self._call_later(world.draw_delay(0.003), finish_apply, action.compute())
+            case actions.RunComputation():
+                self._call_later(world.draw_delay(0.002), action.on_result, action.compute())
             case actions.Publish():
                 world.checker.check_publication(self, action.version)
                 for request_id in action.request_ids:

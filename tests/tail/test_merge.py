@@ -1,5 +1,6 @@
 import math
 import os
+import pickle
 import subprocess
 import sys
 
@@ -12,18 +13,18 @@ from hypothesis import strategies as st
 from numpy._core._multiarray_umath import __cpu_dispatch__
 
 from cutlayer.protocol.tensors import Batch
-from cutlayer.tail import merge, quantization
+from cutlayer.tail import quantization
+from cutlayer.tail.merge import adam
 from tests.tail.harness import TASK_DIRECTORY, Harness, create_batch, create_task
 
 RULES = ["muon", "mean", "sum"]
 
 APPLY_UPDATES_SCRIPT = """
-import sys, msgspec
-from tests.tail.harness import Harness, create_task
+import pickle, sys, msgspec
 
 states = []
 for rule, state, updates in msgspec.msgpack.decode(sys.stdin.buffer.read()):
-    merge_rule = Harness(create_task("build_batch_norm", rule=rule)).rule
+    merge_rule = pickle.loads(rule)
     for update in updates:
         state = merge_rule.apply_update(state, update)
     states.append([state, merge_rule.get_training_weights(state).tobytes()])
@@ -169,16 +170,16 @@ def test_short_spans_and_threads_give_the_same_state(monkeypatch):
 
     expected = train_rounds()
     monkeypatch.setattr(quantization, "SPAN_LENGTH", quantization.BLOCK_LENGTH)
-    monkeypatch.setattr(merge, "MIN_THREADED_PARAMETER_COUNT", 0)
+    monkeypatch.setattr(adam, "MIN_THREADED_PARAMETER_COUNT", 0)
     assert expected.layout.hidden_count > quantization.SPAN_LENGTH
     assert train_rounds().state == expected.state
 
 
-def test_apply_update_is_bit_identical_without_vector_instructions():
+def test_apply_update_is_bit_identical_without_vector_instructions(tmp_path):
     cases, expected_states = [], []
     for rule in RULES:
         harness, updates = Harness(create_task("build_batch_norm", rule=rule)), []
-        cases.append((rule, harness.state, updates))
+        cases.append((pickle.dumps(harness.rule), harness.state, updates))
         for seed in range(20):
             _, slot = harness.train(create_batch(seed=seed))
             slot[: harness.layout.parameter_count : 7] *= 1e-38
@@ -188,6 +189,8 @@ def test_apply_update_is_bit_identical_without_vector_instructions():
         expected_states.append([harness.state, lookahead.tobytes()])
     environment = os.environ | {
         "ATEN_CPU_CAPABILITY": "default",
+        "NUMBA_CPU_NAME": "generic",
+        "NUMBA_CACHE_DIR": str(tmp_path),
         "NPY_DISABLE_CPU_FEATURES": " ".join(__cpu_dispatch__),
     }
     output = subprocess.check_output(

@@ -25,6 +25,7 @@ from cutlayer.client.connection import (
     describe_error,
 )
 from cutlayer.client.router import CertificateValidityError, Router
+from cutlayer.protocol.buffers import has_buffer
 from cutlayer.protocol.certificates import create_tls_context
 from cutlayer.protocol.errors import CutlayerError, OutcomeUnknownError, UnavailableError
 
@@ -140,8 +141,9 @@ class Channel:
         requires_majority: bool = True,
     ) -> ResultT:
         """Send an idempotent JSON request. With `reply_type` bytes, return the raw reply."""
-        content = b"" if body is None else msgspec.json.encode(body)
-        headers = {"Content-Type": "application/json"} if content else {}
+        codec_name = "msgpack" if has_buffer(type(body)) else "json"
+        content = b"" if body is None else getattr(msgspec, codec_name).encode(body)
+        headers = {"Content-Type": f"application/{codec_name}"} if content else {}
 
         def parse_reply(reply: Reply) -> ResultT:
             if isinstance(reply.body, reply_type):

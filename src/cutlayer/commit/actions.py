@@ -2,6 +2,7 @@
 
 from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass, field
+from typing import Any, TypeVar
 
 from cutlayer.commit.log import CommitRecord
 from cutlayer.commit.messages import Message
@@ -22,6 +23,7 @@ CachePolicy = Callable[
     dict[str, CacheEntry | None],
 ]
 MergeResult = tuple[Candidate, Version] | None
+_Result = TypeVar("_Result")
 
 
 @dataclass(frozen=True)
@@ -75,6 +77,14 @@ class ApplyDelta:
 
 
 @dataclass(frozen=True)
+class RunComputation:
+    """Call `compute` in a thread, then pass its result to `on_result` as an event."""
+
+    compute: Callable[[], Any]
+    on_result: Callable[[Any], None]
+
+
+@dataclass(frozen=True)
 class Publish:
     """`version` is committed. It is the first here to include the steps and commands listed."""
 
@@ -118,6 +128,7 @@ Action = (
     | Swap
     | RunMerge
     | ApplyDelta
+    | RunComputation
     | Publish
     | AllowTraining
     | AllowRead
@@ -136,6 +147,7 @@ class Context:
     update_cache: CachePolicy
     max_write_bytes_per_second: float
     timeouts: CommitTimeouts = field(default_factory=create_timeouts)
+    is_state_small: bool = True
     now: float = 0.0
     actions: list[Action] = field(default_factory=list)
     own_messages: list[Message] = field(default_factory=list)
@@ -147,6 +159,15 @@ class Context:
     @property
     def peers(self) -> tuple[int, ...]:
         return tuple(index for index in range(self.server_count) if index != self.index)
+
+    def run_computation(
+        self, compute: Callable[[], _Result], on_result: Callable[[_Result], None]
+    ) -> None:
+        """Run work that grows with the state: at once for a small one, else in a thread."""
+        if self.is_state_small:
+            on_result(compute())
+        else:
+            self.actions.append(RunComputation(compute, on_result))
 
     def send(self, message: Message, *recipients: int) -> None:
         if self.index in recipients:

@@ -122,15 +122,24 @@ class Chain:
             deltas.append(self._candidates[fetch.target])
         if snapshot or deltas:
             encoded_deltas = tuple(candidate.encoded for candidate in deltas)
-            self._context.send(Transfer(snapshot, encoded_deltas), sender)
+            self._context.run_computation(
+                partial(Transfer, snapshot, encoded_deltas),
+                lambda transfer: self._context.send(transfer, sender),
+            )
 
     def accept_transfer(self, transfer: Transfer) -> None:
-        if transfer.snapshot and transfer.snapshot.number > self.version.number:
-            self._set_version(transfer.snapshot)
+        self._context.run_computation(
+            lambda: list(map(Candidate.decode, transfer.encoded_deltas)),
+            partial(self._add_transferred, transfer.snapshot),
+        )
+
+    def _add_transferred(self, snapshot: Version | None, candidates: list[Candidate]) -> None:
+        if snapshot and snapshot.number > self.version.number:
+            self._set_version(snapshot)
             self._history.clear()
             self._has_gap_on_disk = True
-        for encoded in transfer.encoded_deltas:
-            self._add_candidate(Candidate.decode(encoded))
+        for candidate in candidates:
+            self._add_candidate(candidate)
         self._advance()
 
     def fetch_missing(self, peer_numbers: Mapping[int, int]) -> None:
@@ -191,7 +200,9 @@ class Chain:
             if candidate.digest in self._synced:
                 self.synced_number = self.version.number
             self._history.append(candidate)
-        while sum(len(candidate.encoded) for candidate in self._history) > MAX_HISTORY_BYTES:
+        # A peer that missed one delta of a large tail must not need a snapshot.
+        max_bytes = max(MAX_HISTORY_BYTES, self.version.tensor_byte_count // 2)
+        while sum(len(candidate.encoded) for candidate in self._history) > max_bytes:
             self._history.popleft()
         self._discard_candidates()
         if self.version.number >= self._lag_target[0]:

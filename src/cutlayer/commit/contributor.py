@@ -3,6 +3,7 @@
 from collections import deque
 from collections.abc import Mapping
 from dataclasses import dataclass, field
+from functools import partial
 
 import numpy as np
 from numpy.typing import NDArray
@@ -13,6 +14,7 @@ from cutlayer.commit.messages import Command, Contribution
 from cutlayer.commit.schedule import MAX_SUBMITTED_COUNT as MAX_SUBMITTED_COUNT
 from cutlayer.commit.schedule import is_flush_due
 from cutlayer.commit.version import Cursor, Delta, Version
+from cutlayer.protocol.buffers import Buffer
 from cutlayer.protocol.errors import OutcomeUnknownError, UnavailableError
 
 NONCE_BITS = 24
@@ -24,7 +26,7 @@ class _Open:
     steps: list[Step] = field(default_factory=list)
     commands: list[Command] = field(default_factory=list)
     replicas: set[int] = field(default_factory=set)
-    gradient_sum: NDArray[np.float32] | None = None
+    slots: list[NDArray[np.float32]] = field(default_factory=list)
 
 
 class Contributor:
@@ -37,6 +39,8 @@ class Contributor:
         self._sequence = 0
         self._proposed_sequence = 0
         self._open = _Open()
+        self._encoding: _Open | None = None
+        self._coordinator = context.index
         self._submitted: deque[tuple[Contribution, list[int]]] = deque()
         self._sent_epoch = 0
         self._resend_at = 0.0
@@ -46,7 +50,11 @@ class Contributor:
 
     @property
     def has_work(self) -> bool:
-        return bool(self._submitted or self._open.request_ids)
+        return bool(self._submitted or self._encoding or self._open.request_ids)
+
+    @property
+    def is_encoding(self) -> bool:
+        return self._encoding is not None
 
     def is_overdue(self, version: Version) -> bool:
         """Whether nothing was merged for so long that the waiting requests need an answer."""
@@ -57,10 +65,8 @@ class Contributor:
         return self._context.now > self._progress_at + timeout
 
     def add_steps(self, steps: Mapping[int, Step], slot: NDArray[np.float32], replica: int) -> None:
-        if self._open.gradient_sum is None:
-            self._open.gradient_sum = slot.copy()
-        else:
-            self._open.gradient_sum += slot
+        """`slot` must stay unchanged until its steps are answered."""
+        self._open.slots.append(slot)
         for request_id in steps:
             self._add_request(request_id)
         self._open.steps += steps.values()
@@ -101,17 +107,17 @@ class Contributor:
         for _, request_ids in self._submitted:
             error = OutcomeUnknownError(f"the outcome is unknown: {reason}; send the same again")
             actions.extend(Refuse(request_id, error) for request_id in request_ids)
-        for request_id in self._open.request_ids:
+        for request_id in (self._encoding or _Open()).request_ids + self._open.request_ids:
             actions.append(Refuse(request_id, UnavailableError(f"not applied: {reason}")))
         cursor = version.cursors.get(self._context.index, Cursor())
         counter = max(self.incarnation, cursor.incarnation) >> NONCE_BITS
         self.incarnation = ((counter + 1) << NONCE_BITS) | self._nonce
         self._sequence = self._proposed_sequence = 0
-        self._open = _Open()
+        self._open, self._encoding = _Open(), None
         self._submitted.clear()
 
     def resend_if_due(self, coordinator: int, epoch: int) -> None:
-        now = self._context.now
+        now, self._coordinator = self._context.now, coordinator
         if epoch != self._sent_epoch or now >= self._resend_at:
             for contribution, _ in self._submitted:
                 self._context.send(contribution, coordinator)
@@ -122,29 +128,38 @@ class Contributor:
         """Submit the open contribution if the round's schedule allows it."""
         now, unproposed_count = self._context.now, self._sequence - self._proposed_sequence
         is_due = is_flush_due(len(self._submitted), unproposed_count, self._has_new_proposal)
-        if is_due and now >= self._flush_at and self._open.request_ids:
+        self._coordinator = coordinator
+        if is_due and now >= self._flush_at and self._open.request_ids and not self._encoding:
             self._has_new_proposal = False
-            self._context.send(self._flush_contribution(), coordinator)
-            self._resend_at = now + self._context.timeouts.resend
+            self._flush_contribution()
 
     def _add_request(self, request_id: int) -> None:
         if not self.has_work:
             self._progress_at = self._context.now
         self._open.request_ids.append(request_id)
 
-    def _flush_contribution(self) -> Contribution:
-        flushed, self._open = self._open, _Open()
+    def _flush_contribution(self) -> None:
+        flushed = self._encoding = self._open
+        self._open = _Open()
+        if flushed.slots:
+            encode = partial(self._context.merge_rule.encode_sum, *flushed.slots)
+            self._context.run_computation(encode, partial(self._submit_contribution, flushed))
+        else:
+            self._submit_contribution(flushed, b"")
+
+    def _submit_contribution(self, flushed: _Open, gradient_sum: Buffer) -> None:
+        if flushed is not self._encoding:
+            return  # A reset has refused the steps, and their slots may have been reused.
+        self._encoding = None
         self._sequence += 1
-        rule = self._context.merge_rule
         contribution = Contribution(
             incarnation=self.incarnation,
             sequence=self._sequence,
             steps=tuple(flushed.steps),
             commands=tuple(flushed.commands),
-            gradient_sum=b""
-            if flushed.gradient_sum is None
-            else rule.encode_sum(flushed.gradient_sum),
+            gradient_sum=gradient_sum,
             replica_count=len(flushed.replicas),
         )
         self._submitted.append((contribution, flushed.request_ids))
-        return contribution
+        self._context.send(contribution, self._coordinator)
+        self._resend_at = self._context.now + self._context.timeouts.resend

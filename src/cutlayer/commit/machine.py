@@ -5,6 +5,7 @@ order. It calls `tick` every few milliseconds. Production and the simulation use
 """
 
 from collections.abc import Iterable, Mapping
+from functools import partial
 
 import numpy as np
 from numpy.typing import NDArray
@@ -94,9 +95,10 @@ class CommitMachine:
             case messages.Heartbeat():
                 self.election.accept_heartbeat(sender, message)
             case messages.Proposal():
-                candidate = Candidate.decode(message.encoded_delta)
-                self._contributor.observe_proposal(candidate.delta, message.cut_delay)
-                self.chain.accept_proposal(sender, candidate)
+                self.context.run_computation(
+                    partial(Candidate.decode, message.encoded_delta),
+                    partial(self._accept_proposal, sender, message),
+                )
             case messages.Committed():
                 self.chain.learn_record(message.record)
             case messages.Fetch():
@@ -198,6 +200,12 @@ class CommitMachine:
             gauges=self.gauges,
         )
 
+    def _accept_proposal(
+        self, sender: int, message: messages.Proposal, candidate: Candidate
+    ) -> None:
+        self._contributor.observe_proposal(candidate.delta, message.cut_delay)
+        self.chain.accept_proposal(sender, candidate)
+
     def _refuse_if_unavailable(self, request_id: int) -> bool:
         if self.problem:
             error = UnavailableError(f"not applied: {self.problem}")
@@ -226,7 +234,8 @@ class CommitMachine:
             # The coordinator's own contribution does not travel, so it is flushed last.
             if self._coordinator is None or self._coordinator.is_idle:
                 self._contributor.flush_if_due(coordinator)
-        if self._coordinator and self._coordinator.is_idle and not self.context.own_messages:
+        is_flushing = self._contributor.is_encoding or self.context.own_messages
+        if self._coordinator and self._coordinator.is_idle and not is_flushing:
             self._coordinator.start_round()
         if self._is_admission_stale:
             self._is_admission_stale = False

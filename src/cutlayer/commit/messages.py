@@ -7,6 +7,7 @@ from cutlayer.commit.log import CommitRecord
 from cutlayer.commit.registry import RegistryCommand
 from cutlayer.commit.task_state import TaskCommand
 from cutlayer.commit.version import Version, is_intact
+from cutlayer.protocol.buffers import Buffer
 from cutlayer.protocol.cache_records import CacheCommand
 
 Command = RegistryCommand | CacheCommand | TaskCommand
@@ -37,7 +38,7 @@ class Contribution(_Message, frozen=True):
     sequence: int
     steps: tuple[Step, ...]
     commands: tuple[Command, ...]
-    gradient_sum: bytes
+    gradient_sum: Buffer
     replica_count: int
 
 
@@ -51,7 +52,7 @@ class Rejection(_Message, frozen=True):
 class Proposal(_Message, frozen=True):
     """A candidate to fsync. The next contribution is due in `cut_delay` seconds."""
 
-    encoded_delta: bytes
+    encoded_delta: Buffer
     cut_delay: float
 
 
@@ -76,7 +77,7 @@ class Transfer(_Message, frozen=True):
     """The answer to a Fetch. `snapshot` is a committed version."""
 
     snapshot: Version | None
-    encoded_deltas: tuple[bytes, ...]
+    encoded_deltas: tuple[Buffer, ...]
 
     def __post_init__(self) -> None:
         """A sender with a damaged state stops, and a recipient does not decode the message."""

@@ -11,6 +11,7 @@ import xxhash
 
 from cutlayer.commit.actions import Write, WriteDelta
 from cutlayer.commit.version import Candidate, Version, is_intact
+from cutlayer.protocol.buffers import Buffer, encode_parts
 from cutlayer.protocol.errors import FormatVersionError
 from cutlayer.protocol.files import sync_directory, write_atomically
 
@@ -50,19 +51,21 @@ class VersionStore:
             name = f"{candidate.delta.number:020}.{candidate.digest.hex()}.delta"
             self._write(self._directory / name, candidate.encoded)
             return
-        self._write(self._snapshot_file, msgspec.msgpack.encode(write.version))
+        self._write(self._snapshot_file, *encode_parts(write.version))
         for path in self._directory.glob("*.delta"):
             if bytes.fromhex(path.name.split(".")[1]) not in write.kept_digests:
                 path.unlink()
 
-    def _write(self, path: Path, content: bytes) -> None:
-        checksum = xxhash.xxh3_64_intdigest(content, seed=FORMAT_VERSION)
-        write_atomically(path, _HEADER.pack(FORMAT_VERSION, checksum) + content)
+    def _write(self, path: Path, *parts: Buffer) -> None:
+        checksum = xxhash.xxh3_64(seed=FORMAT_VERSION)
+        for part in parts:
+            checksum.update(part)
+        write_atomically(path, _HEADER.pack(FORMAT_VERSION, checksum.intdigest()), *parts)
 
-    def _read(self, path: Path, decode: Callable[[bytes], _Stored | None]) -> _Stored | None:
+    def _read(self, path: Path, decode: Callable[[Buffer], _Stored | None]) -> _Stored | None:
         stored = path.read_bytes().ljust(_HEADER.size, b"\0")
         format_version, checksum = _HEADER.unpack_from(stored)
-        content = stored[_HEADER.size :]
+        content = memoryview(stored)[_HEADER.size :]
         value = None
         if checksum == xxhash.xxh3_64_intdigest(content, seed=format_version):
             if not MIN_FORMAT_VERSION <= format_version <= FORMAT_VERSION:
@@ -81,6 +84,6 @@ class VersionStore:
         return value
 
 
-def _decode_snapshot(content: bytes) -> Version | None:
+def _decode_snapshot(content: Buffer) -> Version | None:
     snapshot = msgspec.msgpack.decode(content, type=Version)
     return snapshot if is_intact(snapshot) else None

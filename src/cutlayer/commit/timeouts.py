@@ -45,16 +45,18 @@ class CommitTimeouts:
 def create_timeouts(
     state_byte_count: int = 0, failure_seconds: float = DEFAULT_FAILURE_SECONDS
 ) -> CommitTimeouts:
-    """Sending, writing and applying a version take time in proportion to `state_byte_count`."""
+    """Sending, writing and applying a version take time in proportion to `state_byte_count`.
+
+    None of that work delays a heartbeat. But etcd's fsync can wait behind a version's.
+    """
     size_factor = max(1.0, state_byte_count / _BYTES_PER_SIZE_FACTOR)
-    failure = failure_seconds * size_factor
     unit = max(size_factor, failure_seconds / DEFAULT_FAILURE_SECONDS)
     return CommitTimeouts(
-        failure=failure,
-        campaign_stagger=0.25 * failure,
-        exclusion=0.5 * failure,
-        failover=2.5 * failure,
-        swap=2.5 * failure,
+        failure=failure_seconds,
+        campaign_stagger=0.25 * failure_seconds,
+        exclusion=0.5 * failure_seconds,
+        failover=2.5 * failure_seconds,
+        swap=2.5 * failure_seconds * size_factor,
         claim_retry=0.25 * unit,
         recall=5 * unit,
         resend=unit,

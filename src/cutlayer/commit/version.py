@@ -17,6 +17,7 @@ from numpy.typing import NDArray
 
 from cutlayer.commit.checksum import hash_difference
 from cutlayer.commit.task_state import TaskRecord
+from cutlayer.protocol.buffers import Buffer, encode_parts, join_parts
 from cutlayer.protocol.cache_records import CacheEntry, EscrowKey
 from cutlayer.protocol.records import (
     MAX_PENDING_STEPS,
@@ -29,7 +30,7 @@ from cutlayer.protocol.records import (
 )
 from cutlayer.protocol.task import MergeSettings
 
-Tensors = dict[str, bytes]
+Tensors = dict[str, Buffer]
 _Value = TypeVar("_Value")
 
 
@@ -38,12 +39,12 @@ class MergeRule(Protocol):
 
     def with_settings(self, settings: MergeSettings) -> "MergeRule": ...
 
-    def encode_sum(self, slot_sum: NDArray[np.float32]) -> bytes: ...
+    def encode_sum(self, *slots: NDArray[np.float32]) -> Buffer: ...
 
     def compute_update(
         self,
         state: Tensors,
-        sums: Sequence[bytes],
+        sums: Sequence[Buffer],
         *,
         batch_count: int,
         replica_count: int,
@@ -136,16 +137,16 @@ class Candidate:
     """A delta with its encoding and digest. It is committed once a commit record names it."""
 
     digest: bytes
-    encoded: bytes
+    encoded: Buffer
     delta: Delta
 
     @classmethod
     def from_delta(cls, delta: Delta) -> "Candidate":
-        encoded = msgspec.msgpack.encode(delta)
+        encoded = join_parts(encode_parts(delta))
         return cls(blake3(encoded).digest(), encoded, delta)
 
     @classmethod
-    def decode(cls, encoded: bytes) -> "Candidate":
+    def decode(cls, encoded: Buffer) -> "Candidate":
         return cls(blake3(encoded).digest(), encoded, msgspec.msgpack.decode(encoded, type=Delta))
 
 

@@ -9,6 +9,7 @@ from typing import Annotated, Literal
 
 import msgspec
 
+from cutlayer.protocol.buffers import Buffer
 from cutlayer.protocol.records import ClientName, InvitationRecord, ServerAddress
 
 VersionNumber = Annotated[int, msgspec.Meta(ge=0, lt=2**63 - 1)]
@@ -45,9 +46,9 @@ class ServerAddressRequest(msgspec.Struct, frozen=True):
 
 
 class RestoreRequest(msgspec.Struct, frozen=True):
-    """Body of POST /v1/admin/restore. `backup` is a reply to GET /v1/admin/backup."""
+    """Body of POST /v1/admin/restore, in MessagePack. `backup` is from GET /v1/admin/backup."""
 
-    backup: bytes
+    backup: Buffer
     seen_version: VersionNumber
 
 

@@ -7,6 +7,7 @@ import time
 from cutlayer.commit import registry
 from cutlayer.commit.version import Version
 from cutlayer.protocol import operations
+from cutlayer.protocol.buffers import Buffer
 from cutlayer.protocol.deployment import check_addresses, parse_address, store_addresses
 from cutlayer.protocol.errors import InvalidRequestError
 from cutlayer.protocol.membership import Membership
@@ -122,7 +123,7 @@ class Administration:
             await asyncio.sleep(0.1)
         return False
 
-    async def _create_backup(self, identity: Identity, body: bytes) -> bytes:
+    async def _create_backup(self, identity: Identity, body: bytes) -> Buffer:
         backup = Backup.from_version(self._node.directory, await self._driver.read())
         return await asyncio.to_thread(backup.encode)
 

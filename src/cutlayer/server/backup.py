@@ -10,11 +10,13 @@ from msgspec.structs import replace
 from cutlayer.commit.ledger import EMPTY_ENTRY
 from cutlayer.commit.log import CommitRecord
 from cutlayer.commit.version import Tensors, Version
+from cutlayer.protocol.buffers import Buffer, encode_parts, join_parts
 from cutlayer.protocol.deployment import ServerDirectory
 from cutlayer.protocol.errors import FormatVersionError, InvalidRequestError
 from cutlayer.protocol.membership import Membership
 from cutlayer.protocol.records import ServerAddress
 from cutlayer.protocol.task import Task
+from cutlayer.tail.merge import get_state_sizes
 
 FORMAT_VERSION = 2
 _MAGIC = b"cutlayer backup\n"
@@ -53,9 +55,10 @@ class Backup(msgspec.Struct, frozen=True):
         return cls(directory.config.cluster_id, time.time(), summary, _strip_version(version), keys)
 
     @classmethod
-    def decode(cls, encoded: bytes, cluster_id: str) -> "Backup":
+    def decode(cls, encoded: Buffer, cluster_id: str) -> "Backup":
         """Raises InvalidRequestError or FormatVersionError."""
-        magic, format_version, digest = _HEADER.unpack_from(encoded.ljust(_HEADER.size))
+        header = bytes(encoded[: _HEADER.size]).ljust(_HEADER.size)
+        magic, format_version, digest = _HEADER.unpack(header)
         if magic != _MAGIC:
             raise InvalidRequestError("the file is not a backup; pass one from `cutlayer backup`")
         if not 1 <= format_version <= FORMAT_VERSION:
@@ -79,13 +82,20 @@ class Backup(msgspec.Struct, frozen=True):
             )
         return backup
 
-    def encode(self) -> bytes:
-        content = msgspec.msgpack.encode(self)
-        return _HEADER.pack(_MAGIC, FORMAT_VERSION, blake3(content).digest()) + content
+    def encode(self) -> Buffer:
+        parts, digest = encode_parts(self), blake3()
+        for part in parts:
+            digest.update(part)
+        return join_parts(
+            [_HEADER.pack(_MAGIC, FORMAT_VERSION, digest.digest()) + parts[0], *parts[1:]]
+        )
 
     def check_task(self, task: Task, tensors: Tensors) -> None:
         """Raise InvalidRequestError unless the backup can replace `tensors` of `task`."""
-        if self.task_summary != (summary := _summarize_task(task, tensors)):
+        saved = self.version.tensors
+        is_same_size = get_state_sizes(saved) == get_state_sizes(tensors)
+        if not is_same_size or self.task_summary != _summarize_task(task, saved):
+            summary = _summarize_task(task, tensors)
             raise InvalidRequestError(
                 f"the backup is of the task ({self.task_summary}); this server runs ({summary})"
             )

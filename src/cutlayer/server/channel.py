@@ -9,20 +9,23 @@ from typing import Any, Generic, TypeVar
 
 import msgspec
 
+from cutlayer.protocol.buffers import Buffer, allocate_buffer, encode_parts
+
 STREAM_BUFFER_BYTES = 4 << 20
 LISTEN_BACKLOG = 4096
 _LENGTH = struct.Struct(">Q")
-_encoder = msgspec.msgpack.Encoder()
 
 MessageT = TypeVar("MessageT")
 Streams = tuple[asyncio.StreamReader, asyncio.StreamWriter]
 
 
-def encode_frame(message: object) -> bytearray:
-    frame = bytearray(_LENGTH.size)
-    _encoder.encode_into(message, frame, _LENGTH.size)
-    _LENGTH.pack_into(frame, 0, len(frame) - _LENGTH.size)
-    return frame
+def encode_frame_parts(message: object) -> list[Buffer]:
+    parts = encode_parts(message)
+    return [_LENGTH.pack(sum(map(len, parts))) + parts[0], *filter(None, parts[1:])]
+
+
+def encode_frame(message: object) -> bytes:
+    return b"".join(encode_frame_parts(message))
 
 
 def set_stall_timeout(connection: socket.socket, seconds: float) -> None:
@@ -68,7 +71,8 @@ class Channel(Generic[MessageT]):
 
     def send(self, message: object) -> None:
         if not (self._has_sent_eof or self._writer.is_closing()):
-            self._writer.write(encode_frame(message))
+            for part in encode_frame_parts(message):
+                self._writer.write(part)
 
     def send_eof(self) -> None:
         """End this direction of a stream without TLS. Later messages are dropped."""
@@ -80,9 +84,22 @@ class Channel(Generic[MessageT]):
         """Return the next message, or None once the connection has ended."""
         try:
             (length,) = _LENGTH.unpack(await self._reader.readexactly(_LENGTH.size))
-            return self._decoder.decode(await self._reader.readexactly(length))
-        except (OSError, asyncio.IncompleteReadError):
+            if length <= STREAM_BUFFER_BYTES:
+                return self._decoder.decode(await self._reader.readexactly(length))
+            # Decoding a snapshot verifies its checksum.
+            return await asyncio.to_thread(self._decoder.decode, await self._read_chunks(length))
+        except (OSError, EOFError):
             return None
+
+    async def _read_chunks(self, length: int) -> memoryview:
+        """`readexactly` would copy all of a large frame in one iteration of the event loop."""
+        frame, offset = allocate_buffer(length), 0
+        while offset < length:
+            if not (chunk := await self._reader.read(length - offset)):
+                raise EOFError
+            frame[offset : offset + len(chunk)] = chunk
+            offset += len(chunk)
+        return frame.toreadonly()
 
     async def flush_and_close(self) -> None:
         self._writer.close()

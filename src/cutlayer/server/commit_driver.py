@@ -50,7 +50,7 @@ class CommitDriver:
         self.version_listeners: list[Callable[[Version, Version], None]] = []
         self.stage_times = StageTimes()
         self._proposed_at = 0.0
-        self._is_state_small = self.version.tensor_byte_count <= SMALL_STATE_BYTES
+        machine.context.is_state_small = self.version.tensor_byte_count <= SMALL_STATE_BYTES
         self._started_at = time.monotonic()
         machine.context.timeouts = create_timeouts(self.version.tensor_byte_count)
         self._store = store
@@ -59,8 +59,9 @@ class CommitDriver:
         self._futures: dict[int, asyncio.Future[Version]] = {}
         self._request_ids = itertools.count(-1, -1)
         self._disk_thread = ThreadPoolExecutor(1, "disk")
-        # The second thread applies the next coordinator's deltas while a stalled merge runs on.
-        self._merge_threads = ThreadPoolExecutor(2, "merge")
+        # An apply, an encoding and `run_in_order` proceed, even while a stalled merge runs on.
+        self._merge_threads = ThreadPoolExecutor(4, "merge")
+        self._order_lock = asyncio.Lock()
         self._watchdog = ComputationWatchdog()
         self._tasks = asyncio.TaskGroup()
         self._is_running = False
@@ -114,6 +115,18 @@ class CommitDriver:
             raise
         finally:
             self._is_flushing = False
+
+    def run_in_order(self, compute: Callable[[], None]) -> None:
+        """Run work that grows with the state after that of earlier calls, in a thread if large."""
+
+        async def run_locked() -> None:
+            async with self._order_lock:
+                await self._run_in_thread(compute)
+
+        if self._is_running and not self.machine.context.is_state_small:
+            self._tasks.create_task(run_locked())
+        else:
+            compute()
 
     async def read(self, min_version: int = 0) -> Version:
         """Return a version with every commit made before this call. Raises UnavailableError.
@@ -179,6 +192,8 @@ class CommitDriver:
                 self._tasks.create_task(self._merge(action))
             case actions.ApplyDelta():
                 self._tasks.create_task(self._apply(action))
+            case actions.RunComputation():
+                self._tasks.create_task(self._finish_computation(action))
             case actions.ReportDiscard():
                 logger.warning("discarded the unmerged steps: %s", action.reason)
             case actions.Publish():
@@ -236,9 +251,14 @@ class CommitDriver:
         with self.update() as machine:
             machine.finish_apply(result)
 
+    async def _finish_computation(self, computation: actions.RunComputation) -> None:
+        result = await self._run_in_thread(computation.compute)
+        with self.update():
+            computation.on_result(result)
+
     async def _run_computation(self, compute: Callable[[], ResultT]) -> ResultT:
         """In a thread, a short computation would mostly wait for the GIL."""
-        if not self._is_state_small:
+        if not self.machine.context.is_state_small:
             return await self._run_in_thread(compute)
         # uvloop writes to sockets between iterations, and the messages queued so far are urgent.
         for _ in range(2):

@@ -7,6 +7,7 @@ from typing import Any, NamedTuple
 import msgspec
 
 from cutlayer.protocol.api import API_PREFIX
+from cutlayer.protocol.buffers import has_buffer
 from cutlayer.protocol.errors import (
     AuthenticationError,
     CutlayerError,
@@ -46,6 +47,7 @@ class ControlApi:
 
         `handler` gets the caller's identity and the body: JSON decoded as `request_type`, or else
         bytes. It returns bytes, text or a value for JSON. A client's handler checks the registry.
+        A `request_type` that has a Buffer is MessagePack.
         """
         self._routes[method, API_PREFIX + path] = _Route(role, handler, request_type)
 
@@ -57,7 +59,7 @@ class ControlApi:
         except Exception:
             logger.exception("%s %r failed", request.method, request.path)
             return Failed(request.request_id, ErrorReply("error", "internal error; see the log"))
-        if isinstance(result, bytes):
+        if isinstance(result, bytes | memoryview):
             return ControlReply(request.request_id, "application/octet-stream", result)
         if isinstance(result, str):
             return ControlReply(request.request_id, "text/plain", result.encode())
@@ -72,10 +74,11 @@ class ControlApi:
         if route is None:
             raise InvalidRequestError(f"there is no operation {request.method} {request.path!r}")
         require_role(request.identity, route.role)
-        body: object = request.body
-        if route.request_type:
-            try:
-                body = msgspec.json.decode(request.body, type=route.request_type)
-            except (ValueError, RecursionError, msgspec.DecodeError) as error:
-                raise InvalidRequestError(f"the body is invalid: {error}") from error
+        if route.request_type is None:
+            return await route.handler(request.identity, bytes(request.body))
+        codec = msgspec.msgpack if has_buffer(route.request_type) else msgspec.json
+        try:
+            body = codec.decode(request.body, type=route.request_type)
+        except (ValueError, RecursionError, msgspec.DecodeError) as error:
+            raise InvalidRequestError(f"the body is invalid: {error}") from error
         return await route.handler(request.identity, body)

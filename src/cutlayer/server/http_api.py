@@ -1,12 +1,14 @@
 """A worker's HTTP handler: it answers batches, and forwards other requests to the node."""
 
 import asyncio
+import contextlib
 import re
 import time
 
 from aiohttp import web
 
 from cutlayer.protocol import api, errors
+from cutlayer.protocol.buffers import allocate_buffer, split_chunks
 from cutlayer.protocol.deployment import ServerDirectory
 from cutlayer.protocol.records import Identity
 from cutlayer.server import worker_messages as messages
@@ -72,14 +74,14 @@ class HttpApi:
             progress.cancel()
             self._batches.close_job(job)
 
-    async def _forward(self, request: web.BaseRequest, identity: Identity) -> web.Response:
+    async def _forward(self, request: web.BaseRequest, identity: Identity) -> web.StreamResponse:
         limit = MAX_ADMIN_BODY_BYTES if identity.role == "admin" else MAX_CONTROL_BODY_BYTES
         if request.body_exists and (request.content_length or limit + 1) > limit:
             raise errors.InvalidRequestError(
                 f"Content-Length is {request.content_length}; send at most {limit} bytes"
             )
         _send_continue(request)
-        body = bytes(await read_body(request.content, request.content_length or 0))
+        body = await _read_control_body(request)
         pending = self._link.open_request()
         try:
             path = request.path.encode(errors="replace").decode()
@@ -91,7 +93,21 @@ class HttpApi:
             reply = await pending.receive(messages.ControlReply)
         finally:
             self._link.close_request(pending)
-        return web.Response(body=reply.body, content_type=reply.content_type)
+        response = web.StreamResponse()
+        response.content_type, response.content_length = reply.content_type, len(reply.body)
+        with contextlib.suppress(ConnectionError):
+            await response.prepare(request)
+            async for chunk in split_chunks([reply.body]):
+                await response.write(chunk)
+        return response
+
+
+async def _read_control_body(request: web.BaseRequest) -> memoryview:
+    """A backup is as large as the tail, so it is copied chunk by chunk."""
+    body = allocate_buffer(request.content_length or 0)
+    async for chunk in split_chunks([body]):
+        chunk[:] = await read_body(request.content, len(chunk))
+    return body
 
 
 def _send_continue(request: web.BaseRequest) -> None:

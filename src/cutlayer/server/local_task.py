@@ -15,6 +15,7 @@ from cutlayer.protocol.settings import TUNABLE_KEYS, list_settings
 from cutlayer.protocol.task import convert_task, load_task
 from cutlayer.server.handshake import Profile, announce_exit, find_conflict
 from cutlayer.server.task_code import TaskCode, compute_code_digest, read_task_files
+from cutlayer.tail.merge import get_state_sizes
 
 
 class LocalTask:
@@ -46,9 +47,7 @@ class LocalTask:
 
     def check_tensors(self, stored: Tensors, expected: Tensors) -> None:
         """Data of release 0.3.0 names no task, and a library's tail can change with the library."""
-        stored_sizes, expected_sizes = (
-            {name: len(data) for name, data in tensors.items()} for tensors in (stored, expected)
-        )
+        stored_sizes, expected_sizes = get_state_sizes(stored), get_state_sizes(expected)
         if stored_sizes != expected_sizes:
             self.refuse_to_run(
                 f"its tail and merge.rule need a state of {expected_sizes} bytes, and the stored "

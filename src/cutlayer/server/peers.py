@@ -18,6 +18,7 @@ import msgspec
 
 from cutlayer.commit.contributor import MAX_SUBMITTED_COUNT
 from cutlayer.commit.messages import BulkMessage, Message, Proposal
+from cutlayer.protocol.buffers import Buffer, encode_parts, split_chunks
 from cutlayer.protocol.certificates import SERVER_NAME
 from cutlayer.protocol.deployment import ServerDirectory
 from cutlayer.protocol.errors import CutlayerError, ErrorReply, OutcomeUnknownError
@@ -27,6 +28,7 @@ from cutlayer.server.channel import (
     Streams,
     create_listener,
     encode_frame,
+    encode_frame_parts,
     set_stall_timeout,
 )
 from cutlayer.server.handshake import Handshake, Hello, Lane
@@ -37,7 +39,6 @@ from cutlayer.server.relay import MAX_PIECE_COUNT, Piece, PieceRequest, Relay, R
 MIN_RELAYED_BYTES = 2 << 20
 CONNECT_TIMEOUT_SECONDS = 1.0
 RECONNECT_SECONDS = 0.1
-WRITE_BYTES = 1 << 20
 STALL_TIMEOUT_SECONDS = 3.0
 
 ReplyT = TypeVar("ReplyT")
@@ -71,8 +72,8 @@ class _Outbox:
     """Frames waiting for one connection. A full queue drops its oldest frame."""
 
     def __init__(self, lane: Lane) -> None:
-        self.frames: deque[bytearray] = deque(maxlen=_QUEUE_LENGTHS[lane])
-        self.sending: bytearray | None = None
+        self.frames: deque[list[Buffer]] = deque(maxlen=_QUEUE_LENGTHS[lane])
+        self.sending: list[Buffer] | None = None
         self.has_frames = asyncio.Event()
         self.writer: asyncio.StreamWriter | None = None
 
@@ -104,7 +105,7 @@ class PeerNetwork:
         self._calls: dict[int, asyncio.Future[_Return]] = {}
         self._call_ids = itertools.count(secrets.randbits(56))
         self._relay = Relay(self._index, self.send, self._deliver_relayed)
-        self._relayed_delta = b""
+        self._relayed_delta: Buffer = b""
         self._tasks = asyncio.TaskGroup()
 
     async def run(self, listen_host: str) -> None:
@@ -167,17 +168,17 @@ class PeerNetwork:
     def _relay_proposal(self, recipients: Collection[int], proposal: Proposal) -> bool:
         """Return whether it was relayed. A retransmission is not, so no commit needs a relay."""
         delta = proposal.encoded_delta
-        if len(delta) < MIN_RELAYED_BYTES or delta == self._relayed_delta:
+        if len(delta) < MIN_RELAYED_BYTES or delta is self._relayed_delta:
             return False
         self._relayed_delta = delta
         connected = [peer for peer in recipients if self._outboxes[peer, "relay"].writer]
-        return self._relay.broadcast(connected, msgspec.msgpack.encode(proposal))
+        return self._relay.broadcast(connected, *encode_parts(proposal))
 
-    def _deliver_relayed(self, origin: int, frame: bytes) -> None:
+    def _deliver_relayed(self, origin: int, frame: Buffer) -> None:
         self.on_message(origin, msgspec.msgpack.decode(frame, type=Proposal))
 
     def _enqueue(self, recipients: Iterable[int], lane: Lane, message: _Frame) -> None:
-        frame = encode_frame(message)
+        frame = encode_frame_parts(message)
         for peer in recipients:
             outbox = self._outboxes[peer, lane]
             # A retransmission must not pile up behind its original on a slow link.
@@ -224,9 +225,11 @@ class PeerNetwork:
             while not writer.is_closing():
                 if outbox.frames:
                     frame = outbox.sending = outbox.frames.popleft()
-                    self.sent_bytes += len(frame)
-                    for offset in range(0, len(frame), WRITE_BYTES):
-                        writer.write(memoryview(frame)[offset : offset + WRITE_BYTES])
+                    self.sent_bytes += sum(map(len, frame))
+                    async for chunk in split_chunks(frame):
+                        if writer.is_closing():
+                            return
+                        writer.write(chunk)
                         await writer.drain()
                     outbox.sending = None
                 else:

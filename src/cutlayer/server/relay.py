@@ -18,10 +18,12 @@ from typing import TypeVar
 import msgspec
 from msgspec.structs import replace
 
+from cutlayer.protocol.buffers import Buffer, allocate_buffer, slice_parts
+
 MIN_RECIPIENT_COUNT = 3
 MIN_PIECE_BYTES = 256 << 10
 MAX_PIECE_COUNT = 64
-RETAINED_BROADCAST_COUNT = 3
+RETAINED_BROADCAST_COUNT = 2
 PROGRESS_INTERVAL_SECONDS = 0.1
 MAX_INTERVAL_SECONDS = 0.14
 MIN_PROGRESS_RATIO = 0.25
@@ -35,6 +37,7 @@ class Piece(msgspec.Struct, frozen=True, tag=True):
     broadcast_id: int
     index: int
     piece_count: int
+    frame_length: int
     content: memoryview
     forward_to: tuple[int, ...] = ()
 
@@ -60,7 +63,7 @@ class _Broadcast:
 @dataclass
 class _Assembly:
     missing_indices: set[int]
-    contents: dict[int, memoryview] = field(default_factory=dict)
+    frame: memoryview
 
 
 class Relay:
@@ -70,7 +73,7 @@ class Relay:
         self,
         index: int,
         send: Callable[[Collection[int], RelayMessage], None],
-        deliver: Callable[[int, bytes], None],
+        deliver: Callable[[int, Buffer], None],
     ) -> None:
         self._index = index
         self._send = send
@@ -79,7 +82,7 @@ class Relay:
         self._assemblies: dict[int, _Assembly] = {}
         self._excluded_until: dict[int, float] = {}
 
-    def broadcast(self, recipients: Collection[int], frame: bytes) -> bool:
+    def broadcast(self, recipients: Collection[int], *parts: Buffer) -> bool:
         """Return False, and send nothing, if there are too few `recipients` to gain."""
         if len(recipients) < MIN_RECIPIENT_COUNT:
             return False
@@ -89,11 +92,12 @@ class Relay:
             # Most cannot be slower than the rest, so the exclusions came from passing delays.
             self._excluded_until.clear()
             relays = list(recipients)
-        pieces_per_relay = min(MAX_PIECE_COUNT, len(frame) // MIN_PIECE_BYTES) // len(relays)
+        length = sum(map(len, parts))
+        pieces_per_relay = min(MAX_PIECE_COUNT, length // MIN_PIECE_BYTES) // len(relays)
         count, broadcast_id = len(relays) * max(1, pieces_per_relay), secrets.randbits(63)
-        offsets = itertools.pairwise(len(frame) * index // count for index in range(count + 1))
+        offsets = itertools.pairwise(length * index // count for index in range(count + 1))
         pieces = [
-            Piece(self._index, broadcast_id, index, count, memoryview(frame)[start:stop])
+            Piece(self._index, broadcast_id, index, count, length, slice_parts(parts, start, stop))
             for index, (start, stop) in enumerate(offsets)
         ]
         _retain(self._broadcasts, broadcast_id, _Broadcast(pieces, relays, len(recipients)))
@@ -113,15 +117,16 @@ class Relay:
             self._send(piece.forward_to, replace(piece, forward_to=()))
         assembly = self._assemblies.get(piece.broadcast_id)
         if assembly is None:
-            assembly = _Assembly(set(range(piece.piece_count)))
+            assembly = _Assembly(set(range(piece.piece_count)), allocate_buffer(piece.frame_length))
             _retain(self._assemblies, piece.broadcast_id, assembly)
             self._watch_progress(piece.origin, piece.broadcast_id, assembly, peak_count=0)
         if piece.index in assembly.missing_indices:
             assembly.missing_indices.remove(piece.index)
-            assembly.contents[piece.index] = piece.content
+            offset = piece.frame_length * piece.index // piece.piece_count
+            assembly.frame[offset : offset + len(piece.content)] = piece.content
             if not assembly.missing_indices:
-                contents = map(assembly.contents.pop, range(piece.piece_count))
-                self._deliver(piece.origin, b"".join(contents))
+                frame, assembly.frame = assembly.frame, memoryview(b"")
+                self._deliver(piece.origin, frame.toreadonly())
 
     def _watch_progress(
         self, origin: int, broadcast_id: int, assembly: _Assembly, peak_count: int
@@ -130,12 +135,12 @@ class Relay:
 
         Comparing intervals detects a slow relay as well as a dead one, at any link speed.
         """
-        previous_count, started_at = len(assembly.contents), time.monotonic()
+        previous_count, started_at = len(assembly.missing_indices), time.monotonic()
 
         def check_progress() -> None:
             if not assembly.missing_indices:
                 return
-            count = len(assembly.contents) - previous_count
+            count = previous_count - len(assembly.missing_indices)
             # After a stall of this event loop, the pieces may be waiting in its sockets.
             has_stalled = time.monotonic() - started_at > MAX_INTERVAL_SECONDS
             if has_stalled or count > MIN_PROGRESS_RATIO * peak_count:

@@ -2,7 +2,9 @@
 
 import time
 from collections import defaultdict
+from functools import partial
 
+import numpy as np
 from msgspec.structs import replace
 
 from cutlayer.commit import actions
@@ -22,6 +24,7 @@ from cutlayer.server.worker_messages import (
     Computed,
     Failed,
     NewVersion,
+    WeightsRef,
 )
 from cutlayer.server.worker_pool import WorkerHandle, WorkerPool
 from cutlayer.tail.merge import MergeRule
@@ -162,14 +165,20 @@ class StepService:
         for serial, worker in self._pool.workers.items():
             worker.channel.send(replace(self._latest, request_ids=tuple(request_ids[serial])))
 
+    def _write_weights(self, state: Tensors, training: WeightsRef, committed: WeightsRef) -> None:
+        ring, rule = self._pool.weights, self._rule
+        ring.write(training, partial(rule.write_training_weights, state))
+        ring.write(committed, lambda array: np.copyto(array, rule.get_weights(state)))
+
     def _share_version(self, version: Version) -> None:
         if version.tensors is self._shared_tensors:
             weights, training_weights = self._latest.weights, self._latest.training_weights
         else:
             self._shared_tensors = version.tensors
             ring = self._pool.weights
-            weights = ring.write(self._rule.get_weights(version.tensors))
-            training_weights = ring.write(self._rule.get_training_weights(version.tensors))
+            training_weights, weights = ring.reserve_array(), ring.reserve_array()
+            write = partial(self._write_weights, version.tensors, training_weights, weights)
+            self._driver.run_in_order(write)
         self._latest = NewVersion(
             number=version.number,
             receipt=create_receipt(self._receipt_key, version.number),

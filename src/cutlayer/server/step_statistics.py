@@ -16,6 +16,8 @@ from cutlayer.tail.model import FlatArray, Layout
 from cutlayer.tail.schedule import get_decay_factor
 
 _DRIFT_INTERVAL_SECONDS = 2.0
+# The norms of a large tail are estimated, because they are computed on the event loop.
+_DRIFT_SAMPLE_COUNT = 1 << 17
 
 
 class StepStatistics:
@@ -69,15 +71,15 @@ class StepStatistics:
 
     def _measure_drift(self, request_ids: list[int], version: Version) -> float:
         """Return how far the busiest replica moved in one round, relative to the weights' norm."""
-        size = self._parameter_count
+        sample = slice(0, self._parameter_count, self._parameter_count // _DRIFT_SAMPLE_COUNT | 1)
         settings = version.task.settings.merge if version.task else self._settings
         slots_by_replica: dict[int, dict[int, FlatArray]] = defaultdict(dict)
         for replica, slot in map(self._slots.__getitem__, request_ids):
-            slots_by_replica[replica][id(slot)] = slot[:size]  # Steps can share a slot.
+            slots_by_replica[replica][id(slot)] = slot[sample]  # Steps can share a slot.
         slots = max(slots_by_replica.values(), key=len)
         with np.errstate(all="ignore"):
             gradient_norm = np.linalg.norm(sum(slots.values()))
-            weights_norm = np.linalg.norm(self._rule.get_weights(version.tensors)[:size])
+            weights_norm = np.linalg.norm(self._rule.get_weights(version.tensors)[sample])
             ratio = float(gradient_norm / weights_norm)
         rate = settings.local_learning_rate * get_decay_factor(settings, version.sample_count)
         return rate * ratio if math.isfinite(ratio) else 0.0

@@ -3,6 +3,7 @@
 import msgspec
 
 from cutlayer.commit.ledger import Step
+from cutlayer.protocol.buffers import Buffer
 from cutlayer.protocol.errors import ErrorReply
 from cutlayer.protocol.records import Identity, InputScaling, LedgerEntry, Restore
 from cutlayer.protocol.task import Task
@@ -61,7 +62,7 @@ class ControlRequest(_Message, frozen=True):
     identity: Identity
     method: str
     path: str
-    body: bytes
+    body: Buffer
     receipt: str
 
 
@@ -83,8 +84,7 @@ class Failed(_Message, frozen=True):
 class WeightsRef(msgspec.Struct, frozen=True):
     """An array in the shared ring of weights."""
 
-    index: int
-    checksum: int
+    sequence: int
 
 
 class NewVersion(_Message, frozen=True):
@@ -115,7 +115,7 @@ class Retire(_Message, frozen=True):
 class ControlReply(_Message, frozen=True):
     request_id: int
     content_type: str
-    body: bytes
+    body: Buffer
 
 
 ToNode = Alive | AdmissionRequest | Computed | Abandoned | ControlRequest

@@ -92,9 +92,7 @@ class WorkerPool:
         self._serials = itertools.count(1)
         self._has_started = False
         self._has_obsolete_workers = asyncio.Event()
-        self._weights_descriptor = shared_memory.create_arrays(
-            shared_memory.RING_LENGTH, layout.size
-        )
+        self._weights_descriptor = shared_memory.create_ring(layout.size)
         self.weights = shared_memory.WeightsRing(self._weights_descriptor, layout.size)
 
     async def run(
