@@ -79,7 +79,7 @@ BUGS = {
     ),
     "ledger-without-update": Bug(
         ["resend"],
-        [Edit("commit/contributor.py", "gradient_sum += slot", "gradient_sum[:] = slot")],
+        [Edit("commit/contributor.py", "slots.append(slot)", "slots = [slot]")],
     ),
     "stale-weights-for-duplicates": Bug(
         ["resend"],
