@@ -1,6 +1,9 @@
 """Pending steps on real servers, whose tail counts how often each sample trained it."""
 
 import itertools
+import signal
+import subprocess
+import sys
 
 import pytest
 import safetensors.torch
@@ -84,3 +87,42 @@ def test_each_step_counts_once_through_crashes_and_a_lost_majority(counting_clus
         submit_step(sample_count)
         client.leave()
     assert read_counts(cluster, range(sample_count + 2)) == [1] * (sample_count + 1) + [0]
+
+
+TRAINING_PROGRAM = """
+import os, signal, sys, torch, cutlayer
+from torch.utils.data import TensorDataset
+
+first, end, batch_size, pending_count = map(int, sys.argv[2:])
+client = cutlayer.Client(sys.argv[1])
+head = torch.nn.Linear(1, 2)
+def crash_if_due(*_):
+    if len(client.pending_step_ids) >= pending_count:
+        os.kill(os.getpid(), signal.SIGKILL)
+head.register_forward_hook(crash_if_due)
+trainer = cutlayer.Trainer(client, head)
+print(flush=True)
+sys.stdin.read()
+labels = torch.arange(first, end)
+dataset = TensorDataset(labels[:, None] / end, labels)
+trainer.train(dataset, 1, batch_size=batch_size, sample_keys=list(map(str, range(first, end))))
+"""
+
+
+def test_each_sample_counts_once_after_kills_with_pending_steps(counting_cluster, client_name):
+    cluster = counting_cluster
+    cluster.wait_until_available()
+    command = [sys.executable, "-c", TRAINING_PROGRAM, cluster.join_clients([client_name])[0]]
+    runs = [(1000, 3000, 3, 3), (1000, 3200, 5, 2), (1010, 3200, 2, 3), (1010, 3400, 8, 99)]
+    # They load first, so that each run starts while its predecessor's steps can still commit.
+    processes = [
+        subprocess.Popen([*command, *map(str, run)], stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+        for run in runs
+    ]
+    for process in processes:
+        process.stdout.readline()
+    for process in processes:
+        process.communicate()
+    assert [process.returncode for process in processes] == [-signal.SIGKILL] * 3 + [0]
+    assert read_counts(cluster, range(1010, 3400)) == [1] * 2390
+    assert max(read_counts(cluster, range(1000, 1010))) <= 1

@@ -16,7 +16,8 @@ from cutlayer import (
     StepConflictError,
     UnavailableError,
 )
-from cutlayer.client import step_window
+from cutlayer.client import async_client, step_window
+from cutlayer.client.batch_sender import SendMode
 from cutlayer.protocol.tensors import compute_batch_digest, encode_batch
 
 
@@ -233,6 +234,30 @@ async def test_move_connects_first_and_uploads_no_step_twice(mock, batches, monk
     await (await call).wait()
     assert [stream.received_ids for stream in mock.streams] == [[1, 2, 3], [4]]
     assert mock.streams[1].index == target_index
+
+
+async def test_pipelined_step_never_follows_the_step_of_another_process(mock, batches):
+    def submit_batch(step_id):
+        batch = client.encode_step(*batches[step_id])
+        return client.submit_batch(batch, step_id=step_id, timeout=None, mode=SendMode.PIPELINED)
+
+    client = await mock.join()
+    mock.may_commit.set()
+    await (await client.submit_step(*batches[0])).wait()
+    mock.ledger.append(bytes(16))
+    for step_id in (2, 3):
+        with pytest.raises(StepConflictError):
+            await submit_batch(step_id)
+    assert len(mock.ledger) == 2
+
+
+async def test_abandoned_steps_do_not_replace_a_cancellation(mock, batches, monkeypatch, caplog):
+    monkeypatch.setattr(async_client, "FLUSH_ON_FAILURE_SECONDS", 0)
+    with pytest.raises(asyncio.CancelledError):
+        async with await mock.join() as client:
+            await client.submit_step(*batches[0])
+            raise asyncio.CancelledError
+    assert "step 1, the first pending step" in caplog.text
 
 
 PROGRAM = """

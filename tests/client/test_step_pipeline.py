@@ -1,28 +1,38 @@
 import copy
+import math
 from concurrent.futures import Future
 
 import pytest
 import torch
 from torch import nn
 
-from cutlayer import StepConflictError, StepExpiredError, StepResult
+from cutlayer import PendingStep, StepConflictError, StepExpiredError, StepGapError
 from cutlayer.client.step_pipeline import StepPipeline
+from cutlayer.protocol.task import ClinicSettings
 
 BATCHES = [(torch.arange(8.0).view(4, 2) ** power, torch.zeros(4)) for power in (1, 2, 0.5)]
+OVERLAP = ClinicSettings(overlap_steps=True)
 
 
 class EchoClient:
     """Returns the activations as their gradient. Steps after `last_answered_id` stay in flight."""
 
-    def __init__(self, events, last_answered_id=3):
+    def __init__(self, events, last_answered_id=99, errors=None, latencies=None):
         self.events, self.futures, self.last_answered_id = events, [], last_answered_id
+        self.errors, self.latencies = errors or {}, latencies or {}
 
-    def start_step(self, activations, labels, step_id, timeout):
-        assert all(future.done() for future in self.futures)
+    def flush(self, timeout):
+        pass
+
+    def start_submission(self, activations, labels, step_id, mode, record_digest):
         self.events.append(f"send {step_id}")
         self.futures.append(Future())
-        if step_id <= self.last_answered_id:
-            self.futures[-1].set_result(StepResult(step_id, 0, activations.detach(), 0.0, False))
+        if step_id in self.errors:
+            self.futures[-1].set_exception(self.errors[step_id])
+        elif step_id <= self.last_answered_id:
+            latency = self.latencies.get(step_id, 0.0)
+            step = PendingStep(step_id, activations.detach(), 0.0, None, latency)
+            self.futures[-1].set_result(step)
         return self.futures[-1]
 
 
@@ -44,7 +54,7 @@ def test_each_gradient_uses_the_weights_of_its_forward_pass(overlap_steps, expec
             snapshots.append(copy.deepcopy(head))
             yield batch
 
-    pipeline = StepPipeline(EchoClient(events), head, overlap_steps)
+    pipeline = StepPipeline(EchoClient(events), head, ClinicSettings(overlap_steps=overlap_steps))
     for index, (activations, _, result) in enumerate(pipeline.run_steps(load_batches(), 1)):
         events.append(f"update {result.step_id}")
         activations.backward(result.gradient)
@@ -62,16 +72,31 @@ def test_each_gradient_uses_the_weights_of_its_forward_pass(overlap_steps, expec
 
 @pytest.mark.parametrize("error_type", [StepConflictError, StepExpiredError])
 def test_step_id_that_is_already_used_ends_the_pipeline(error_type):
-    client = EchoClient([], last_answered_id=1)
-    steps = StepPipeline(client, nn.Linear(2, 2), True).run_steps(BATCHES, 1)
-    next(steps)
-    client.futures[1].set_exception(error_type())
-    assert list(steps) == [] and client.events == ["send 1", "send 2"]
+    client = EchoClient([], errors={2: error_type(), 3: StepGapError()})
+    pipeline = StepPipeline(client, nn.Linear(2, 2), OVERLAP)
+    assert [step.step_id for *_, step in pipeline.run_steps(2 * BATCHES, 1)] == [1]
+    assert pipeline.first_failed_id == 2 and client.events == ["send 1", "send 2", "send 3"]
+
+
+class CustomLayer(nn.Linear):
+    pass
+
+
+@pytest.mark.parametrize(
+    ("layer_type", "threshold", "expected_ids"),
+    [(nn.Linear, 0.2, [7, 8]), (nn.Linear, math.inf, []), (CustomLayer, 0.2, [])],
+)
+def test_overlap_lasts_while_gradients_are_slow(layer_type, threshold, expected_ids):
+    client = EchoClient([], latencies=dict.fromkeys([1, 2, 4, 5, 6, 7], 0.3))
+    settings = ClinicSettings(overlap_above_seconds=threshold)
+    steps = StepPipeline(client, layer_type(2, 2), settings).run_steps(4 * BATCHES, 1)
+    late_ids = [step.step_id for *_, step in steps if len(client.futures) > step.step_id]
+    assert late_ids == expected_ids
 
 
 def test_closing_cancels_the_step_in_flight():
     client = EchoClient([], last_answered_id=1)
-    steps = StepPipeline(client, nn.Linear(2, 2), True).run_steps(BATCHES, 1)
+    steps = StepPipeline(client, nn.Linear(2, 2), OVERLAP).run_steps(BATCHES, 1)
     next(steps)
     steps.close()
     assert client.futures[1].cancelled()

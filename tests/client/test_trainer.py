@@ -9,11 +9,13 @@ from concurrent.futures import Future
 import numpy as np
 import pytest
 import torch
+import xxhash
 from torch import nn
 from torch.utils.data import TensorDataset
 
-from cutlayer import StepResult, Trainer
+from cutlayer import PendingStep, StepGapError, Trainer
 from cutlayer.client import tensor_file, trainer
+from cutlayer.client.batch_sender import SendMode
 from cutlayer.client.checkpoint import Checkpoint, CheckpointStore
 from cutlayer.protocol.errors import ConfigurationError, FormatVersionError, StepConflictError
 from cutlayer.protocol.task import ClinicSettings, TaskSettings
@@ -23,6 +25,10 @@ TASK = TaskSettings("unused:tail", (2,), class_count=1000, max_batch_size=16)
 
 class CrashError(Exception):
     pass
+
+
+def compute_digest(batch):
+    return xxhash.xxh3_64_digest(str(batch).encode())
 
 
 class LedgerClient:
@@ -44,17 +50,26 @@ class LedgerClient:
             last_step_id=len(self.batches),
             label_counts=tuple(np.bincount(self.list_samples(), minlength=1000).tolist()),
             sample_count=sum(map(len, self.batches)),
+            recent_digests=b"".join(map(compute_digest, self.batches[-64:])).hex(),
         )
 
-    def start_step(self, *arguments, **options):
+    def start_submission(self, activations, labels, step_id, mode, record_digest):
+        if record_digest:
+            record_digest(compute_digest(labels.tolist()))
         future = Future()
         try:
-            future.set_result(self.train_step(*arguments, **options))
+            if mode is SendMode.PIPELINED and self.last_future.exception():
+                raise StepGapError
+            future.set_result(self.submit_step(activations, labels, step_id))
         except (CrashError, StepConflictError) as error:
             future.set_exception(error)
+        self.last_future = future
         return future
 
-    def train_step(self, activations, labels, step_id, timeout):
+    def flush(self, timeout):
+        pass
+
+    def submit_step(self, activations, labels, step_id):
         if self.in_flight:
             self.batches.append(self.in_flight)
             self.in_flight = None
@@ -67,7 +82,10 @@ class LedgerClient:
             self.batches.append(labels.tolist())
         if fault not in (None, "resent"):
             raise CrashError
-        return StepResult(step_id, step_id, activations.detach(), 1.0, fault == "resent")
+        return PendingStep(step_id, activations.detach(), 1.0, self.wait_for_step)
+
+    async def wait_for_step(self, timeout):
+        pass
 
     def list_samples(self):
         return [sample for batch in self.batches for sample in batch]
@@ -173,11 +191,11 @@ def test_late_step_of_either_of_two_crashed_runs_is_not_trained_again(
     crash(ledger, 3, "in flight", epochs=1, batch_size=7)
     first_step, ledger.in_flight = ledger.in_flight, None
     crash(ledger, 3, second_fault, epochs=1, samples=range(first_sample, 60), batch_size=batch_size)
-    late_step = ledger.in_flight = ledger.in_flight or first_step
+    ledger.in_flight = ledger.in_flight or first_step
     train(ledger, range(first_sample, 90), epochs=1)
-    assert set(Counter(ledger.list_samples()).values()) == {1}
-    skipped_samples = set(range(first_sample, 90)) - set(ledger.list_samples())
-    assert len(skipped_samples) <= sum(sample < first_sample for sample in late_step)
+    assert Counter(ledger.list_samples()) == Counter(
+        {*ledger.list_samples(), *range(first_sample, 90)}
+    )
 
 
 @pytest.mark.parametrize("is_backup_empty", [False, True])

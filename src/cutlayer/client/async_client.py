@@ -9,11 +9,12 @@ from typing import Self, TypedDict, TypeVar, Unpack, get_args
 import msgspec
 import torch
 
-from cutlayer.client.batch_sender import BatchSender
+from cutlayer.client.batch_sender import BatchSender, SendMode
 from cutlayer.client.blocking import (
     FLUSH_ON_CLOSE_SECONDS,
     FLUSH_ON_FAILURE_SECONDS,
     is_caller_failing,
+    preserve_interrupt,
 )
 from cutlayer.client.call import limit_call
 from cutlayer.client.connection import LinkOptions
@@ -134,7 +135,8 @@ class AsyncClient:
         return self
 
     async def __aexit__(self, *exception_info: object) -> None:
-        await self.close()
+        with preserve_interrupt():
+            await self.close()
 
     async def close(self, timeout: float | None = None) -> None:
         """Flush after the current call, and close the connection. A later call opens a new one.
@@ -238,15 +240,20 @@ class AsyncClient:
         self, batch: EncodedBatch, *, step_id: int | None, timeout: float | None
     ) -> StepResult:
         """Do the part of train_step that follows `encode_step`."""
-        result = await self._sender.send_step(batch, step_id, timeout, may_be_pending=False)
+        result = await self._sender.send_step(batch, step_id, timeout, SendMode.ACKNOWLEDGED)
         assert isinstance(result, StepResult)
         return result
 
     async def submit_batch(
-        self, batch: EncodedBatch, *, step_id: int | None, timeout: float | None
+        self,
+        batch: EncodedBatch,
+        *,
+        step_id: int | None,
+        timeout: float | None,
+        mode: SendMode = SendMode.PENDING,
     ) -> AsyncPendingStep:
         """Do the part of submit_step that follows `encode_step`."""
-        step = await self._sender.send_step(batch, step_id, timeout, may_be_pending=True)
+        step = await self._sender.send_step(batch, step_id, timeout, mode)
         if isinstance(step, PendingStep):
             return step
         return PendingStep(

@@ -1,6 +1,7 @@
 """Gives each step its ID, records it, and sends it alone or through the window."""
 
 import contextlib
+import enum
 import math
 import operator
 import sys
@@ -26,14 +27,27 @@ from cutlayer.protocol.tensors import compute_batch_digest, decode_batch
 _MAX_FRAME_SIZE = 1 << 32
 
 
+class SendMode(enum.Enum):
+    """When a step's call returns: with the acknowledgement, or else with the gradient.
+
+    A PIPELINED step has a `step_id`, and lets the next call start before its gradient arrives.
+    Its caller may not know that the preceding step has failed, so it then raises StepGapError.
+    """
+
+    ACKNOWLEDGED = enum.auto()
+    PENDING = enum.auto()
+    PIPELINED = enum.auto()
+
+
 @dataclass(frozen=True)
 class _StepCall:
-    """With `may_be_pending`, the call returns with the gradient."""
+    """Closing `held_lock` releases the channel's lock."""
 
     batch: EncodedBatch
     digest: bytes
-    may_be_pending: bool
+    mode: SendMode
     call: Call
+    held_lock: contextlib.AsyncExitStack
 
 
 class BatchSender:
@@ -53,21 +67,17 @@ class BatchSender:
         return outputs
 
     async def send_step(
-        self,
-        batch: EncodedBatch,
-        step_id: int | None,
-        timeout: float | None,
-        *,
-        may_be_pending: bool,
+        self, batch: EncodedBatch, step_id: int | None, timeout: float | None, mode: SendMode
     ) -> AsyncPendingStep | StepResult:
         if step_id is not None:
             step_id = _check_step_id(step_id)
         self._records.confirm_results()
         digest = compute_batch_digest(batch.body)
         async with self._limit_call("the step", timeout) as call:
-            step = _StepCall(batch, digest, may_be_pending, call)
+            step = _StepCall(batch, digest, mode, call, contextlib.AsyncExitStack())
             self._find_unresolved_step(step, step_id)
-            async with self._channel.lock:
+            async with step.held_lock:
+                await step.held_lock.enter_async_context(self._channel.lock)
                 try:
                     if step_id is not None:
                         return await self._send_numbered_step(step, step_id)
@@ -126,7 +136,9 @@ class BatchSender:
         batch, call, key = step.batch, step.call, StepKey(step_id, step.digest)
         call.description = f"step {step_id}"
         # The reply to an ID that is in the ledger waits for no commit.
-        uses_window = step.may_be_pending and step_id >= self._window.next_step_id
+        is_pending = step.mode is SendMode.PENDING and step_id >= self._window.next_step_id
+        is_pipelined = step.mode is SendMode.PIPELINED
+        uses_window = is_pending or is_pipelined
         if uses_window:
             await self._window.wait_for_capacity(step_id, len(batch.body), call)
         else:
@@ -136,8 +148,10 @@ class BatchSender:
         try:
             await self._records.sync_records()
             await self._check_size(batch, call)
+            if is_pipelined:
+                await step.held_lock.aclose()
             if uses_window:
-                result = await self._window.submit(batch, key, call)
+                result = await self._window.submit(batch, key, call, is_pipelined=is_pipelined)
             else:
                 reply, gradient = await self._send_batch(batch, key, call)
                 result = StepResult(step_id, reply.version, gradient, reply.loss, reply.duplicate)

@@ -12,6 +12,8 @@ from concurrent.futures import Future
 from contextvars import ContextVar
 from typing import Any, Generic, Protocol, Self, TypeVar
 
+from cutlayer.protocol.errors import CutlayerError
+
 FLUSH_ON_CLOSE_SECONDS = 30.0
 FLUSH_ON_FAILURE_SECONDS = 3.0
 
@@ -66,6 +68,12 @@ def wait_for_result(future: Future[ResultT]) -> ResultT:
         future.cancel()
 
 
+def preserve_interrupt() -> contextlib.AbstractContextManager[None]:
+    """Keep the error of a `close`, which is logged too, from replacing Ctrl-C or a cancellation."""
+    is_interrupted = not isinstance(sys.exception(), Exception | SystemExit | None)
+    return contextlib.suppress(CutlayerError) if is_interrupted else contextlib.nullcontext()
+
+
 def run_close(close: Coroutine[Any, Any, None]) -> None:
     """Run a `close` coroutine with `is_caller_failing` set for this thread."""
     run_blocking(_close_instance(close, sys.exception() is not None))
@@ -114,4 +122,5 @@ class BlockingWrapper(Generic[AsyncT]):
         return self
 
     def __exit__(self, *exception_info: object) -> None:
-        self.close()
+        with preserve_interrupt():
+            self.close()

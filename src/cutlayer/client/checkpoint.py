@@ -119,4 +119,4 @@ class CheckpointStore:
     def read_trained_ids(self) -> frozenset[int]:
         """Return the ID of every sample that was ever scheduled for training."""
         schedule = self.read_schedule()
-        return schedule.sample_ids | schedule.retired_ids if schedule else frozenset()
+        return schedule.known_ids if schedule else frozenset()

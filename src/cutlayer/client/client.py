@@ -2,7 +2,8 @@
 
 import contextlib
 import functools
-from collections.abc import Iterator
+import math
+from collections.abc import Callable, Iterator
 from concurrent.futures import Future
 from pathlib import Path
 from typing import Self, TypeVar, Unpack
@@ -11,6 +12,7 @@ import msgspec
 import torch
 
 from cutlayer.client.async_client import AsyncClient, ClientOptions
+from cutlayer.client.batch_sender import SendMode
 from cutlayer.client.blocking import (
     BlockingWrapper,
     run_blocking,
@@ -18,9 +20,10 @@ from cutlayer.client.blocking import (
     start_coroutine,
     wait_for_result,
 )
-from cutlayer.client.pending_step import PendingStep, StepResult
+from cutlayer.client.pending_step import AsyncPendingStep, PendingStep, StepResult
 from cutlayer.protocol.api import SessionReply
 from cutlayer.protocol.cache_records import ErasureReport
+from cutlayer.protocol.tensors import compute_batch_digest
 
 ResultT = TypeVar("ResultT")
 
@@ -116,6 +119,22 @@ class Client(BlockingWrapper[AsyncClient]):
         return PendingStep(
             step.step_id, step.gradient, step.loss, lambda timeout: run_blocking(step.wait(timeout))
         )
+
+    def start_submission(
+        self,
+        activations: torch.Tensor,
+        labels: torch.Tensor,
+        step_id: int,
+        mode: SendMode,
+        record_digest: Callable[[bytes], None] | None,
+    ) -> Future[AsyncPendingStep]:
+        """Start `submit_step` without waiting and without a timeout, for StepPipeline."""
+        client = self._get_instance()
+        batch = client.encode_step(activations, labels)
+        if record_digest:
+            record_digest(compute_batch_digest(batch.body))
+        submission = client.submit_batch(batch, step_id=step_id, timeout=math.inf, mode=mode)
+        return start_coroutine(submission)
 
     def flush(self, timeout: float | None = None) -> None:
         """Return once every pending step is acknowledged."""

@@ -22,12 +22,16 @@ class StepResult:
 
 @dataclass(frozen=True)
 class PendingStep(Generic[WaitT]):
-    """A step whose gradient is known. It may not be committed yet."""
+    """A step whose gradient is known. It may not be committed yet.
+
+    `gradient_seconds` is the time from entering the window to the gradient.
+    """
 
     step_id: int
     gradient: torch.Tensor
     loss: float
     _wait: Callable[[float | None], WaitT] = field(repr=False)
+    gradient_seconds: float = 0.0
 
     def wait(self, timeout: float | None = None) -> WaitT:
         """Return the StepResult once the step is committed. For an AsyncClient, await it.

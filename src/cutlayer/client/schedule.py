@@ -9,6 +9,10 @@ from collections.abc import Iterable, Sequence
 
 import msgspec
 import xxhash
+from msgspec.structs import replace
+
+from cutlayer.protocol.api import SessionReply
+from cutlayer.protocol.records import find_short_digest
 
 
 class Position(msgspec.Struct, frozen=True):
@@ -18,12 +22,32 @@ class Position(msgspec.Struct, frozen=True):
     offset: int
 
 
+class Fence(msgspec.Struct, frozen=True):
+    """The first step for a changed set of samples, sent when the ledger had `sample_count`.
+
+    It differs from the step that the schedule has there. So once it commits, no step that a crashed
+    run left pending can, and the ledger's digest tells which of the two it was.
+    """
+
+    step_id: int
+    sample_count: int
+    epoch: int
+    sample_ids: tuple[int, ...]
+    digest: bytes = b""
+
+    def is_committed(self, session: SessionReply) -> bool:
+        digests = bytes.fromhex(session.recent_digests)
+        digest = find_short_digest(digests, session.last_step_id, self.step_id)
+        return digest is not None and self.digest.startswith(digest)
+
+
 class Schedule(msgspec.Struct, frozen=True):
     """The order of training from the ledger's `first_sample_count` on, for one set of samples.
 
     `skipped_ids` were trained in `first_epoch` under an earlier schedule. `retired_ids` were in
-    an earlier schedule and are not in this one. `leading_ids` come first in `first_epoch`.
-    `uncertain_ids` were removed, but a crashed run's step may yet train them in `first_epoch`.
+    an earlier schedule and are not in this one. At most one of `fences` can commit. Only release
+    0.3.0 wrote `leading_ids`, which come first in `first_epoch`, and `uncertain_ids`, which may
+    have been trained in it.
     """
 
     sample_ids: frozenset[int]
@@ -33,6 +57,12 @@ class Schedule(msgspec.Struct, frozen=True):
     retired_ids: frozenset[int] = frozenset()
     leading_ids: tuple[int, ...] = ()
     uncertain_ids: frozenset[int] = frozenset()
+    fences: tuple[Fence, ...] = ()
+
+    @property
+    def known_ids(self) -> frozenset[int]:
+        """Every sample that may ever have been trained."""
+        return self.sample_ids.union(self.retired_ids, *(each.sample_ids for each in self.fences))
 
     def locate(self, sample_count: int) -> Position:
         """Return the position when the ledger has counted `sample_count` samples."""
@@ -51,36 +81,41 @@ class Schedule(msgspec.Struct, frozen=True):
             key=lambda sample_id: xxhash.xxh3_64_intdigest(sample_id.to_bytes(8), seed=epoch),
         )
 
-    def continue_with(
-        self, sample_ids: frozenset[int], sample_count: int, max_batch_size: int
-    ) -> "Schedule":
+    def list_remaining_ids(self, sample_count: int) -> list[int]:
+        """Return the rest of the current epoch's order."""
+        position = self.locate(sample_count)
+        return self.compute_order(position.epoch)[position.offset :]
+
+    def continue_with(self, sample_ids: frozenset[int], sample_count: int) -> "Schedule":
         """Return the schedule for `sample_ids` from `sample_count` on.
 
         The current epoch goes on with the samples that it has not trained, new ones included.
-        A crashed run's step may still commit, so both schedules begin with the same samples.
         """
-        if sample_ids == self.sample_ids and sample_count == self.first_sample_count:
-            return self
-        if sample_ids == self.sample_ids and sample_count > self.first_sample_count:
-            # The first step is past, so no acknowledgement can tell whose it was.
-            skipped_ids = self._get_skipped_ids(self.first_epoch)
-            return msgspec.structs.replace(self.confirm(), skipped_ids=skipped_ids)
         position = self.locate(sample_count)
-        order = self.compute_order(position.epoch)
-        next_ids = order[position.offset : position.offset + max_batch_size]
-        return Schedule(
-            sample_ids,
-            sample_count,
-            position.epoch,
-            self._get_skipped_ids(position.epoch).union(order[: position.offset]),
-            (self.retired_ids | self.sample_ids) - sample_ids,
-            tuple(sample_id for sample_id in next_ids if sample_id in sample_ids),
-            frozenset(next_ids) - sample_ids,
-        )
+        trained_ids = self.compute_order(position.epoch)[: position.offset]
+        skipped_ids = self._get_skipped_ids(position.epoch).union(trained_ids)
+        retired_ids = (self.retired_ids | self.sample_ids) - sample_ids
+        return Schedule(sample_ids, sample_count, position.epoch, skipped_ids, retired_ids)
 
-    def confirm(self) -> "Schedule":
-        """Return the schedule after its first acknowledged step, which no other can precede."""
-        return msgspec.structs.replace(self, uncertain_ids=frozenset())
+    def add_fence(self, fence: Fence, digest: bytes) -> "Schedule":
+        return replace(self, fences=(*self.fences, replace(fence, digest=digest)))
+
+    def follow_ledger(self, session: SessionReply, sample_ids: frozenset[int]) -> "Schedule":
+        """Return the schedule that the ledger follows. Past a fence, that is for `sample_ids`."""
+        if fence := next((each for each in self.fences if each.is_committed(session)), None):
+            before = self.continue_with(sample_ids, fence.sample_count)
+            return Schedule(
+                sample_ids,
+                fence.sample_count + len(fence.sample_ids),
+                fence.epoch,
+                before._get_skipped_ids(fence.epoch).union(fence.sample_ids),
+                before.retired_ids.union(fence.sample_ids) - sample_ids,
+            )
+        if session.sample_count < self.first_sample_count:
+            # The cluster was recovered from a backup.
+            return self.continue_with(self.sample_ids, session.sample_count)
+        open_fences = tuple(each for each in self.fences if each.step_id > session.last_step_id)
+        return replace(self, fences=open_fences)
 
     def _get_skipped_ids(self, epoch: int) -> frozenset[int]:
         return self.skipped_ids | self.uncertain_ids if epoch == self.first_epoch else frozenset()

@@ -1,61 +1,106 @@
-"""Runs a head on batches and sends them as consecutive steps, one in flight at a time."""
+"""Runs a head on batches and sends them as consecutive pending steps."""
 
-import itertools
+import contextlib
 import math
+import sys
 import time
-from collections.abc import Generator, Iterable
+from collections import deque
+from collections.abc import Callable, Generator, Iterable, Iterator
 from concurrent.futures import Future
 
 from torch import Tensor, nn
 
-from cutlayer.client.async_client import StepResult
+from cutlayer.client.batch_sender import SendMode
 from cutlayer.client.blocking import wait_for_result
 from cutlayer.client.classifier import run_head
 from cutlayer.client.client import Client
+from cutlayer.client.pending_step import AsyncPendingStep
 from cutlayer.protocol.errors import StepConflictError, StepExpiredError
+from cutlayer.protocol.task import ClinicSettings
+
+_LATENCY_SAMPLE_COUNT = 3
+_STANDARD_LAYER_PACKAGES = ("torch.nn.modules.", "torchvision.models.", "cutlayer.")
+
+_Submission = tuple[Tensor, Tensor, Future[AsyncPendingStep]]
+_Steps = Generator[tuple[Tensor, Tensor, AsyncPendingStep]]
 
 
 class StepPipeline:
-    """With `overlap_steps`, step k is in flight during the caller's backward pass of batch k-1
-    and the forward pass of batch k+1. Each gradient then reaches the head one update late.
+    """With overlap, batch k+1 is computed and sent before gradient k is applied.
+
+    Each gradient then reaches the head one update late. Overlap is on with `overlap_steps`, and
+    while gradients keep taking longer than `overlap_above_seconds` (journal/pending-client.md).
     """
 
-    def __init__(self, client: Client, head: nn.Module, overlap_steps: bool) -> None:
+    def __init__(self, client: Client, head: nn.Module, settings: ClinicSettings) -> None:
         self.wait_seconds = 0.0
+        self.first_failed_id = sys.maxsize
+        self._next_step_id = 1
         self._client = client
         self._head = head
-        self._overlap_steps = overlap_steps
+        self._settings = settings
+        self._latencies = deque([0.0], maxlen=_LATENCY_SAMPLE_COUNT)
+        # TorchScript, and layers that recompute in the backward pass, cannot use copied weights.
+        self._has_standard_layers = all(
+            type(layer).__module__.startswith(_STANDARD_LAYER_PACKAGES) for layer in head.modules()
+        )
 
     def run_steps(
-        self, batches: Iterable[tuple[Tensor, Tensor]], first_step_id: int
-    ) -> Generator[tuple[Tensor, Tensor, StepResult]]:
-        """Yield the activations, the labels and the result of each acknowledged step.
+        self,
+        batches: Iterable[tuple[Tensor, Tensor]],
+        first_step_id: int,
+        record_digest: Callable[[bytes], None] | None = None,
+    ) -> _Steps:
+        """Yield the activations, the labels and the gradient of each step, and then flush.
 
-        Nothing is sent after a conflict, an expired ID or a duplicate: the ledger may have moved.
+        It ends early if another process has used a step ID. After the end, every yielded step
+        before `first_failed_id` is acknowledged. `record_digest` precedes each upload.
         """
-        inputs = (
-            (run_head(self._head, images, copies_weights=self._overlap_steps), labels)
-            for images, labels in batches
-        )
-        step_ids = itertools.count(first_step_id)
-
-        def start_step(batch: tuple[Tensor, Tensor]) -> Future[StepResult]:
-            return self._client.start_step(*batch, step_id=next(step_ids), timeout=math.inf)
-
-        batch, future = next(inputs, None), None
+        self.wait_seconds, self.first_failed_id = 0.0, sys.maxsize
+        self._next_step_id = first_step_id
+        submissions: deque[_Submission] = deque()
         try:
-            while batch:
-                future = future or start_step(batch)
-                next_batch = next(inputs, None) if self._overlap_steps else None
-                started_at = time.monotonic()
-                try:
-                    result = wait_for_result(future)
-                except (StepConflictError, StepExpiredError):
-                    return
-                self.wait_seconds += time.monotonic() - started_at
-                future = start_step(next_batch) if next_batch and not result.duplicate else None
-                yield *batch, result
-                batch = None if result.duplicate else next_batch or next(inputs, None)
+            for step_id, (images, labels) in enumerate(batches, first_step_id):
+                overlaps = self._should_overlap()
+                if not overlaps:
+                    yield from self._receive_gradients(submissions, 0)
+                activations = run_head(self._head, images, copies_weights=overlaps)
+                mode = SendMode.PENDING if step_id == first_step_id else SendMode.PIPELINED
+                future = self._client.start_submission(
+                    activations, labels, step_id, mode, record_digest
+                )
+                submissions.append((activations, labels, future))
+                yield from self._receive_gradients(submissions, int(overlaps))
+                if self.first_failed_id <= step_id:
+                    break
+            yield from self._receive_gradients(submissions, 0)
+            with self._record_wait():
+                self._client.flush(math.inf)
         finally:
-            if future:
+            for *_, future in reversed(submissions):
                 future.cancel()
+
+    def _should_overlap(self) -> bool:
+        is_slow = min(self._latencies) > self._settings.overlap_above_seconds
+        return self._settings.overlap_steps or (is_slow and self._has_standard_layers)
+
+    def _receive_gradients(self, submissions: deque[_Submission], remaining_count: int) -> _Steps:
+        while len(submissions) > remaining_count:
+            (activations, labels, future), step = submissions.popleft(), None
+            with self._record_wait():
+                step = wait_for_result(future)
+            if step:
+                self._latencies.append(step.gradient_seconds)
+                self._next_step_id = step.step_id + 1
+                yield activations, labels, step
+
+    @contextlib.contextmanager
+    def _record_wait(self) -> Iterator[None]:
+        """Add to `wait_seconds`, and turn the error of a used step ID into `first_failed_id`."""
+        started_at = time.monotonic()
+        try:
+            yield
+        except (StepConflictError, StepExpiredError) as error:
+            failed_ids = (self._next_step_id, *error.unapplied_step_ids, *error.unknown_step_ids)
+            self.first_failed_id = min(self.first_failed_id, *failed_ids)
+        self.wait_seconds += time.monotonic() - started_at

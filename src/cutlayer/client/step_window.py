@@ -81,6 +81,7 @@ class StepWindow:
         self._task: asyncio.Task[None] | None = None
         self._call = Call("the first pending step", math.inf)
         self._logs_delays = False
+        self._last_submitted_id: int | None = None
         self._unreported_error: errors.CutlayerError | None = None
 
     @property
@@ -129,7 +130,7 @@ class StepWindow:
         return error
 
     async def submit(
-        self, batch: EncodedBatch, key: StepKey, call: Call
+        self, batch: EncodedBatch, key: StepKey, call: Call, *, is_pipelined: bool
     ) -> AsyncPendingStep | StepResult:
         """Send a step, and return once it has its gradient or, for a duplicate, its result.
 
@@ -137,6 +138,9 @@ class StepWindow:
         has left the window, and `call.may_be_applied` is up to date.
         """
         self.raise_unreported_error()
+        if is_pipelined and self._last_submitted_id != key.step_id - 1:
+            raise _create_gap_error(key.step_id - 1)
+        self._last_submitted_id, started_at = key.step_id, time.monotonic()
         step = _Step(key, batch, call.may_be_applied, call.may_be_applied)
         self._logs_delays = call.is_warning_due
         self._steps.append(step)
@@ -161,7 +165,7 @@ class StepWindow:
         if outcome:
             return StepResult(key.step_id, outcome.version, gradient, step.loss, outcome.duplicate)
         wait = functools.partial(self._wait_for_result, step.outcome, gradient, step.loss)
-        return PendingStep(key.step_id, gradient, step.loss, wait)
+        return PendingStep(key.step_id, gradient, step.loss, wait, time.monotonic() - started_at)
 
     async def flush(self, timeout: float | None) -> None:
         """Return once every step that `submit` has returned is acknowledged."""
@@ -329,6 +333,7 @@ class StepWindow:
         """Remove the steps from `first_index` on. `error` concerns the first of them."""
         self._close_stream()
         steps = [self._steps.pop() for _ in range(first_index, len(self._steps))][::-1]
+        self._last_submitted_id = None
         if isinstance(error, errors.StepConflictError):
             # No stream applies a step without its predecessor.
             for step in steps:
@@ -344,7 +349,11 @@ class StepWindow:
             if not step.is_returned:
                 step.outcome.set_result(error)
                 step.is_answered.set()
-            error = errors.StepGapError(f"step {step.key.step_id}, the preceding step, has failed")
+            error = _create_gap_error(step.key.step_id)
+
+
+def _create_gap_error(failed_step_id: int) -> errors.StepGapError:
+    return errors.StepGapError(f"step {failed_step_id}, the preceding step, has failed")
 
 
 def _create_failure(cause: errors.CutlayerError, steps: Sequence[_Step]) -> errors.CutlayerError:

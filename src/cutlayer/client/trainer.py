@@ -1,6 +1,7 @@
 """Resumable training of a clinic's head on any PyTorch dataset."""
 
 import contextlib
+import functools
 import logging
 import math
 import time
@@ -18,7 +19,7 @@ from cutlayer.client.classifier import Classifier, Evaluation
 from cutlayer.client.client import Client
 from cutlayer.client.head_rules import create_head_optimizer, step_head_optimizer
 from cutlayer.client.models import list_layer_types
-from cutlayer.client.schedule import Schedule, compute_sample_ids, split_into_batches
+from cutlayer.client.schedule import Fence, Schedule, compute_sample_ids, split_into_batches
 from cutlayer.client.step_pipeline import StepPipeline
 from cutlayer.client.task_description import TaskDescription
 from cutlayer.protocol.errors import ConfigurationError
@@ -38,6 +39,14 @@ class TrainingSummary(msgspec.Struct):
     trained_steps: int = 0
     trained_samples: int = 0
     loss: float | None = None
+
+
+class _Plan(msgspec.Struct, frozen=True):
+    """`batches` has the rest of an epoch, or only the step `fence`."""
+
+    schedule: Schedule
+    batches: list[list[int]]
+    fence: Fence | None
 
 
 class Trainer:
@@ -86,27 +95,22 @@ class Trainer:
         with self._store.lock(), self._client.use_task_wire_format():
             if self._store.read_checkpoint() != self._checkpoint:
                 self._load_checkpoint()
-            # A schedule is confirmed by its first acknowledged step. Until then, a step that a
-            # crashed run left in flight can still commit, and it followed the previous schedule.
-            confirmed = self._store.read_schedule() or Schedule(frozenset(sample_ids))
+            initial_checkpoint = self._checkpoint
+            pipeline = StepPipeline(self._client, self.head, self._description.clinic)
             try:
                 while True:
-                    step_count = summary.trained_steps
-                    schedule, batches = self._plan_epoch(confirmed, sample_ids, batch_size, summary)
+                    plan = self._plan_epoch(sample_ids, batch_size, summary)
                     if summary.completed_epochs >= epochs:
-                        # A late step may have ended the run while another schedule was stored.
-                        if self._store.read_schedule() not in (None, confirmed):
-                            self._store.save_schedule(confirmed)
                         return summary
-                    self._store.save_schedule(schedule)
-                    loader = DataLoader(dataset, batch_sampler=batches, num_workers=worker_count)
+                    loader = DataLoader(
+                        dataset, batch_sampler=plan.batches, num_workers=worker_count
+                    )
                     title = f"{summary.completed_epochs + 1}/{epochs}"
-                    self._train_epoch(schedule, loader, title, summary)
-                    if summary.trained_steps > step_count:
-                        confirmed = schedule.confirm()
+                    self._train_epoch(pipeline, plan, loader, title, summary)
             finally:
-                lacks_counts = self._label_counts and not self._checkpoint.label_counts
-                if summary.trained_steps or (self._checkpoint.update_count and lacks_counts):
+                has_other_counts = self._label_counts not in ((), self._checkpoint.label_counts)
+                is_changed = has_other_counts or self._checkpoint != initial_checkpoint
+                if self._checkpoint.update_count and is_changed:
                     self._save_checkpoint()
 
     def predict(self, images: Tensor) -> Tensor:
@@ -133,9 +137,9 @@ class Trainer:
             raise ConfigurationError(f"batch_size is {batch_size}; the task allows 1 to {limit}")
 
     def _plan_epoch(
-        self, previous: Schedule, sample_ids: list[int], batch_size: int, summary: TrainingSummary
-    ) -> tuple[Schedule, list[list[int]]]:
-        """Read the ledger into `summary`, and return the batches that the current epoch lacks."""
+        self, sample_ids: list[int], batch_size: int, summary: TrainingSummary
+    ) -> _Plan:
+        """Read the ledger into `summary`, store the schedule, and return the next batches."""
         session = self._client.get_session(timeout=math.inf)
         self._label_counts = session.label_counts
         lost_update_count = session.last_step_id - self._checkpoint.step_id
@@ -146,41 +150,59 @@ class Trainer:
                 self._checkpoint.step_id,
                 session.last_step_id,
             )
-        schedule = previous.continue_with(
-            frozenset(sample_ids), session.sample_count, session.task.max_batch_size
-        )
-        position = schedule.locate(session.sample_count)
-        summary.completed_epochs, summary.last_step_id = position.epoch, session.last_step_id
+        id_set = frozenset(sample_ids)
+        stored = (self._store.read_schedule() or Schedule(id_set)).follow_ledger(session, id_set)
+        self._store.save_schedule(stored)
+        is_changed = stored.sample_ids != id_set
+        schedule = stored.continue_with(id_set, session.sample_count) if is_changed else stored
+        epoch = schedule.locate(session.sample_count).epoch
+        summary.completed_epochs, summary.last_step_id = epoch, session.last_step_id
+        next_ids, fence = schedule.list_remaining_ids(session.sample_count), None
+        if is_changed:
+            scheduled_id = stored.list_remaining_ids(session.sample_count)[0]
+            next_ids = sorted(next_ids, key=scheduled_id.__eq__)[:batch_size]
+            fence = Fence(session.last_step_id + 1, session.sample_count, epoch, tuple(next_ids))
         index_by_id = {sample_id: index for index, sample_id in enumerate(sample_ids)}
-        remaining_ids = schedule.compute_order(position.epoch)[position.offset :]
-        indices = [index_by_id[sample_id] for sample_id in remaining_ids]
-        return schedule, split_into_batches(indices, batch_size)
+        indices = [index_by_id[sample_id] for sample_id in next_ids]
+        return _Plan(stored, split_into_batches(indices, batch_size), fence)
+
+    def _save_fence(self, plan: _Plan, digest: bytes) -> None:
+        assert plan.fence
+        self._store.save_schedule(plan.schedule.add_fence(plan.fence, digest))
 
     def _train_epoch(
-        self, schedule: Schedule, loader: DataLoader[Any], title: str, summary: TrainingSummary
+        self,
+        pipeline: StepPipeline,
+        plan: _Plan,
+        loader: DataLoader[Any],
+        title: str,
+        summary: TrainingSummary,
     ) -> None:
-        """Train `loader`'s batches. Return early if the ledger may have moved in another way."""
+        """Train `loader`'s batches, up to a conflict. `summary` counts the acknowledged ones."""
         self.head.train().zero_grad()
-        loss_sum, row_count = 0.0, 0
-        pipeline = StepPipeline(self._client, self.head, self._description.clinic.overlap_steps)
-        started_at = time.monotonic()
+        first_step_id, started_at = summary.last_step_id + 1, time.monotonic()
+        # Entry n has the row count and the loss sum of the first n steps.
+        totals = [(0, 0.0)]
+        record_digest = functools.partial(self._save_fence, plan) if plan.fence else None
         with (
             tqdm(loader, f"epoch {title}", unit="batch", disable=None) as progress,
-            contextlib.closing(pipeline.run_steps(progress, summary.last_step_id + 1)) as steps,
+            contextlib.closing(pipeline.run_steps(progress, first_step_id, record_digest)) as steps,
         ):
-            for activations, labels, result in steps:
-                if schedule.uncertain_ids and not row_count:
-                    self._store.save_schedule(schedule.confirm())
+            for activations, labels, step in steps:
                 self._count_labels(labels)
-                torch.autograd.backward(activations, result.gradient)
-                self._update_head(result.step_id)
-                loss_sum += result.loss * len(activations)
-                row_count += len(activations)
-                summary.last_step_id, summary.loss = result.step_id, loss_sum / row_count
-                summary.trained_steps += 1
-                summary.trained_samples += len(activations)
-                progress.set_postfix(loss=summary.loss, refresh=False)
+                torch.autograd.backward(activations, step.gradient)
+                self._update_head(step.step_id)
+                row_count = totals[-1][0] + len(activations)
+                loss_sum = totals[-1][1] + len(activations) * step.loss
+                totals.append((row_count, loss_sum))
+                progress.set_postfix(loss=loss_sum / row_count, refresh=False)
+        step_count = min(len(totals) - 1, max(0, pipeline.first_failed_id - first_step_id))
+        row_count, loss_sum = totals[step_count]
         if row_count:
+            summary.last_step_id += step_count
+            summary.trained_steps += step_count
+            summary.trained_samples += row_count
+            summary.loss = loss_sum / row_count
             seconds = time.monotonic() - started_at
             _logger.info(
                 "epoch %s: loss %.4f on %d samples, %.0f samples/s; "

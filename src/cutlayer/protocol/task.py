@@ -75,6 +75,7 @@ class ClinicSettings(Settings, frozen=True):
     # It is off because gradients come one update late, the head needs twice the memory, and it
     # cannot be TorchScript. Turn it on for a large head (journal/clinic-input.md).
     overlap_steps: Tunable[bool] = False
+    overlap_above_seconds: Tunable[Limit] = 0.2  # Slower gradients turn `overlap_steps` on.
     wire_format: Tunable[WireFormat] = "int4"  # For Trainer, unless its Client names one.
     views: Tunable[tuple[str, ...]] = ()  # Such as ("PA", "AP"). Empty means every view.
 
