@@ -195,6 +195,23 @@ async def test_close_raises_for_abandoned_steps_and_a_later_call_repeats_them(mo
     assert mock.ledger == list_digests(batches)
 
 
+async def test_step_that_loses_its_id_to_an_abandoned_one_takes_the_next(mock, batches):
+    client = await mock.join()
+    await submit_steps(client, batches[:2])
+    with pytest.raises(OutcomeUnknownError):
+        await client.close(timeout=0)
+
+    async def commit_abandoned_step_first(attempt):
+        mock.streams[0].commit_step()
+        await attempt.answer()
+
+    mock.faults.append(commit_abandoned_step_first)
+    steps = await submit_steps(mock.open_client(), batches[2:4])
+    assert [step.step_id for step in steps] == [2, 3]
+    assert mock.ledger == list_digests([batches[0], batches[2]])
+    mock.may_commit.set()
+
+
 async def test_other_calls_follow_the_pending_steps(mock, batches):
     client = await mock.join()
     await submit_steps(client, batches[:2])

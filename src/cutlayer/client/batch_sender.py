@@ -1,6 +1,7 @@
 """Gives each step its ID, records it, and sends it alone or through the window."""
 
 import contextlib
+import dataclasses
 import enum
 import math
 import operator
@@ -116,6 +117,11 @@ class BatchSender:
                 # A crashed run's step can commit only after its predecessors. Taking the ID of
                 # one of them rules that out.
                 step_id = min(step_id, self._window.next_step_id)
+            if step.mode is SendMode.PENDING and self._records.is_contested(
+                StepKey(step_id, step.digest)
+            ):
+                # The step can take another ID only until its call returns.
+                step = dataclasses.replace(step, mode=SendMode.ACKNOWLEDGED)
             try:
                 result = await self._send_numbered_step(step, step_id)
                 if not (isinstance(result, StepResult) and result.duplicate) or call.may_be_applied:

@@ -40,6 +40,12 @@ class UnresolvedSteps:
         keys = [key for key in records if key.digest == digest]
         return sorted(key.step_id for key in keys if self._is_repeatable(records[key]))
 
+    def is_contested(self, key: StepKey) -> bool:
+        """Return whether another payload may be applied under the ID of `key`."""
+        with self._convert_file_error():
+            keys = self._file.read_records()
+        return any(other.step_id == key.step_id and other != key for other in keys)
+
     def record_send(self, key: StepKey) -> bool:
         """Return whether `key` repeats a step. Await `sync_records` before sending it."""
         with self._convert_file_error(), self._file.edit_records() as records:
