@@ -51,11 +51,13 @@ class Classifier:
             batches = torch.split(images, self.description.default_batch_size)
             logits = torch.cat([self._compute_logits(batch) for batch in batches])
         balance_labels = self.description.task.balance_labels
-        if not self.description.is_multilabel:
+        loss = self.description.create_loss()
+        if not isinstance(loss, MultilabelLoss):
+            logits -= loss.class_weights.log()
             return adjust_logits(logits, self.label_counts, balanced=not balance_labels).softmax(1)
         if self.label_counts:
             counts = torch.tensor(self.label_counts, dtype=torch.float32)
-            logits -= MultilabelLoss(balance_labels).compute_positive_weights(counts).log()
+            logits -= loss.compute_positive_weights(counts).log()
             is_unlabeled = counts.view(2, -1).sum(dim=0) == 0
             if not is_unlabeled.all():
                 logits[:, is_unlabeled] = math.nan

@@ -5,7 +5,7 @@ import msgspec
 from cutlayer.protocol.api import SessionReply
 from cutlayer.protocol.errors import ConfigurationError
 from cutlayer.protocol.task import ClinicSettings, TaskSettings
-from cutlayer.tail.losses import CrossEntropyLoss, Loss, MultilabelLoss
+from cutlayer.tail.losses import BuiltinLoss, create_builtin_loss
 
 
 class TaskDescription(msgspec.Struct, frozen=True):
@@ -34,15 +34,17 @@ class TaskDescription(msgspec.Struct, frozen=True):
     @property
     def is_multilabel(self) -> bool:
         """Raises ConfigurationError for a custom loss, whose labels could mean anything."""
+        self._check_builtin_loss()
+        return self.task.loss == "multilabel"
+
+    def create_loss(self) -> BuiltinLoss:
+        """Return the built-in loss. Raises ConfigurationError for a custom one."""
+        self._check_builtin_loss()
+        return create_builtin_loss(self.task)
+
+    def _check_builtin_loss(self) -> None:
         if self.has_custom_loss:
             raise ConfigurationError(
                 f"the task has the custom loss {self.task.loss!r}, so the meaning of its labels "
                 "and outputs is unknown; use Trainer.train and Client.predict from Python"
             )
-        return self.task.loss == "multilabel"
-
-    def create_loss(self) -> Loss:
-        """Return the built-in loss. Raises ConfigurationError for a custom one."""
-        if self.is_multilabel:
-            return MultilabelLoss(self.task.balance_labels)
-        return CrossEntropyLoss(self.task.class_count, self.task.balance_labels)

@@ -46,7 +46,10 @@ class SettingsReply(msgspec.Struct, frozen=True):
 
 
 def format_value(value: object) -> str:
-    """Return a scalar or a list as TOML, which unlike JSON can express `inf`."""
+    """Return a scalar, a list or a table as TOML, which unlike JSON can express `inf`."""
+    if isinstance(value, Mapping):
+        items = (f"{format_value(key)} = {format_value(item)}" for key, item in value.items())
+        return "{" + ", ".join(items) + "}"
     return str(value) if isinstance(value, float) else json.dumps(value, ensure_ascii=False)
 
 

@@ -13,6 +13,7 @@ from msgspec import Meta
 from cutlayer.protocol.errors import ConfigurationError
 
 PositiveInt = Annotated[int, Meta(gt=0)]
+NonNegativeInt = Annotated[int, Meta(ge=0)]
 PositiveFloat = Annotated[float, Meta(gt=0, le=1e38)]
 NonNegativeFloat = Annotated[float, Meta(ge=0, le=1e38)]
 Limit = Annotated[float, Meta(gt=0)]  # `inf` turns the limit off.
@@ -47,12 +48,19 @@ class TaskSettings(Settings, frozen=True):
     # and suits GPUs. It is off because other CPUs are 17 times slower (journal/tail-compute.md).
     precision: Tunable[Literal["float32", "bfloat16"]] = "float32"
     class_names: tuple[str, ...] = ()
+    class_weights: tuple[Annotated[float, Meta(ge=1e-3, le=1e3)], ...] = ()
 
     def __post_init__(self) -> None:
         if self.loss not in ("cross_entropy", "multilabel") and ":" not in self.loss:
             raise ValueError(
                 f'loss is {self.loss!r}; use "cross_entropy", "multilabel" or "module:function"'
             )
+        if self.class_weights and ":" in self.loss:
+            raise ValueError(
+                f"class_weights is set, but loss is {self.loss!r}; apply them in that function"
+            )
+        if (count := len(self.class_weights)) not in (0, self.class_count):
+            raise ValueError(f"class_weights has {count} values; class_count is {self.class_count}")
         if self.class_names and len(self.class_names) != self.class_count:
             raise ValueError(
                 f"class_names has {len(self.class_names)} names; class_count is {self.class_count}"
@@ -83,7 +91,7 @@ class ClinicSettings(Settings, frozen=True):
 class MergeSettings(Settings, frozen=True):
     """The `[merge]` table."""
 
-    rule: Literal["muon", "mean", "sum"] = "muon"
+    rule: Literal["muon", "adamw", "mean", "sum"] = "muon"
     learning_rate: Tunable[PositiveFloat] = 1e-3
     local_learning_rate: Tunable[NonNegativeFloat] = 0.1
     decay_start_samples: Tunable[PositiveInt] = 320_000
@@ -91,6 +99,24 @@ class MergeSettings(Settings, frozen=True):
     max_gradient_norm: Tunable[Limit] = 2.0
     weight_decay: Tunable[NonNegativeFloat] = 0.01
     max_write_mib_per_second: Tunable[Limit] = 32.0
+    learning_rate_scales: Tunable[dict[str, NonNegativeFloat]] = msgspec.field(default_factory=dict)
+    warmup_samples: Tunable[NonNegativeInt] = 0
+    decay_end_samples: Tunable[NonNegativeInt] = 0
+
+    def __post_init__(self) -> None:
+        if 0 < self.decay_end_samples <= self.decay_start_samples:
+            raise ValueError(
+                f"decay_end_samples is {self.decay_end_samples}; it must be 0 or exceed "
+                f"decay_start_samples, which is {self.decay_start_samples}"
+            )
+        for key in ("learning_rate_scales", "warmup_samples", "decay_end_samples"):
+            if getattr(self, key) and not self.is_adaptive:
+                raise ValueError(f'{key} is set, but rule is "{self.rule}"; use "muon" or "adamw"')
+
+    @property
+    def is_adaptive(self) -> bool:
+        """Whether the rule normalizes gradients, weights batches and follows the schedule."""
+        return self.rule in ("muon", "adamw")
 
 
 class ReplaySettings(Settings, frozen=True):

@@ -19,6 +19,7 @@ from cutlayer.protocol.settings import (
 )
 from cutlayer.replay.quota import QuotaPolicy
 from cutlayer.server.node import Node
+from cutlayer.tail.schedule import find_scale_problem
 
 POLL_SECONDS = 0.05
 EDIT_CHECK_SECONDS = 5.0
@@ -83,6 +84,8 @@ class Configuration:
     async def _configure(self, identity: Identity, request: ConfigureRequest) -> SettingsReply:
         version, task = await self._read_task()
         changed = _change_task(task, request.changes)
+        if problem := find_scale_problem(changed.settings.merge, self._node.layout):
+            raise InvalidRequestError(problem)
         if task.revision <= request.seen_version:
             if not request.allow_eviction:
                 _check_eviction(version, changed)

@@ -27,6 +27,7 @@ from cutlayer.protocol.records import ServerAddress
 from cutlayer.protocol.task import REFERENCE_TASK_FILE, Task, load_task
 from cutlayer.tail.model import Layout, build_tail
 from cutlayer.tail.normalization import calibrate_statistics
+from cutlayer.tail.schedule import find_scale_problem
 from cutlayer.tail.validation import report_tail_failure, validate_task
 
 ROLES = ("server", "admin", "client")
@@ -119,6 +120,8 @@ def _copy_task_files(task_files: Mapping[Path, bytes]) -> Iterator[Path]:
 def _build_initial_weights(task: Task, task_directory: Path, weights_directory: Path) -> bytes:
     tail = build_tail(task, task_directory)
     layout, state = Layout(tail), tail.state_dict()
+    if problem := find_scale_problem(task.merge, layout):
+        raise ConfigurationError(problem)
     if task.task.initial_weights is not None:
         path = weights_directory / task.task.initial_weights
         try:

@@ -1,14 +1,14 @@
 """The losses of a task: on live batches, and per row on replayed ones."""
 
 from abc import ABC, abstractmethod
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from pathlib import Path
 
 import torch
 from torch import Tensor
 from torch.nn import functional
 
-from cutlayer.protocol.task import Task, import_function
+from cutlayer.protocol.task import Task, TaskSettings, import_function
 
 LabelCounts = tuple[int, ...]
 
@@ -43,14 +43,24 @@ class Loss(ABC):
         """Return each row's loss on mixed labels. `label_counts` has one row per output row."""
 
 
-class CrossEntropyLoss(Loss):
+class BuiltinLoss(Loss):
+    """A loss whose labels are classes. A class's weight multiplies the loss of its positives."""
+
+    def __init__(self, class_weights: Sequence[float]) -> None:
+        self.class_weights = torch.tensor(class_weights or 1.0, dtype=torch.float32)
+
+
+class CrossEntropyLoss(BuiltinLoss):
     """Cross-entropy on logits offset by the client's log label frequencies.
 
     The offset explains each client's label mix, so the shared tail need not learn any.
     Label counts hold one count per class.
     """
 
-    def __init__(self, class_count: int, balance_labels: bool) -> None:
+    def __init__(
+        self, class_count: int, balance_labels: bool, class_weights: Sequence[float] = ()
+    ) -> None:
+        super().__init__(class_weights or [1.0] * class_count)
         self._class_count = class_count
         self._balance_labels = balance_labels
 
@@ -58,7 +68,9 @@ class CrossEntropyLoss(Loss):
         return torch.bincount(labels, minlength=self._class_count).tolist()
 
     def compute(self, outputs: Tensor, labels: Tensor, label_counts: Tensor) -> Tensor:
-        return functional.cross_entropy(self._add_offset(outputs, label_counts), labels)
+        logits, weights = self._add_offset(outputs, label_counts), self.class_weights.to(outputs)
+        # The default reduction divides by the weights, which cancels them in a batch of one class.
+        return functional.cross_entropy(logits, labels, weights, reduction="sum") / len(labels)
 
     def compute_distillation(self, outputs: Tensor, teacher_outputs: Tensor) -> Tensor:
         student = functional.log_softmax(outputs / TEMPERATURE, dim=1)
@@ -68,8 +80,8 @@ class CrossEntropyLoss(Loss):
     def compute_soft_label_loss(
         self, outputs: Tensor, targets: Tensor, label_counts: Tensor
     ) -> Tensor:
-        logits = self._add_offset(outputs, label_counts)
-        return functional.cross_entropy(logits, targets, reduction="none")
+        logits, weights = self._add_offset(outputs, label_counts), self.class_weights.to(outputs)
+        return functional.cross_entropy(logits, targets, weights, reduction="none")
 
     def _add_offset(self, outputs: Tensor, label_counts: Tensor) -> Tensor:
         if not self._balance_labels:
@@ -77,13 +89,14 @@ class CrossEntropyLoss(Loss):
         return outputs + label_counts.log1p().log_softmax(dim=-1)
 
 
-class MultilabelLoss(Loss):
+class MultilabelLoss(BuiltinLoss):
     """Binary cross-entropy, averaged over known labels, with rare positives weighted up.
 
     Label counts hold the positives of each finding, followed by the negatives of each.
     """
 
-    def __init__(self, balance_labels: bool) -> None:
+    def __init__(self, balance_labels: bool, class_weights: Sequence[float] = ()) -> None:
+        super().__init__(class_weights)
         self._max_positive_weight = MAX_POSITIVE_WEIGHT if balance_labels else 1.0
 
     def count_labels(self, labels: Tensor) -> list[int]:
@@ -116,7 +129,8 @@ class MultilabelLoss(Loss):
     def compute_positive_weights(self, label_counts: Tensor) -> Tensor:
         """Return the factor by which training inflates each finding's odds."""
         positives, negatives = (label_counts + 1).chunk(2, dim=-1)
-        return (negatives / positives).clamp(1.0, self._max_positive_weight)
+        balancing_weights = (negatives / positives).clamp(1.0, self._max_positive_weight)
+        return balancing_weights * self.class_weights.to(balancing_weights)
 
 
 class CustomLoss(Loss):
@@ -142,9 +156,12 @@ class CustomLoss(Loss):
 
 def create_loss(task: Task, task_directory: Path) -> Loss:
     """Return the loss that the task names. Raises ConfigurationError."""
-    settings = task.task
-    if settings.loss == "cross_entropy":
-        return CrossEntropyLoss(settings.class_count, settings.balance_labels)
+    if ":" in task.task.loss:
+        return CustomLoss(import_function("loss", task.task.loss, task_directory))
+    return create_builtin_loss(task.task)
+
+
+def create_builtin_loss(settings: TaskSettings) -> BuiltinLoss:
     if settings.loss == "multilabel":
-        return MultilabelLoss(settings.balance_labels)
-    return CustomLoss(import_function("loss", settings.loss, task_directory))
+        return MultilabelLoss(settings.balance_labels, settings.class_weights)
+    return CrossEntropyLoss(settings.class_count, settings.balance_labels, settings.class_weights)

@@ -1,13 +1,19 @@
 """The merge rules by their names in a task file."""
 
 from cutlayer.protocol.task import Task
+from cutlayer.tail.merge.adam import AdamRule
 from cutlayer.tail.merge.base import MAX_GRADIENT, MeanRule, MergeRule, SumRule, Tensors
 from cutlayer.tail.merge.muon import MuonRule
 from cutlayer.tail.model import Layout
 
 __all__ = ["MAX_GRADIENT", "MergeRule", "create_merge_rule", "get_state_sizes"]
 
-_RULE_TYPES: dict[str, type[MergeRule]] = {"muon": MuonRule, "mean": MeanRule, "sum": SumRule}
+_RULE_TYPES: dict[str, type[MergeRule]] = {
+    "muon": MuonRule,
+    "adamw": AdamRule,
+    "mean": MeanRule,
+    "sum": SumRule,
+}
 
 
 def create_merge_rule(task: Task, layout: Layout) -> MergeRule:

@@ -1,6 +1,5 @@
 """Adam as a merge rule, and the compact update that it shares with Muon."""
 
-import math
 from collections.abc import Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
@@ -88,20 +87,22 @@ class AdamRule(MergeRule):
         """A multiple of the quantization's block length, so that it changes no stored format."""
         return SPAN_LENGTH
 
-    def _get_learning_rates(
-        self, round_scale: float, merged_sample_count: int
-    ) -> dict[tuple[str, ...], float]:
+    def _get_learning_rates(self, inputs: RoundInput) -> dict[tuple[str, ...], float]:
         """Return each parameter's learning rate for a round, by `Entry.names`."""
-        decay_factor = schedule.get_decay_factor(self._settings, merged_sample_count)
-        rate = self._settings.learning_rate * round_scale * decay_factor
-        return {entry.names: rate for entry in self._layout.parameters}
+        rate = schedule.get_merge_learning_rate(
+            self._settings, inputs.merged_sample_count, inputs.batch_weight
+        )
+        return {
+            entry.names: rate * schedule.get_parameter_scale(self._settings, entry.names)
+            for entry in self._layout.parameters
+        }
 
     def _compute_parameter_update(self, inputs: RoundInput) -> Tensors | None:
         output = RoundOutput(
             allocate_buffer(self._input_format.byte_count),
             allocate_buffer(self._step_format.byte_count),
         )
-        rates = self._get_learning_rates(math.sqrt(inputs.batch_weight), inputs.merged_sample_count)
+        rates = self._get_learning_rates(inputs)
         compute_shard = partial(self._compute_shard, inputs, rates, output)
         if self._layout.parameter_count < MIN_THREADED_PARAMETER_COUNT:
             is_finite = all(map(compute_shard, self._shards))
