@@ -33,11 +33,15 @@ class Scenario:
     overrides: Overrides
 
 
+_BATCH_NORM: Overrides = {"task.tail": "batch_norm_model:build_tail"}
+
 SCENARIOS = {
     "quiet": Scenario(24, 400, 4, 8, 600, 120, 1000, 0.3, 3, 2, {}),
     "peak": Scenario(150, 200, 1, 150, 150, 25, 600, 1.5, 3, 8, PEAK_MERGE_RATE),
     "long": Scenario(24, 400, 17, 32, 600, 120, 600, 60.0, 1, 4, {}),
     "short": Scenario(24, 200, 1, 8, 200, 20, 600, 1e6, 1, 4, PEAK_MERGE_RATE),
+    "small": Scenario(4, 400, 1, 1, 1200, 40, 1000, 1.0, 1, 1, {}),
+    "small_batch_norm": Scenario(4, 400, 1, 1, 1200, 40, 1000, 1.0, 1, 1, _BATCH_NORM),
 }
 
 
@@ -72,7 +76,9 @@ def run_experiment(variant: str, seed: int, scale: float, settings: Overrides) -
                         "samples": snapshot.sample_count,
                         "mean": float(losses.mean()),
                         "worst": float(losses.max()),
-                        "norm": torch.nn.utils.get_total_norm(weights).item(),
+                        "norm": torch.nn.utils.get_total_norm(
+                            map(torch.Tensor.float, weights)
+                        ).item(),
                     }
                 )
             print(variant, curve[-1], flush=True)
@@ -111,7 +117,7 @@ command = create_command(
     [
         *(
             f"{scenario}-{dataset}-{method}"
-            for scenario in ("quiet", "peak", "short")
+            for scenario in ("quiet", "peak", "short", "small", "small_batch_norm")
             for dataset in ("synthetic", "fashion", "multilabel")
             for method in ("replay", "no_replay")
             if (scenario, dataset) != ("peak", "multilabel")  # Too short to forget without replay.

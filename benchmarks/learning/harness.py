@@ -127,7 +127,8 @@ def start_harness(
         settings = {f"task.{key}": value for key, value in tables["task"].items()} | {**overrides}
         task_file = Path(directory) / "task.toml"
         task_file.write_text("".join(f"{k} = {json.dumps(v)}\n" for k, v in settings.items()))
-        shutil.copy(_MODEL_DIRECTORY / "paper_model.py", directory)
+        for model_file in _MODEL_DIRECTORY.glob("*_model.py"):
+            shutil.copy(model_file, directory)
         with (
             LocalCluster(Path(directory), server_count, task_file, worker_count) as cluster,
             create_process_pool(_count_cores()) as pool,
