@@ -6,9 +6,13 @@ import pytest
 import safetensors.torch
 import torch
 from torch import nn
+from torch.utils.data import TensorDataset
 
 from cutlayer import Client
 from cutlayer.bench.cluster import LocalCluster
+from cutlayer.client.models import load_weights
+from cutlayer.client.offline_model import finetune_head
+from cutlayer.client.task_description import TaskDescription
 from cutlayer.commit.ledger import find_reference_scaling
 from cutlayer.protocol.records import InputScaling, LedgerEntry
 from cutlayer.protocol.task import MergeSettings, Task, TaskSettings
@@ -34,6 +38,10 @@ def build_convolutional():
 
 def build_late_norm():
     return nn.Sequential(nn.Conv2d(4, 4, 1), *build_convolutional())
+
+
+def build_nonlinear():
+    return nn.Sequential(nn.GELU(), *build_convolutional())
 
 
 def build_residual():
@@ -157,9 +165,33 @@ def test_gain_is_folded_into_a_layer_without_weights(gain):
     torch.testing.assert_close(tail(activations), expected_outputs)
 
 
-def test_tail_whose_export_cannot_hold_a_gain_is_not_scaled():
-    scaler = InputScaler(nn.Sequential(nn.Tanh(), *build_convolutional()), ACTIVATION_SHAPE)
-    assert scaler.update_scaling(None, create_batch(scale=100).activations).is_identity
+@pytest.mark.parametrize("median", ["small", "ordinary"])
+@pytest.mark.parametrize("build_tail", [build_convolutional, build_nonlinear])
+def test_offline_tail_is_right_for_each_client_whichever_is_the_median(
+    build_tail, median, tmp_path
+):
+    network, scales = Network(build_tail), {"small": 0.003, "ordinary": 1, "large": 1e4}
+    for seed in range(0, 240, 3):
+        for index, (name, scale) in enumerate(scales.items()):
+            network.train_clients(**{name: create_batch(64, seed + index, scale)})
+    folding, export = InputScaler(network.module, ACTIVATION_SHAPE).folding, network.export()
+    export |= folding.fold_scaling(export, network.scalings[median])
+    description = TaskDescription(network.task.task, network.task.clinic)
+    for name, scale in scales.items():
+        batch, tail, reloaded = create_batch(500, 999, scale), build_tail(), build_tail().eval()
+        assert network.measure_accuracy(name, batch) > 0.9
+        load_weights(tail, export, "tail", tmp_path)
+        dataset = TensorDataset(batch.activations, batch.labels)
+        finetune_head(description, nn.PReLU(init=1), tail, dataset, epochs=0)
+        load_weights(reloaded, tail.state_dict(), "tail", tmp_path)
+        assert (reloaded(batch.activations).argmax(dim=1) == batch.labels).float().mean() > 0.9
+
+
+def test_plain_tail_refuses_a_gain_that_could_not_be_folded():
+    tail, state = build_nonlinear(), build_nonlinear().state_dict()
+    state |= InputScaler(tail, ACTIVATION_SHAPE).folding.fold_scaling(state, InputScaling(256))
+    with pytest.raises(RuntimeError, match="cutlayer_input_gain"):
+        tail.load_state_dict(state)
 
 
 def test_scaling_ignores_outliers_and_follows_a_lasting_change():

@@ -15,6 +15,7 @@ from cutlayer.client.task_description import TaskDescription
 from cutlayer.protocol.errors import ConfigurationError
 from cutlayer.protocol.task import import_function
 from cutlayer.reference import model, resnet
+from cutlayer.tail.input_folding import load_folded_state
 
 _Builders = Mapping[str, Callable[[], nn.Module]]
 
@@ -72,7 +73,7 @@ def build_tail(description: TaskDescription, own_function: str | None = None) ->
 def load_weights(module: nn.Module, weights: Mapping[str, Tensor], role: str, path: Path) -> None:
     """Load the `weights` read from `path` into the head or tail, as `role` says."""
     try:
-        module.load_state_dict(weights)
+        load_folded_state(module, weights)
     except RuntimeError as error:
         raise ConfigurationError(
             f"the weights in {path} do not fit this {role}; pass the --{role} that they were "

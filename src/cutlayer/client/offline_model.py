@@ -17,6 +17,7 @@ from cutlayer.client.models import build_head, build_tail, load_weights
 from cutlayer.client.task_description import TaskDescription
 from cutlayer.client.tensor_file import read_tensor_file, write_tensor_file
 from cutlayer.protocol.errors import ConfigurationError, FormatVersionError
+from cutlayer.tail.input_folding import INPUT_GAIN_KEY, load_folded_state
 from cutlayer.tail.input_scaling import InputScaler
 
 _logger = logging.getLogger(__name__)
@@ -75,9 +76,11 @@ def _fold_input_scaling(head: nn.Module, tail: nn.Module, images: torch.Tensor) 
     """An export fits the median client, from whose scale this head may be far."""
     with torch.no_grad():
         activations = run_head(head.eval(), images)
+    if hasattr(tail, INPUT_GAIN_KEY):
+        tail.get_buffer(INPUT_GAIN_KEY).fill_(1)
     scaler = InputScaler(tail, activations.shape[1:])
     scaling, state = scaler.update_scaling(None, activations), tail.state_dict()
-    tail.load_state_dict(state | scaler.folding.fold_scaling(state, scaling))
+    load_folded_state(tail, state | scaler.folding.fold_scaling(state, scaling))
 
 
 def finetune_head(

@@ -43,7 +43,9 @@ class InvitationRecord(msgspec.Struct, frozen=True, gc=False, forbid_unknown_fie
     replaces_key: bool = False
 
 
-class InputScaling(msgspec.Struct, frozen=True, gc=False, array_like=True):
+class InputScaling(
+    msgspec.Struct, frozen=True, gc=False, array_like=True, forbid_unknown_fields=True
+):
     """The map from a client's activations to the input of a tail with frozen statistics.
 
     Attributes:

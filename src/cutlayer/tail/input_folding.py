@@ -9,6 +9,7 @@ from cutlayer.protocol.records import InputScaling
 from cutlayer.tail.layer_graph import TAIL_INPUT, LayerGraph, run_with_hook
 
 FOLDING_TOLERANCE = 1e-3
+INPUT_GAIN_KEY = "cutlayer_input_gain"
 
 
 def encode_channels(shifts: Tensor, gains: Tensor) -> bytes:
@@ -30,6 +31,14 @@ def scale_activations(activations: Tensor, scaling: InputScaling | None) -> Tens
         return activations * scaling.gain
     shifts, gains = _decode_channels(scaling, activations.ndim)
     return ((activations - shifts) * gains).to(activations.dtype)
+
+
+def load_folded_state(tail: nn.Module, state: Mapping[str, Tensor]) -> None:
+    """Load an export. If it holds `INPUT_GAIN_KEY`, `tail` multiplies its input by that."""
+    if INPUT_GAIN_KEY in state and not hasattr(tail, INPUT_GAIN_KEY):
+        tail.register_buffer(INPUT_GAIN_KEY, torch.ones(()))
+        tail.register_forward_pre_hook(lambda _, inputs: inputs[0] * getattr(tail, INPUT_GAIN_KEY))
+    tail.load_state_dict(state)
 
 
 class InputFolding:
@@ -60,9 +69,19 @@ class InputFolding:
     def fold_scaling(
         self, state: Mapping[str, Tensor], scaling: InputScaling | None
     ) -> dict[str, Tensor]:
-        """Return the tensors of `state` that change."""
+        """Return the tensors of `state` that change.
+
+        A gain that cannot be folded becomes an extra tensor, so that a plain tail refuses to load.
+        """
         if scaling is None or scaling.is_identity:
             return {}
+        if not self.supports_gain:
+            return {INPUT_GAIN_KEY: torch.tensor(scaling.gain)}
+        return self._fold_into_layers(state, scaling)
+
+    def _fold_into_layers(
+        self, state: Mapping[str, Tensor], scaling: InputScaling
+    ) -> dict[str, Tensor]:
         shifts, gains = torch.zeros(1), torch.full((1,), float(scaling.gain))
         if scaling.channels:
             shifts, gains = _decode_channels(scaling, 2)
@@ -124,7 +143,7 @@ class InputFolding:
         inputs = torch.randn(2, *shape, generator=torch.Generator().manual_seed(0)) / scaling.gain
         try:
             expected_outputs = list_outputs(scale_activations(inputs, scaling), {})
-            outputs = list_outputs(inputs, self.fold_scaling(tail.state_dict(), scaling))
+            outputs = list_outputs(inputs, self._fold_into_layers(tail.state_dict(), scaling))
         except Exception:  # A layer has no plain weight of a suitable shape, or the tail raised.
             return False
         return all(

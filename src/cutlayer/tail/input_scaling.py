@@ -12,7 +12,7 @@ from torch import Tensor, nn
 
 from cutlayer.protocol.records import InputScaling
 from cutlayer.tail.input_folding import InputFolding, encode_channels, scale_activations
-from cutlayer.tail.layer_graph import run_with_hook, trace_layers
+from cutlayer.tail.layer_graph import TAIL_INPUT, run_with_hook, trace_layers
 from cutlayer.tail.normalization import CALIBRATION_INPUT_RMS
 from cutlayer.tail.schedule import REFERENCE_BATCH_SIZE
 
@@ -28,12 +28,19 @@ PROBE_PASS_COUNT = 3
 
 
 class InputScaler:
-    """Scales only as far as `folding` can write the result into an export."""
+    """`is_enabled` if a gain can be folded, or one layer at most precedes the first statistics."""
 
     def __init__(self, tail: nn.Module, activation_shape: Sequence[int]) -> None:
         self._tail = tail
         self.graph = trace_layers(tail, activation_shape)
         self.folding = InputFolding(tail, self.graph, activation_shape)
+        sources = self.graph.sources
+        self.is_enabled = self.folding.supports_gain or any(
+            source == TAIL_INPUT or sources[source] == {TAIL_INPUT}
+            for name in self.graph.norm_names[:1]
+            if len(sources[name]) == 1
+            for source in sources[name]
+        )
 
     def update_scaling(
         self, scaling: InputScaling | None, activations: Tensor, reference_rms: float = 0.0
@@ -42,7 +49,7 @@ class InputScaler:
 
         `reference_rms` is the `expected_rms` that other clients agree on, or 0.
         """
-        if not self.folding.supports_gain:
+        if not self.is_enabled:
             return InputScaling()
         activations = activations.float()
         if not 0 < (rms := _compute_rms(activations)) < math.inf:
