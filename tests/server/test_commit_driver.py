@@ -1,5 +1,6 @@
 import asyncio
 import sys
+from concurrent.futures import ThreadPoolExecutor
 from unittest.mock import Mock
 
 import pytest
@@ -22,6 +23,22 @@ def merge_or_hang(*arguments, merge_round=coordinator.merge_round, trigger=sys.a
 
 coordinator.merge_round = merge_or_hang
 commit_driver.SMALL_STATE_BYTES, commit_driver.HANG_TO_STALL_RATIO = 0, 8
+del sys.argv[: sys.argv.index("cutlayer")]
+runpy.run_module("cutlayer", run_name="__main__")
+"""
+
+SLOW_SERVER_SCRIPT = """
+import os, runpy, sys, time
+from cutlayer.commit import coordinator
+from cutlayer.server import commit_driver
+
+def merge_slowly(*arguments, merge_round=coordinator.merge_round, trigger=sys.argv[1]):
+    while os.path.exists(trigger):
+        time.sleep(0.01)
+    return merge_round(*arguments)
+
+coordinator.merge_round = merge_slowly
+commit_driver.SMALL_STATE_BYTES = 0
 del sys.argv[: sys.argv.index("cutlayer")]
 runpy.run_module("cutlayer", run_name="__main__")
 """
@@ -68,3 +85,24 @@ def test_a_coordinator_whose_merge_thread_hangs_is_replaced_and_exits(tmp_path, 
         assert cluster.is_running(hung)
         wait_until(lambda: not cluster.is_running(hung))
         assert "the merge thread hangs" in cluster.get_log_file(hung).read_text()
+
+
+def test_a_server_coordinates_again_after_a_merge_that_was_only_slow(tmp_path, make_batch):
+    trigger = tmp_path / "slow"
+    prefixes = {0: [sys.executable, "-c", SLOW_SERVER_SCRIPT, str(trigger)]}
+    with (
+        LocalCluster(tmp_path, 1, command_prefixes=prefixes) as cluster,
+        Client(cluster.join_clients(["clinic"])[0]) as client,
+        ThreadPoolExecutor(1) as executor,
+    ):
+
+        def count_vacancies():
+            return cluster.get_log_file(0).read_text().count("the coordinator is None")
+
+        vacancy_count = count_vacancies()
+        trigger.touch()
+        step = executor.submit(client.train_step, *make_batch(), timeout=60)
+        wait_until(lambda: count_vacancies() > vacancy_count)
+        trigger.unlink()
+        assert step.result().step_id == 1
+        assert cluster.get_coordinator() == 0
