@@ -91,10 +91,31 @@ election. To prove damage, the supervisor takes a peer's confirmed revision and 
 The price is that a restarted intact member and a damaged one commit nothing while the third server is
 down. That is two failures of three.
 
-One gap remains, by reasoning and not reproduced. An unverified member can win an election and send its
-database as a snapshot to a member that is far behind, and then two agree. A damaged key or value is
-visible in every answer, and is refused whoever agrees. A shortened history is not visible. It is a
-block-level rollback, and docs/recovery.md lists it with those.
+## A damaged member that leads
+
+That left a gap, found by reasoning. An unverified member can win an election and send its database as a
+snapshot to a member that is far behind, and then two agree. A damaged key or value is visible in every
+answer, but a shortened history is not. `test_shortened_history_is_not_copied_to_a_lagging_member`
+reproduced it with one damaged disk of three: the register went back from record 20 to 19.
+
+| Option | Verdict |
+|---|---|
+| An unverified member may not lead | After a restart of all servers nobody is verified. |
+| A member that received a snapshot is no witness | An intact member and a lagging one, which are a majority, could not commit. |
+| The marker remembers the latest record | It lags by 0.25 s, and the latest revisions are the ones at stake. |
+| A new epoch adopts a stored candidate, as in Paxos | A second consensus protocol on top of the first. |
+| **Compare the database with the member's own WAL before etcd starts** | Chosen, although it needs the parser of bbolt that we had rejected. |
+
+A shortened history is a valid database, but it contradicts the WAL. The database names the last entry
+that it has applied. If an entry up to that one swaps the database's record for another, the database is
+wrong, because records never repeat. Entries that a later leader overwrote do not count. The check needs
+no peer and no new stored value, so it also covers data of 0.3.0.
+
+The WAL can lack the swap in two cases, which we only reasoned about. A member that received it in a
+snapshot was not among the majority that logged it, and that majority needs no snapshot until thousands
+of entries later. etcd purges a segment later still. By then either another swap has followed, or the
+entries were probes, and compaction has removed the earlier records. A register that goes back by more
+than one version raises the alarm.
 
 ## Rejoining
 

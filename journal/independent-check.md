@@ -46,7 +46,8 @@ By reasoning, not reproduced: it can lose the steps of the last version, and no 
 version V before it committed, and V proves its parent committed. So if the register falls below V - 1,
 every majority has a server that raises the alarm. At exactly V - 1, a restarted server takes V for an
 uncommitted proposal. That needs silent damage on one server, a second one far enough behind to get a
-Raft snapshot, and an election before the first comparison. It remains open.
+Raft snapshot, and an election before the first comparison. It was later reproduced and closed:
+see [disk-loss.md](disk-loss.md).
 
 ## Changed tests
 

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from cutlayer.commit.etcd_contents import RECORD_KEY, encode_record
 from cutlayer.commit.etcd_gateway import EtcdError, EtcdGateway
 from cutlayer.protocol.errors import OutcomeUnknownError
+from cutlayer.server import disk_identity, etcd_process
 from tests.etcd_harness import INITIAL, EtcdHarness, make_record, swap_until_known, wait_until
 
 PAGE_HEADER = struct.Struct("<QHHI")  # bbolt: page ID, flags, element count, overflow page count
@@ -52,6 +53,12 @@ async def harness(tmp_path):
         yield harness
 
 
+@pytest.fixture
+def skip_offline_check(monkeypatch):
+    """As for damage that arrives in a Raft snapshot, or after etcd has started."""
+    monkeypatch.setattr(disk_identity, "has_lost_swap", lambda *arguments: False)
+
+
 def start_damaged_member(harness, damage, index=0):
     database = harness.get_database_file(index)
     database.write_bytes(damage(database.read_bytes()))
@@ -76,6 +83,7 @@ async def wait_until_serving(harness):
         (drop_latest_revisions, PREVIOUS),
     ],
 )
+@pytest.mark.usefixtures("skip_offline_check")
 async def test_damaged_member_decides_no_swap(harness, damage, stale_record):
     await harness.kill(2)
     disk_ids = [start_damaged_member(harness, damage), harness.get_disk_id(1)]
@@ -100,6 +108,7 @@ async def test_damaged_member_decides_no_swap(harness, damage, stale_record):
 
 
 @pytest.mark.parametrize("damage", [rename_key, rename_key_of_latest_revision])
+@pytest.mark.usefixtures("skip_offline_check")
 async def test_damage_that_a_snapshot_copied_to_a_majority_is_not_confirmed(harness, damage):
     disk_id = harness.get_disk_id(2)
     await harness.kill(1, 2)
@@ -112,6 +121,7 @@ async def test_damage_that_a_snapshot_copied_to_a_majority_is_not_confirmed(harn
     assert harness.get_disk_id(2) == disk_id
 
 
+@pytest.mark.usefixtures("skip_offline_check")
 async def test_comparison_that_a_peer_did_not_answer_is_repeated(harness, monkeypatch):
     call, failure_count = EtcdGateway.call, 0
 
@@ -130,6 +140,7 @@ async def test_comparison_that_a_peer_did_not_answer_is_repeated(harness, monkey
     assert failure_count == 3
 
 
+@pytest.mark.usefixtures("skip_offline_check")
 async def test_member_is_replaced_after_its_revisions_were_compacted_on_the_peers(harness):
     await harness.commit(100)
     reply = await harness.gateway.call(1, "kv/range", {"key": RECORD_KEY}, timeout=30)
@@ -138,3 +149,61 @@ async def test_member_is_replaced_after_its_revisions_were_compacted_on_the_peer
     disk_id = start_damaged_member(harness, drop_latest_revisions)
     await harness.wait_until_healthy()
     assert harness.get_disk_id(0) != disk_id
+
+
+async def test_shortened_history_is_not_copied_to_a_lagging_member(tmp_path, monkeypatch):
+    flags = (*etcd_process._FIXED_FLAGS, "--snapshot-count=5")
+    monkeypatch.setattr(etcd_process, "_FIXED_FLAGS", flags)
+    async with EtcdHarness(tmp_path, 3) as harness:
+        await harness.start_all()
+        await harness.kill(2)
+        await harness.commit(LATEST.number)
+        await harness.wait_until_stored(0)
+        intact_disk_id = harness.get_disk_id(1)
+        await harness.kill(0, 1)
+
+        # Only member 0 could win this election, and member 2 would need its snapshot.
+        start_damaged_member(harness, drop_latest_revisions)
+        harness.start(2)
+        damaged = harness.members[0]
+        await wait_until(lambda: damaged.is_verified or "lost a commit" in damaged.problem)
+        harness.start(1)
+        await harness.wait_until_healthy()
+        assert await swap_until_known(harness.log, LATEST, LATEST) == LATEST
+        assert harness.get_disk_id(1) == intact_disk_id
+
+
+async def test_offline_check_tells_damage_from_entries_that_are_not_yet_applied(harness):
+    database = harness.get_database_file(0)
+    wal_directory = disk_identity.get_wal_directory(harness.data_directories[0])
+    intact = database.read_bytes()
+    assert not disk_identity.has_lost_swap(database, wal_directory)
+    for damage in (rename_key, rename_key_of_latest_revision, drop_latest_revisions):
+        database.write_bytes(damage(intact))
+        assert disk_identity.has_lost_swap(database, wal_directory)
+
+    database.write_bytes(intact)
+    harness.start(0)
+    await harness.commit(200)  # Enough revisions for branch pages.
+    await harness.wait_until_stored(0)
+    await harness.kill(0)
+    assert not disk_identity.has_lost_swap(database, wal_directory)
+    database.write_bytes(intact)
+    assert not disk_identity.has_lost_swap(database, wal_directory)
+
+
+async def test_offline_check_ignores_a_swap_that_a_later_leader_overwrote(harness):
+    harness.start(0)
+    await harness.wait_until_healthy()
+    await harness.move_leadership_to_first_member()
+    await harness.kill(1, 2)
+    with pytest.raises(OutcomeUnknownError):
+        await harness.log.compare_and_swap(LATEST, make_record(LATEST.number + 1))
+    await harness.kill(0)
+    for indexes in ((1, 2), (0,)):
+        harness.start(*indexes)
+        await harness.wait_until_healthy()
+    await harness.wait_until_stored(0)
+    await harness.kill(0)
+    wal_directory = disk_identity.get_wal_directory(harness.data_directories[0])
+    assert not disk_identity.has_lost_swap(harness.get_database_file(0), wal_directory)

@@ -20,6 +20,7 @@ import msgspec
 from cutlayer.commit.checked_format import decode_checked, encode_checked
 from cutlayer.protocol.errors import ConfigurationError
 from cutlayer.protocol.files import sync_directory
+from cutlayer.server.etcd_database import has_lost_swap
 from cutlayer.server.etcd_wal import WalWatermark, find_last_segment, verify_watermark
 
 FORMAT_VERSION = 1
@@ -103,13 +104,15 @@ def inspect_disk(data_directory: Path, server_name: str) -> DiskMarker:
     return marker
 
 
-def find_wal_fault(data_directory: Path, marker: DiskMarker) -> str:
-    """Return why the WAL must not be started, or "". etcd must not be running."""
+def find_etcd_fault(data_directory: Path, marker: DiskMarker) -> str:
+    """Return why etcd must not start on its data, or "". etcd must not be running."""
     wal_directory = get_wal_directory(data_directory)
     if marker.state != "founding" and not find_last_segment(wal_directory):
         return "etcd's write-ahead log is missing"
     if not verify_watermark(wal_directory, marker.watermark):
         return "etcd's write-ahead log has lost synced records"
+    if has_lost_swap(wal_directory.with_name("snap") / "db", wal_directory):
+        return "etcd's database has lost a commit that its write-ahead log holds"
     return ""
 
 
@@ -134,7 +137,7 @@ def trust_disk(data_directory: Path) -> None:
             f"{data_directory} has no valid file {MARKER_NAME}; "
             "pass the complete data directory of a server of a replicated cluster"
         )
-    if fault := find_wal_fault(data_directory, marker):
+    if fault := find_etcd_fault(data_directory, marker):
         raise ConfigurationError(f"{data_directory} cannot be trusted: {fault}")
     write_marker(data_directory, msgspec.structs.replace(marker, fault=""))
 

@@ -182,7 +182,7 @@ class EtcdMember:
             self._set_problem("waiting for a majority of the servers")
             return
         if fault := self._marker.fault or await asyncio.to_thread(
-            disk_identity.find_wal_fault, self._data_directory, self._marker
+            disk_identity.find_etcd_fault, self._data_directory, self._marker
         ):
             await self._record_fault(fault)
             return

@@ -5,15 +5,19 @@ It would then vote without entries that it has acknowledged (journal/disk-loss.m
 """
 
 import os
-import struct
 import zlib
+from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
 
 import msgspec
 
-_FRAME_HEADER = struct.Struct("<Q")
+_FRAME_HEADER_SIZE = 8
 _RECORD_SIZE_BITS = 56
 _HEADER_FRAME_COUNT = 3  # A checksum seed, the member's ID and an empty snapshot.
+# Paths of protobuf field numbers in a WAL record, from etcd's record.proto and raft.proto.
+_RECORD_TYPE, _ENTRY_INDEX, _ENTRY_REQUEST = (1,), (3, 3), (3, 4)
+_ENTRY_RECORD_TYPE = b"\x02"
+_LENGTH_DELIMITED = 2
 
 
 class WalWatermark(msgspec.Struct, frozen=True):
@@ -71,8 +75,77 @@ def verify_watermark(wal_directory: Path, watermark: WalWatermark) -> bool:
         return zlib.crc32(file.read(watermark.size)) == watermark.checksum
 
 
+def find_entries(
+    wal_directory: Path, substring: bytes, is_match: Callable[[bytes], bool]
+) -> list[int]:
+    """Return the Raft indexes of the requests that contain `substring` and satisfy `is_match`.
+
+    Entries that a later leader has overwritten are omitted. etcd must not be running.
+    """
+    indexes: list[int] = []
+    for segment in sorted(wal_directory.glob("*.wal")):
+        content = segment.read_bytes()
+        first_offset = 0 if indexes else content.find(substring)
+        if first_offset < 0:
+            continue
+        for record in _read_records(content, first_offset):
+            has_substring = substring in record
+            if (indexes or has_substring) and (
+                read_protobuf_field(record, _RECORD_TYPE) == _ENTRY_RECORD_TYPE
+            ):
+                index, _ = _read_varint(read_protobuf_field(record, _ENTRY_INDEX) or b"", 0)
+                if not index:  # The last record can be torn.
+                    break
+                indexes = [earlier for earlier in indexes if earlier < index]
+                if has_substring and is_match(read_protobuf_field(record, _ENTRY_REQUEST) or b""):
+                    indexes.append(index)
+    return indexes
+
+
+def read_protobuf_field(message: bytes, path: Sequence[int]) -> bytes | None:
+    """Return the first value at a path of nested field numbers. A varint stays encoded."""
+    if not path:
+        return message
+    end = 0
+    while end < len(message):
+        tag, start = _read_varint(message, end)
+        value, end = _read_varint(message, start)
+        if tag & 7 == _LENGTH_DELIMITED:
+            start, end = end, end + value
+        if tag >> 3 == path[0]:
+            return read_protobuf_field(message[start:end], path[1:])
+    return None
+
+
+def _read_varint(content: bytes, offset: int) -> tuple[int, int]:
+    """Return the value and the offset after it."""
+    value = 0
+    for index, byte in enumerate(content[offset : offset + 10]):
+        value |= (byte & 0x7F) << 7 * index
+        if byte < 0x80:
+            return value, offset + index + 1
+    return 0, len(content)
+
+
+def _read_records(content: bytes, first_offset: int) -> Iterator[bytes]:
+    """Yield a segment's records, from the one that contains `first_offset`."""
+    offset = 0
+    while True:
+        start = offset + _FRAME_HEADER_SIZE
+        record_size, frame_size = _parse_frame_header(content[offset:start])
+        if not record_size:
+            return
+        offset += frame_size
+        if offset > first_offset:
+            yield content[start : start + record_size]
+
+
 def _read_frame_size(descriptor: int, offset: int) -> int:
-    header = os.pread(descriptor, _FRAME_HEADER.size, offset).ljust(_FRAME_HEADER.size, b"\0")
-    top_byte, record_size = divmod(int(_FRAME_HEADER.unpack(header)[0]), 1 << _RECORD_SIZE_BITS)
+    return _parse_frame_header(os.pread(descriptor, _FRAME_HEADER_SIZE, offset))[1]
+
+
+def _parse_frame_header(header: bytes) -> tuple[int, int]:
+    """Return the sizes of the record and of its frame, which are 0 at the end of a segment."""
+    top_byte, record_size = divmod(int.from_bytes(header, "little"), 1 << _RECORD_SIZE_BITS)
     padding_size = top_byte & 7
-    return _FRAME_HEADER.size + record_size + padding_size if record_size else 0
+    return record_size, _FRAME_HEADER_SIZE + record_size + padding_size if record_size else 0

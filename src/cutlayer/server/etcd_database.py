@@ -1,0 +1,101 @@
+"""Detects, before etcd starts, a database that has lost a swap which it claims to have applied.
+
+etcd replays only the WAL entries after the database's `consistent_index`, and the database has no
+checksums. As leader, such a member would copy its stale commit record to lagging members in a Raft
+snapshot (journal/disk-loss.md). The file is a bbolt B+ tree.
+"""
+
+import mmap
+import struct
+from collections.abc import Iterator
+from pathlib import Path
+
+from cutlayer.commit.etcd_contents import RECORD_KEY
+from cutlayer.server.etcd_wal import find_entries, read_protobuf_field
+
+_PAGE_HEADER = struct.Struct("=8xHH4x")  # flags, element count
+_META_PAGE = struct.Struct("=24xI4xQ24xQ")  # page size, root page ID, transaction ID
+_BRANCH_ELEMENT = struct.Struct("=8xQ")  # child page ID
+_LEAF_ELEMENT = struct.Struct("=4xIII")  # key offset, key size, value size
+_BUCKET_HEADER = struct.Struct("=Q8x")  # root page ID, or 0 if the page follows inline
+_BRANCH_FLAG = 1
+
+# Paths of protobuf field numbers, from etcd's kv.proto, raft_internal.proto and rpc.proto.
+_STORED_KEY, _STORED_VALUE = (1,), (5,)
+_SWAP = (6, 2, 4)  # txn.success[0].request_txn
+_EXPECTED_VALUE = (*_SWAP, 1, 7)  # compare[0].value
+_NEW_VALUE = (*_SWAP, 2, 2, 2)  # success[0].request_put.value
+
+
+def has_lost_swap(database_file: Path, wal_directory: Path) -> bool:
+    """Return whether an applied WAL entry replaces the record that the database still holds.
+
+    A swap expects a record that the register has held, and records never repeat. So the register
+    differs from that record after the swap, whether the swap succeeded or not.
+    """
+    try:
+        applied_index, record = _read_database(database_file)
+    except (
+        FileNotFoundError,
+        LookupError,
+        ValueError,
+        OverflowError,
+        RecursionError,
+        struct.error,
+    ):
+        return False  # etcd rebuilds such a file from the WAL, or crashes on it.
+
+    def replaces_record(request: bytes) -> bool:
+        expected = read_protobuf_field(request, _EXPECTED_VALUE)
+        if record is None:
+            return expected is not None
+        return expected == record != read_protobuf_field(request, _NEW_VALUE)
+
+    indexes = find_entries(wal_directory, record or RECORD_KEY, replaces_record)
+    return any(index <= applied_index for index in indexes)
+
+
+def _read_database(database_file: Path) -> tuple[int, bytes | None]:
+    """Return the Raft index of the last applied entry, and the encoded commit record."""
+    with (
+        database_file.open("rb") as file,
+        mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ) as content,
+    ):
+        tree = _Tree(content)
+        applied_index = int.from_bytes(dict(tree.read_bucket(b"meta"))[b"consistent_index"])
+        for _, revision in tree.read_bucket(b"key"):
+            if read_protobuf_field(revision, _STORED_KEY) == RECORD_KEY:
+                return applied_index, read_protobuf_field(revision, _STORED_VALUE)
+        return applied_index, None
+
+
+class _Tree:
+    """The last committed transaction of a bbolt file."""
+
+    def __init__(self, content: mmap.mmap) -> None:
+        self._content = content
+        self._page_size: int = _META_PAGE.unpack_from(content)[0]
+        meta_pages = (_META_PAGE.unpack_from(content, offset) for offset in (0, self._page_size))
+        root_page_id = max(meta_pages, key=lambda meta_page: meta_page[2])[1]
+        self._buckets = dict(self._walk_page(root_page_id * self._page_size))
+
+    def read_bucket(self, name: bytes) -> Iterator[tuple[bytes, bytes]]:
+        """Yield the keys and values in descending order of the keys."""
+        offset = self._buckets[name].start
+        (page_id,) = _BUCKET_HEADER.unpack_from(self._content, offset)
+        page_offset = page_id * self._page_size or offset + _BUCKET_HEADER.size
+        for key, value_range in self._walk_page(page_offset):
+            yield key, self._content[value_range]
+
+    def _walk_page(self, page_offset: int) -> Iterator[tuple[bytes, slice]]:
+        flags, element_count = _PAGE_HEADER.unpack_from(self._content, page_offset)
+        for index in reversed(range(element_count)):
+            offset = page_offset + _PAGE_HEADER.size + index * _LEAF_ELEMENT.size
+            if flags == _BRANCH_FLAG:
+                (page_id,) = _BRANCH_ELEMENT.unpack_from(self._content, offset)
+                yield from self._walk_page(page_id * self._page_size)
+            else:
+                key_offset, key_size, value_size = _LEAF_ELEMENT.unpack_from(self._content, offset)
+                value_offset = offset + key_offset + key_size
+                key = self._content[offset + key_offset : value_offset]
+                yield key, slice(value_offset, value_offset + value_size)
