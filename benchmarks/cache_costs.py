@@ -41,9 +41,7 @@ def main(directory: Path) -> None:
     collector, demand = RowCollector(codec, False, generator), Demand(128, 0, 4, True)
     print_duration(
         "offer a batch of 32 rows",
-        lambda: collector.add_step(
-            "a", 1, activations, labels, sample_count=10**6, demand=demand, now=0
-        ),
+        lambda: collector.select_rows("a", activations, labels, sample_count=10**6, demand=demand),
     )
     print_duration(
         "mix a block's views, without the teacher's passes",

@@ -16,16 +16,13 @@ import time
 from pathlib import Path
 
 import click
-import numpy as np
-import torch
 import uvloop
 
+from benchmarks.replica_step import create_replica_step
 from cutlayer.protocol.certificates import SERVER_NAME, create_tls_context
 from cutlayer.protocol.deployment import AdminDirectory, ServerDirectory
 from cutlayer.protocol.files import write_atomically
 from cutlayer.protocol.runtime import tune_process
-from cutlayer.protocol.tensors import Batch
-from cutlayer.tail.replica import Replica
 
 BATCH_SIZE = 32
 BODY_SIZE = BATCH_SIZE * 64 * 1024
@@ -39,17 +36,10 @@ def main() -> None:
 
 def measure_compute(server_directory: Path, seconds: float) -> float:
     directory = ServerDirectory(server_directory)
-    task = directory.task.task
-    replica = Replica(directory.task, directory.task_directory)
-    labels = torch.randint(task.class_count, (BATCH_SIZE,))
-    if task.loss == "multilabel":
-        labels = torch.nn.functional.one_hot(labels, task.class_count).float()
-    batch = Batch(torch.randn(BATCH_SIZE, *task.activation_shape), labels, "float32", b"")
-    slot = np.empty(replica.layout.slot_size, np.float32)
-    replica.train(batch, (), slot)
+    take_step = create_replica_step(directory.task, directory.task_directory, "cpu", BATCH_SIZE)
     started_at, sample_count = time.monotonic(), 0
     while time.monotonic() < started_at + seconds:
-        replica.train(batch, (), slot)
+        take_step()
         sample_count += BATCH_SIZE
     return sample_count / (time.monotonic() - started_at)
 
@@ -59,7 +49,7 @@ def measure_compute(server_directory: Path, seconds: float) -> float:
 @click.option("--data-dir", "data_directory", type=Path, help="The disk to measure.")
 @click.option("--seconds", default=5.0)
 def measure_machine(server_directory: Path, data_directory: Path | None, seconds: float) -> None:
-    """Train on every core with no transport, and time synced writes of 1 MiB."""
+    """Train on every core in the task's precision, and time synced writes of 1 MiB."""
     with multiprocessing.Pool(CORE_COUNT) as pool:
         rates = pool.starmap(measure_compute, [(server_directory, seconds)] * CORE_COUNT)
     durations = []

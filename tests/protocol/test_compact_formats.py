@@ -151,6 +151,12 @@ def test_int4_gradient_survives_extreme_distributions(value, count):
     assert abs(decoded.double().sum() - value * count) <= max(2e-3 * abs(value) * count, 1e-36)
 
 
+def test_int4_with_large_offsets_is_not_rounded_to_bfloat16():
+    request, batch, _, _ = run_step(ACTIVATIONS + 1e4, GRADIENT, "int4")
+    decoded = decode_batch(request, TASK, labeled=True, dtype=torch.bfloat16)
+    assert torch.equal(decoded.activations, batch.activations)
+
+
 def test_int4_decodes_to_and_encodes_from_channels_last_bfloat16():
     request, batch, reply, _ = run_step(ACTIVATIONS, GRADIENT.bfloat16().float(), "int4")
     narrow_batch = decode_batch(request, TASK, labeled=True, dtype=torch.bfloat16)

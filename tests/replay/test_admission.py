@@ -25,15 +25,14 @@ class Worker:
 
     def train(self, batch_size, labels=None):
         self.sample_count += batch_size
-        self.collector.add_step(
+        selection = self.collector.select_rows(
             "a",
-            1,
             np.zeros((batch_size, 4), np.float32),
             np.zeros(batch_size, int) if labels is None else labels,
             sample_count=self.sample_count,
             demand=self.get_demand(),
-            now=0,
         )
+        self.collector.add_step("a", 1, selection, demand=self.get_demand(), now=0)
         self.take_blocks(0)
 
     def take_blocks(self, now):
@@ -90,12 +89,23 @@ def test_rare_positives_are_in_the_cache_at_every_moment():
             assert np.concatenate(worker.blocks[-4:])["targets"].any(axis=0).all()
 
 
+def test_selected_rows_are_not_collected_before_their_commit():
+    worker, batch = Worker(), (np.zeros((32, 4), np.float32), np.zeros(32, int))
+    collector, demand = worker.collector, worker.get_demand()
+    selection = collector.select_rows("a", *batch, sample_count=32, demand=demand)
+    assert len(selection.rows) == 32
+    assert collector.list_clients() == []
+    collector.add_step("a", 1, selection, demand=Demand(0, 0, 0, False), now=0)  # It has left.
+    assert collector.list_clients() == []
+
+
 def test_clients_take_turns_when_few_blocks_are_accepted():
     worker, order = Worker(), []
     demand, batch = worker.get_demand(), (np.zeros((32, 4), np.float32), np.zeros(32, int))
     for _ in range(6):
         for client in "abc":
-            worker.collector.add_step(client, 1, *batch, sample_count=32, demand=demand, now=0)
+            selection = worker.collector.select_rows(client, *batch, sample_count=32, demand=demand)
+            worker.collector.add_step(client, 1, selection, demand=demand, now=0)
         order.append(worker.collector.list_pending_clients(0)[0])
         worker.collector.take_block(order[-1], demand, 0)
     assert order == list("abcabc")

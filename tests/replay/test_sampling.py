@@ -5,8 +5,10 @@ from pathlib import Path
 
 import numpy as np
 import pytest
+import torch
 from msgspec.structs import replace
 
+from cutlayer.protocol.bfloat16 import view_as_array, view_as_tensor
 from cutlayer.protocol.task import TaskSettings
 from cutlayer.replay import sampling
 from cutlayer.replay.block_store import BlockStore, encrypt_block, is_block_intact
@@ -63,6 +65,19 @@ def test_quantization_error_is_half_a_level_of_each_channel(tmp_path, magnitude)
     rows = cache.codec.quantize_rows(activations.astype(np.float32), np.array([0]))
     restored, _ = cache.codec.mix_rows(rows, rows, np.array([0]))
     assert (np.abs(restored - activations) <= limits / 254).all()
+
+
+@pytest.mark.parametrize("shape", [(5, 8, 6), (9, 1, 1), (7, 2, 2), (1, 6, 20)])
+def test_channels_last_bfloat16_gives_the_rows_and_views_of_float32(tmp_path, shape):
+    cache, labels, views = Cache(tmp_path, shape), np.arange(3), np.arange(3)
+    codec = RowCodec(TaskSettings("", shape, 3), (3,), is_bfloat16=True)
+    activations = torch.randn(3, *shape).bfloat16().contiguous(memory_format=torch.channels_last)
+    rows = codec.quantize_rows(view_as_array(activations), labels)
+    expected_rows = cache.codec.quantize_rows(activations.float().contiguous().numpy(), labels)
+    assert rows.tobytes() == expected_rows.tobytes()
+    cache.codec.add_views(rows, predict, cache.generator)
+    mixed, expected = (each.mix_rows(rows, rows[::-1], views)[0] for each in (codec, cache.codec))
+    np.testing.assert_allclose(view_as_tensor(mixed).float(), expected, rtol=2**-8)
 
 
 def test_targets_are_mixed_by_area(tmp_path):

@@ -61,7 +61,9 @@ class Harness:
 
     def train(self, batch, replay=None, label_counts=()):
         slot = np.full(self.layout.size, np.nan, np.float32)
-        return self.replica.train(batch, label_counts, slot, replay), slot
+        output = self.replica.train(batch, label_counts, slot, replay)
+        self.replica.flush_slot()
+        return output, slot
 
     def compute_update(self, slots, replica_count=1, merged_sample_count=0):
         return self.rule.compute_update(

@@ -44,9 +44,10 @@ class TaskSettings(Settings, frozen=True):
     max_activation: Tunable[Limit] = 1e6
     max_label_values: Tunable[PositiveInt] = 4096
     balance_labels: bool = True
-    # "bfloat16" cuts the reference tail's compute by a quarter on a CPU with bfloat16 instructions,
-    # and suits GPUs. It is off because other CPUs are 17 times slower (journal/tail-compute.md).
-    precision: Tunable[Literal["float32", "bfloat16"]] = "float32"
+    # "auto" is bfloat16 on each server that computes it natively, which saves a third of a small
+    # tail's compute and over half of a large one's. It is off because a task's default must not
+    # change; turn it on in new tasks (journal/bfloat16-layers.md).
+    precision: Tunable[Literal["float32", "bfloat16", "auto"]] = "float32"
     class_names: tuple[str, ...] = ()
     class_weights: tuple[Annotated[float, Meta(ge=1e-3, le=1e3)], ...] = ()
 

@@ -11,7 +11,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 if TYPE_CHECKING:  # The cache process imports this module, and must not import torch.
-    from cutlayer.replay.rows import Floats, RowCodec, Rows
+    from cutlayer.replay.rows import RowCodec, Rows
 
 BLOCK_ROW_COUNT = 32
 REFRESH_PROBABILITY = 0.05
@@ -42,6 +42,14 @@ class NewBlock(msgspec.Struct, frozen=True, tag=True):
     byte_count: int
     teacher_version: int = 0
     replaced_block_id: str = ""
+
+
+class Selection(NamedTuple):
+    """The rows of a step that may enter the cache, and its positives of rare findings."""
+
+    rows: list[Rows]
+    rare_rows: list[tuple[int, Rows]]
+    labels: NDArray[Any]
 
 
 @dataclass
@@ -77,30 +85,30 @@ class RowCollector:
     def discard_client(self, client: str) -> None:
         self._candidates.pop(client, None)
 
-    def add_step(
+    def select_rows(
         self,
         client: str,
-        step_id: int,
-        activations: Floats,
+        activations: NDArray[Any],
         labels: NDArray[Any],
         *,
         sample_count: int,
         demand: Demand,
-        now: float,
-    ) -> None:
-        """Keep some rows of a step. `sample_count` is the client's total, this step included."""
-        if demand.row_limit == 0:
-            return
-        candidate = self._candidates.setdefault(client, _Candidate(deque()))
-        candidate.step_id, candidate.seen_at = step_id, now
+    ) -> Selection:
+        """Copy some rows of a step, so that its batch can be freed before the step commits.
+
+        `sample_count` is the client's total, this step included. The collector is unchanged.
+        """
+        candidate = self._candidates.get(client) or _Candidate(deque())
         probability = min(1, max(REFRESH_PROBABILITY, NEWCOMER_SAMPLE_COUNT / sample_count))
-        capacity = max(_get_block_size(demand), demand.missing_row_count * demand.is_accepting)
+        capacity = _get_capacity(demand)
         missing_count = min(capacity, demand.missing_row_count) - len(candidate.rows)
         count = min(
             capacity, max(missing_count, self._generator.binomial(len(labels), probability))
         )
         selected = self._generator.permutation(len(labels))[:count].tolist()
-        rare = self._find_rare_rows(candidate, labels) if self._is_multilabel else []
+        rare: list[list[int]] = []
+        if self._is_multilabel and capacity:
+            rare = np.argwhere((labels == 1) & _find_rare_findings(candidate, labels)).tolist()
         rows = {}
         if indices := list({*selected, *(index for index, _ in rare)}):
             quantized = self._codec.quantize_rows(activations[indices], labels[indices])
@@ -108,12 +116,30 @@ class RowCollector:
             rows = {
                 index: row.copy() for index, row in zip(indices, quantized[:, None], strict=True)
             }
-        candidate.rows.extend(rows[index] for index in selected)
-        while len(candidate.rows) > capacity:
+        rare_rows = [(finding, rows[index]) for index, finding in rare]
+        return Selection([rows[index] for index in selected], rare_rows, labels.copy())
+
+    def add_step(
+        self, client: str, step_id: int, selection: Selection, *, demand: Demand, now: float
+    ) -> None:
+        """Keep the selected rows of a committed step."""
+        if demand.row_limit == 0:
+            return
+        candidate = self._candidates.setdefault(client, _Candidate(deque()))
+        candidate.step_id, candidate.seen_at = step_id, now
+        candidate.rows.extend(selection.rows)
+        while len(candidate.rows) > _get_capacity(demand):
             candidate.rows.popleft()
-        for index, finding in rare:
+        for finding, row in selection.rare_rows:
             latest = candidate.rare_rows.setdefault(finding, deque(maxlen=_RARE_ROWS_PER_FINDING))
-            latest.appendleft(rows[index])
+            latest.appendleft(row)
+        if self._is_multilabel:
+            is_rare = _find_rare_findings(candidate, selection.labels)
+            for finding in np.flatnonzero(~is_rare).tolist():
+                candidate.rare_rows.pop(finding, None)
+            candidate.sample_count += len(selection.labels)
+            positive_counts = (selection.labels == 1).sum(axis=0)
+            candidate.positive_counts = candidate.positive_counts + positive_counts
 
     def take_block(self, client: str, demand: Demand, now: float) -> tuple[int, Rows] | None:
         """Return the step ID and the rows of a block that is due.
@@ -142,17 +168,6 @@ class RowCollector:
         rows = list({id(row): row for row in (*rare, *reversed(recent))}.values())
         return candidate.step_id, np.concatenate(rows[:block_size])
 
-    def _find_rare_rows(self, candidate: _Candidate, labels: NDArray[Any]) -> list[list[int]]:
-        """Return the row index and finding of each positive that a block would often miss."""
-        positives = labels == 1
-        candidate.sample_count += len(labels)
-        candidate.positive_counts = candidate.positive_counts + positives.sum(axis=0)
-        is_rare = candidate.positive_counts <= 1 + RARE_PREVALENCE * candidate.sample_count
-        pairs: list[list[int]] = np.argwhere(positives & is_rare).tolist()
-        for finding in np.flatnonzero(~is_rare).tolist():
-            candidate.rare_rows.pop(finding, None)
-        return pairs
-
     def _select_rare_rows(self, candidate: _Candidate) -> list[Rows]:
         """Return the latest positives of the rare findings, newest and then rarest first."""
         ranked = [
@@ -161,6 +176,16 @@ class RowCollector:
             for age, row in enumerate(rows)
         ]
         return [row for *_, row in sorted(ranked, key=lambda item: item[:2])]
+
+
+def _find_rare_findings(candidate: _Candidate, labels: NDArray[Any]) -> NDArray[np.bool_]:
+    """Return which findings a block would often miss, with the new `labels` counted."""
+    positive_counts: NDArray[np.int64] = candidate.positive_counts + (labels == 1).sum(axis=0)
+    return positive_counts <= 1 + RARE_PREVALENCE * (candidate.sample_count + len(labels))
+
+
+def _get_capacity(demand: Demand) -> int:
+    return max(_get_block_size(demand), demand.missing_row_count * demand.is_accepting)
 
 
 def _get_block_size(demand: Demand) -> int:

@@ -1,15 +1,16 @@
 """The layout of a cached row: int8 activations, targets, and CutMix views with teacher outputs."""
 
+import itertools
 import math
 from collections.abc import Callable
-from typing import Any
 
 import numpy as np
-import torch
 from numpy.typing import NDArray
 
+from cutlayer.protocol.bfloat16 import Array
 from cutlayer.protocol.task import TaskSettings
 from cutlayer.protocol.tensors import UNKNOWN_LABEL
+from cutlayer.replay import row_kernels
 
 Rows = NDArray[np.void]
 Floats = NDArray[np.float32]
@@ -26,9 +27,14 @@ class RowCodec:
     all of the first axis and a part of every other one: a rectangle of an image, a cuboid of a
     volume, a range of a sequence. For a vector it is a range of features. The teacher's outputs are
     computed on the mix, so distillation is sound whatever the axes mean.
+
+    With `is_bfloat16`, mixed activations are channels-last bfloat16. The stored rows are the same.
     """
 
-    def __init__(self, task: TaskSettings, output_shape: tuple[int, ...]) -> None:
+    def __init__(
+        self, task: TaskSettings, output_shape: tuple[int, ...], is_bfloat16: bool = False
+    ) -> None:
+        self._is_bfloat16 = is_bfloat16
         self._task = task
         axes = [size for size in task.activation_shape if size > 1] or [1]
         self._shape = (1, *axes) if len(axes) == 1 else tuple(axes)
@@ -47,15 +53,13 @@ class RowCodec:
             ]
         )
 
-    def quantize_rows(self, activations: Floats, labels: NDArray[Any]) -> Rows:
+    def quantize_rows(self, activations: Array, labels: Array) -> Rows:
         """Return rows without views. The labels of a custom loss are not kept."""
         rows = np.zeros(len(activations), self.dtype)
-        # torch reduces and broadcasts over a short last axis three times as fast as numpy.
-        grouped = torch.from_numpy(activations).reshape(rows["values"].shape)
-        minimums = grouped.amin(dim=2, keepdim=True)
-        scales = (grouped.amax(dim=2, keepdim=True) / 255 - minimums / 255).clamp_(min=1e-30)
-        rows["minimums"], rows["scales"] = minimums.numpy(), scales.numpy()
-        rows["values"] = (grouped - minimums).div_(scales).add_(0.5).clamp_(max=255).numpy()
+        values = np.empty(rows["values"].shape, np.uint8)
+        scales, minimums = (np.empty(values.shape[:2], np.float32) for _ in range(2))
+        row_kernels.quantize_groups(activations.reshape(values.shape), values, scales, minimums)
+        rows["values"], rows["scales"][..., 0], rows["minimums"][..., 0] = values, scales, minimums
         if self._task.loss == "cross_entropy":
             rows["targets"][np.arange(len(rows)), labels] = 1
         elif self._task.loss == "multilabel":
@@ -63,7 +67,7 @@ class RowCodec:
         return rows
 
     def add_views(
-        self, rows: Rows, predict: Callable[[Floats], Floats], generator: np.random.Generator
+        self, rows: Rows, predict: Callable[[Array], Floats], generator: np.random.Generator
     ) -> None:
         """Draw the views of a block in place, and store what `predict` returns for each.
 
@@ -79,24 +83,32 @@ class RowCodec:
             activations, _ = self.mix_rows(rows, rows[partners], np.full(len(rows), view))
             rows["outputs"][:, view] = predict(activations)
 
-    def mix_rows(self, rows: Rows, partners: Rows, views: NDArray[Any]) -> tuple[Floats, Floats]:
+    def mix_rows(self, rows: Rows, partners: Rows, views: Array) -> tuple[Array, Floats]:
         """Return the activations and the soft targets of one view of each row."""
-        activations = self._dequantize_rows(rows)
-        partner_activations = self._dequantize_rows(partners)
         boxes = rows["boxes"][np.arange(len(rows)), views]
-        for index, box in enumerate(boxes.tolist()):
-            region = (slice(None), *(slice(start, stop) for start, stop in box))
-            activations[index][region] = partner_activations[index][region]
+        activations = self._mix_activations(rows, partners, boxes)
         fractions = np.prod((boxes[..., 1] - boxes[..., 0]) / self._shape[1:], axis=1)[:, None]
         targets = (1 - fractions) * rows["targets"] + fractions * partners["targets"]
         targets[np.minimum(rows["targets"], partners["targets"]) < 0] = UNKNOWN_LABEL
         return activations.reshape(-1, *self._task.activation_shape), targets.astype(np.float32)
 
-    def _dequantize_rows(self, rows: Rows) -> Floats:
-        activations = rows["values"].astype(np.float32)
-        scales, minimums = (torch.from_numpy(rows[name].copy()) for name in ("scales", "minimums"))
-        torch.from_numpy(activations).mul_(scales).add_(minimums)
-        return activations.reshape(-1, *self._shape)
+    def _mix_activations(self, rows: Rows, partners: Rows, boxes: Array) -> Array:
+        masks = np.zeros((len(rows), *self._shape[1:]), bool)
+        for mask, box in zip(masks, boxes.tolist(), strict=True):
+            mask[tuple(itertools.starmap(slice, box))] = True
+        values, scales, minimums = (
+            np.concatenate([rows[name], partners[name]]).reshape(2 * len(rows), -1)
+            for name in ("values", "scales", "minimums")
+        )
+        channel_count, position_count = self._shape[0], masks[0].size
+        levels = values.reshape(-1, channel_count, position_count)
+        mixed: Array = (
+            np.empty((len(rows), position_count, channel_count), np.uint16).swapaxes(1, 2)
+            if self._is_bfloat16
+            else np.empty((len(rows), channel_count, position_count), np.float32)
+        )
+        row_kernels.mix_channels(levels, scales, minimums, masks.reshape(len(rows), -1), mixed)
+        return mixed
 
     def _draw_boxes(self, row_count: int, generator: np.random.Generator) -> NDArray[np.int64]:
         sizes = np.array(self._shape[1:])

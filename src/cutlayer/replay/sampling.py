@@ -12,6 +12,7 @@ from cutlayer.protocol.cache_records import BlockRef
 from cutlayer.replay.block_store import BlockStore
 
 if TYPE_CHECKING:  # The cache process imports this module, and must not import torch.
+    from cutlayer.protocol.bfloat16 import Array
     from cutlayer.replay.rows import Floats, RowCodec, Rows
 
 MAX_ABSENCE_BATCH_COUNT = 2000
@@ -39,7 +40,7 @@ class ReplayRows(NamedTuple):
     """Mixed rows, with the client that owns each and the version that computed its outputs."""
 
     owners: list[str]
-    activations: Floats
+    activations: Array
     teacher_outputs: Floats
     targets: Floats
     teacher_versions: list[int]

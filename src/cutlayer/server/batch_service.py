@@ -4,7 +4,7 @@ import contextlib
 import logging
 import time
 from collections.abc import Iterator, Sequence
-from dataclasses import dataclass, field, replace
+from dataclasses import dataclass, field
 from functools import partial
 
 import torch
@@ -21,13 +21,13 @@ from cutlayer.protocol.tensors import (
     encode_tensor,
     get_max_body_size,
 )
+from cutlayer.replay.admission import Selection
 from cutlayer.server import worker_messages as messages
 from cutlayer.server.cache_worker import WorkerCache
 from cutlayer.server.compute_queue import ComputeQueue
 from cutlayer.server.node_link import NodeLink, PendingRequest
 from cutlayer.server.uploads import MAX_BUFFERED_BYTES, Upload, UploadBudget, read_body
 from cutlayer.tail.allocation import convert_allocation_failure
-from cutlayer.tail.input_folding import scale_activations
 from cutlayer.tail.replica import Replica
 
 logger = logging.getLogger(__name__)
@@ -46,8 +46,8 @@ class Caller:
 class BatchJob:
     """A step, or a prediction if `step_id` is 0.
 
-    `entry` is the client's ledger entry as it is once this step has committed. `trained_batch` is
-    set if the step trained the replica.
+    `entry` is the client's ledger entry as it is once this step has committed. `cache_rows` enter
+    the cache then.
     """
 
     caller: Caller
@@ -59,7 +59,8 @@ class BatchJob:
     computed_at: float = 0.0
     entry: LedgerEntry = EMPTY_ENTRY
     reference_scaling: InputScaling | None = None
-    trained_batch: Batch | None = None
+    has_trained: bool = False
+    cache_rows: Selection | None = None
     loss: float = 0.0
     move_to: int | None = None
 
@@ -95,7 +96,7 @@ class BatchService:
         return BatchJob(caller, step_id, body_size, upload, self._link.open_request())
 
     def close_job(self, job: BatchJob) -> None:
-        job.trained_batch = None
+        job.cache_rows = None
         job.upload.release()
         self._link.close_request(job.request)
 
@@ -112,6 +113,7 @@ class BatchService:
                 await read_body(content, job.body_size, job.upload.add_bytes),
                 self._settings,
                 labeled=job.step_id > 0,
+                dtype=self._queue.input_dtype,
             )
         job.upload.add_bytes(batch.decoded_size)
         job.upload.received_at = None
@@ -138,16 +140,14 @@ class BatchService:
 
     async def wait_for_commit(self, job: BatchJob) -> messages.NewVersion | None:
         """Return the first version with the step, or None if the job trained nothing."""
-        if job.trained_batch is None:
+        if not job.has_trained:
             return None
         version = await job.request.receive(messages.NewVersion)
         stage_seconds, now = self._link.stage_times.seconds, time.monotonic()
         stage_seconds["commit"].append(now - job.computed_at)
         stage_seconds["step"].append(now - job.started_at)
-        with _report_lack_of_memory(errors.OutcomeUnknownError, "outcome unknown"):
-            inputs = scale_activations(job.trained_batch.activations, job.entry.input_scaling)
-            batch = replace(job.trained_batch, activations=inputs)
-            self._cache.add_committed_step(job.caller.identity.name, batch, job.entry)
+        if job.cache_rows is not None:
+            self._cache.add_committed_step(job.caller.identity.name, job.step_id, job.cache_rows)
         return version
 
     async def _train_batch(
@@ -171,8 +171,9 @@ class BatchService:
         except BaseException:
             self._link.send(messages.Abandoned(job.request.request_id))
             raise
-        job.trained_batch, job.loss, job.computed_at = batch, output.loss, time.monotonic()
+        job.has_trained, job.loss, job.computed_at = True, output.loss, time.monotonic()
         job.entry = record_step(job.entry, step, self._link.version.batch_count)
+        job.cache_rows = self._cache.select_rows(job.caller.identity.name, batch, job.entry)
         self._link.stage_times.seconds["gradient"].append(job.computed_at - job.started_at)
         return encode_gradient(output.gradient, batch)
 
@@ -201,7 +202,7 @@ def create_result(job: BatchJob, version: messages.NewVersion) -> api.BatchResul
         version=version.number,
         receipt=version.receipt,
         loss=job.loss,
-        duplicate=job.step_id > 0 and job.trained_batch is None,
+        duplicate=job.step_id > 0 and not job.has_trained,
         last_step_id=job.entry.step_id,
         move_to=job.move_to,
         servers_revision=version.servers_revision,

@@ -12,12 +12,13 @@ import numpy as np
 import torch
 from msgspec.structs import replace
 
+from cutlayer.protocol.bfloat16 import Array, view_as_array, view_as_tensor
 from cutlayer.protocol.errors import InvalidBatchError, UnavailableError
 from cutlayer.protocol.records import LedgerEntry, Restore
 from cutlayer.protocol.task import Task
 from cutlayer.protocol.tensors import Batch
 from cutlayer.replay import sampling
-from cutlayer.replay.admission import Demand, NewBlock, RowCollector
+from cutlayer.replay.admission import Demand, NewBlock, RowCollector, Selection
 from cutlayer.replay.block_queue import REFRESH_BYTE_COUNT, is_block_accepted
 from cutlayer.replay.block_store import TAG_SIZE, BlockStore
 from cutlayer.replay.quota import get_quota
@@ -32,6 +33,7 @@ from cutlayer.server.cache_messages import (
 from cutlayer.server.cache_process.worker_link import CacheLink
 from cutlayer.server.compute_queue import ComputeQueue
 from cutlayer.server.node_link import NodeLink
+from cutlayer.tail.input_folding import scale_activations
 from cutlayer.tail.replay_loss import ReplayBatch
 from cutlayer.tail.replica import Replica
 from cutlayer.tail.schedule import REFERENCE_BATCH_SIZE
@@ -60,7 +62,7 @@ class WorkerCache:
         self._queue = queue
         self._cache_link = cache_link
         self._generator = np.random.default_rng()
-        self._codec = RowCodec(task.task, output_shape or ())
+        self._codec = RowCodec(task.task, output_shape or (), replica.input_dtype == torch.bfloat16)
         self._collector = RowCollector(self._codec, task.task.loss == "multilabel", self._generator)
         store = BlockStore(data_directory / "cache")
         self._sampler = sampling.ReplaySampler(self._codec, store, self._generator)
@@ -108,7 +110,7 @@ class WorkerCache:
             for owner in owners
         ]
         return ReplayBatch(
-            activations=torch.from_numpy(rows.activations),
+            activations=view_as_tensor(rows.activations),
             teacher_outputs=torch.from_numpy(rows.teacher_outputs),
             targets=torch.from_numpy(rows.targets),
             owner_label_counts=torch.tensor([owner.label_counts for owner in owners]).float(),
@@ -116,18 +118,21 @@ class WorkerCache:
             is_teacher_stale=torch.tensor(list(map(self._is_rolled_back, rows.teacher_versions))),
         )
 
-    def add_committed_step(self, client: str, batch: Batch, entry: LedgerEntry) -> None:
-        """Offer a committed batch to the cache. `entry` is the ledger entry that includes it."""
-        if self._ratio and batch.labels is not None:
-            self._collector.add_step(
-                client,
-                entry.step_id,
-                batch.activations.numpy(),
-                batch.labels.numpy(),
-                sample_count=entry.sample_count,
-                demand=self._get_demand(client),
-                now=time.monotonic(),
-            )
+    def select_rows(self, client: str, batch: Batch, entry: LedgerEntry) -> Selection | None:
+        """Return the rows to cache once `batch` commits. The ledger entry `entry` includes it."""
+        if not self._ratio or batch.labels is None:
+            return None
+        return self._collector.select_rows(
+            client,
+            view_as_array(scale_activations(batch.activations, entry.input_scaling)),
+            batch.labels.numpy(),
+            sample_count=entry.sample_count,
+            demand=self._get_demand(client),
+        )
+
+    def add_committed_step(self, client: str, step_id: int, selection: Selection) -> None:
+        demand = self._get_demand(client)
+        self._collector.add_step(client, step_id, selection, demand=demand, now=time.monotonic())
 
     def _handle_instruction(self, payload: bytes) -> None:
         instruction = _INSTRUCTION_DECODER.decode(payload)
@@ -217,8 +222,8 @@ class WorkerCache:
             )
 
     def _add_views(self, rows: Rows, replica: Replica) -> None:
-        def predict(activations: Floats) -> Floats:
-            outputs = replica.predict(torch.from_numpy(activations))
+        def predict(activations: Array) -> Floats:
+            outputs = replica.predict(view_as_tensor(activations))
             if outputs.shape != rows["outputs"][:, 0].shape:
                 raise InvalidBatchError(f"the tail's outputs have shape {tuple(outputs.shape)}")
             return outputs.numpy()

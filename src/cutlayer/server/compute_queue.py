@@ -20,7 +20,7 @@ from cutlayer.server.compute_runner import MAX_BLOCKING_SECONDS, ComputeRunner
 from cutlayer.server.node_link import NodeLink, PendingRequest
 from cutlayer.server.shared_memory import WeightsRing
 from cutlayer.server.slot_pool import SlotPool
-from cutlayer.server.worker_messages import NewVersion, WeightsRef
+from cutlayer.server.worker_messages import Computed, NewVersion, WeightsRef
 from cutlayer.tail.losses import LabelCounts
 from cutlayer.tail.model import FlatArray
 from cutlayer.tail.replay_loss import ReplayBatch
@@ -66,10 +66,11 @@ class ComputeQueue:
         self.busy_since: float | None = None
         self.is_overdue = False
         self.device_error: Exception | None = None
+        self.input_dtype = replica.input_dtype
         self._replica = replica
         self._link = link
         self._weights = weights
-        self._slots = SlotPool(slots, link.send)
+        self._slots = SlotPool(slots, self._submit_slot)
         self._base: NewVersion | None = None
         self._committed: WeightsRef | None = None
         self._waiting: list[_Waiter] = []
@@ -141,6 +142,14 @@ class ComputeQueue:
                 else:
                     await self._link.wait_for_version_after(version)
             return await self._run(row_count, partial(compute, self._replica)), version
+
+    def _submit_slot(self, computed: Computed) -> None:
+        try:
+            self._replica.flush_slot()
+        except torch.AcceleratorError as error:
+            self.device_error = error  # The worker exits, and its node withdraws the steps.
+        else:
+            self._link.send(computed)
 
     def _release_slot(self, request_id: int) -> None:
         if self._slots.remove_step(request_id):

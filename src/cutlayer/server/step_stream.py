@@ -75,7 +75,7 @@ class StepStream:
             self._computed_jobs.put_nowait(previous := job)
 
     def _create_early_result(self, job: BatchJob) -> api.EarlyResult:
-        version, is_duplicate = self._link.version, job.trained_batch is None
+        version, is_duplicate = self._link.version, not job.has_trained
         return api.EarlyResult(
             job.step_id, version.number, version.receipt, job.loss, job.move_to, is_duplicate
         )

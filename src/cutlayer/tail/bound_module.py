@@ -1,5 +1,6 @@
 """A tail whose tensors are views of one flat array."""
 
+from collections.abc import Sequence
 from contextlib import AbstractContextManager
 from pathlib import Path
 
@@ -8,8 +9,9 @@ import torch
 from torch import Tensor, nn
 from torch.utils._pytree import tree_leaves, tree_map_only
 
-from cutlayer.protocol.task import Task
+from cutlayer.protocol.task import Task, TaskSettings
 from cutlayer.tail.buffers import find_buffer_updates, find_owner, restore_buffers
+from cutlayer.tail.cpu.layers import Bfloat16Layers
 from cutlayer.tail.input_scaling import InputScaler
 from cutlayer.tail.layer_graph import find_redundant_biases
 from cutlayer.tail.model import MATRIX_LAYERS, FlatArray, Layout, build_tail
@@ -17,7 +19,10 @@ from cutlayer.tail.normalization import find_running_statistics
 
 
 class BoundModule:
-    """One instance of the tail. Writing to `flat` changes its weights.
+    """One instance of the tail. Its weights are views of `flat`.
+
+    On a CPU in bfloat16, some layers compute on `packed_weights`. The first pass after `load`
+    derives those from `flat`, and whoever changes `flat` later must update them too.
 
     No batch changes a buffer: a module that would update one from its batch stays in evaluation
     mode. Only the updates of `merged_buffer_names`, which depend on no batch, outlast a pass.
@@ -57,7 +62,7 @@ class BoundModule:
         self._is_training: bool | None = None
         self.parameters = [self.module.get_parameter(entry.names[0]) for entry in layout.parameters]
         self._may_change_inputs = _may_change_inputs(self.module)
-        self._uses_bfloat16 = task.task.precision == "bfloat16"
+        self._uses_bfloat16 = uses_bfloat16(task.task, device)
         self.buffers = self.flat[layout.buffer_span]
         self._buffer_views: list[tuple[nn.Module, str, Tensor]] = []
         self._byte_entries = [entry for entry in layout.entries if entry.dtype != torch.float32]
@@ -68,13 +73,21 @@ class BoundModule:
                 getattr(owner, attribute).data = tensor
                 if name in self.merged_buffer_names and entry in layout.buffers:
                     self._buffer_views.append((owner, attribute, getattr(owner, attribute)))
+        is_packed = self._uses_bfloat16 and device.type == "cpu"
+        self._layers = Bfloat16Layers(self.module) if is_packed else None
+        self.packed_weights = self._layers.packed_weights if self._layers else {}
+        self._needs_packing = True
+        self.input_dtype, self._input_format = torch.float32, torch.contiguous_format
+        if self._layers and self._layers.is_channels_last:
+            self._choose_memory_format(self._layers, task.task.activation_shape)
 
     def load(self, weights: FlatArray) -> None:
         """Copy `weights` into the module."""
+        self._needs_packing = True
         if self.flat.is_cpu:
             np.copyto(self.flat.numpy(), weights)
         else:
-            self.flat.copy_(torch.tensor(weights))
+            self.flat.copy_(torch.from_numpy(np.require(weights, requirements="W")))
         for entry in self._byte_entries:
             for name in entry.names:
                 getattr(*find_owner(self.module, name)).data = entry.read(self.flat)
@@ -89,17 +102,60 @@ class BoundModule:
             self.module.train(training)
             for module in self._frozen_modules:
                 module.training = False
-        inputs = activations.to(self.flat.device).contiguous()  # The tail may call `view`.
+        if self._layers and self._needs_packing:
+            self._layers.pack_weights()
+            self._needs_packing = False
+        inputs = activations.to(self.flat.device).to(self.input_dtype)
+        inputs = inputs.contiguous(memory_format=self._input_format)
         with torch.autocast(inputs.device.type, torch.bfloat16, enabled=self._uses_bfloat16):
             outputs: Tensor = self.module(inputs.clone() if self._may_change_inputs else inputs)
         self._rebind_buffers()
         if self._uses_bfloat16:
-            outputs = tree_map_only(Tensor, Tensor.float, outputs)
+            outputs = tree_map_only(Tensor, lambda tensor: tensor.float().contiguous(), outputs)
         return outputs if training else _concatenate_outputs(outputs, len(inputs))
+
+    def differentiate(
+        self, loss: Tensor, inputs: Sequence[Tensor], *, with_parameters: bool
+    ) -> list[Tensor]:
+        """Return the dense gradients of `inputs`, and then those of `parameters` if requested.
+
+        A weight that was used only in its packed form gets a gradient in that form.
+        """
+        tensors = [*inputs, *self.parameters * with_parameters]
+        packed = {
+            each: self.packed_weights[each] for each in tensors if each in self.packed_weights
+        }
+        leaves, gradients = [*tensors, *packed.values()], {}
+        if loss.requires_grad and leaves:
+            results = torch.autograd.grad(loss, leaves, allow_unused=True)
+            gradients = dict(zip(leaves, results, strict=True))
+        return [
+            _combine_gradients(
+                each, gradients.get(each), gradients.get(packed[each]) if each in packed else None
+            )
+            for each in tensors
+        ]
 
     def preserve_buffers(self) -> AbstractContextManager[None]:
         """Undo the block's changes to buffers, also to those outside the `state_dict`."""
         return restore_buffers(self.module, self._buffer_names)
+
+    def _choose_memory_format(self, layers: Bfloat16Layers, shape: tuple[int, ...]) -> None:
+        """Use channels-last tensors, unless the tail fails on them, as a call of `view` does."""
+        if len(shape) == 3:
+            self.input_dtype, self._input_format = torch.bfloat16, torch.channels_last
+        activations = torch.zeros(2, *shape, requires_grad=True)
+        try:
+            with self.preserve_buffers(), torch.random.fork_rng(devices=[]):
+                for training in (True, False):
+                    leaves = tree_leaves(self.forward(activations, training=training))
+                    sums = [leaf.sum() for leaf in leaves if isinstance(leaf, Tensor)]
+                    self.differentiate(
+                        torch.stack(sums).sum(), [activations], with_parameters=False
+                    )
+        except Exception:
+            self.input_dtype, self._input_format = torch.float32, torch.contiguous_format
+            layers.disable_channels_last()
 
     def _rebind_buffers(self) -> None:
         """Move buffers that the forward pass replaced by assignment back into `flat`."""
@@ -107,6 +163,23 @@ class BoundModule:
             if (buffer := getattr(owner, attribute)) is not view:
                 setattr(owner, attribute, view)
                 view.data.copy_(buffer.detach())
+
+
+def uses_bfloat16(settings: TaskSettings, device: torch.device) -> bool:
+    """Resolve `precision`. "auto" is bfloat16 only where the hardware does not emulate it."""
+    if settings.precision != "auto":
+        return settings.precision == "bfloat16"
+    if device.type == "cuda":
+        return torch.cuda.get_device_capability(device) >= (8, 0)
+    return device.type == "cpu" and bool(torch.cpu.get_capabilities().get("avx512_bf16"))
+
+
+def _combine_gradients(tensor: Tensor, gradient: Tensor | None, packed: Tensor | None) -> Tensor:
+    if gradient is None:
+        return torch.zeros_like(tensor) if packed is None else packed
+    if packed is None:
+        return gradient.to_dense()
+    return gradient.to_dense() + packed.mT.reshape(tensor.shape)
 
 
 def _concatenate_outputs(outputs: object, row_count: int) -> Tensor:

@@ -12,6 +12,7 @@ import torch
 from torch import Tensor
 from torch.nn import functional
 
+from cutlayer.protocol.bfloat16 import view_as_array
 from cutlayer.protocol.errors import ConfigurationError, InvalidBatchError
 from cutlayer.protocol.records import InputScaling
 from cutlayer.protocol.task import Task
@@ -20,6 +21,7 @@ from cutlayer.tail import schedule
 from cutlayer.tail.allocation import convert_allocation_failure
 from cutlayer.tail.bound_module import BoundModule
 from cutlayer.tail.input_folding import scale_activations
+from cutlayer.tail.local_step import Gradient, create_local_optimizer
 from cutlayer.tail.losses import LabelCounts, create_loss
 from cutlayer.tail.merge import MAX_GRADIENT
 from cutlayer.tail.model import FlatArray
@@ -58,8 +60,8 @@ class Replica:
         self._local = BoundModule(task, task_directory, self._device)
         self._committed = BoundModule(task, task_directory, self._device)
         self.layout = self._local.layout
-        self._parameters = self._local.flat[: self.layout.parameter_count]
-        self._local_learning_rate = task.merge.local_learning_rate
+        self.input_dtype = self._local.input_dtype
+        self._optimizer = create_local_optimizer(self._local, task.merge.local_learning_rate)
 
     def set_task(self, task: Task) -> None:
         """Use other tunable settings. The local learning rate follows at the next `rebase`."""
@@ -75,10 +77,10 @@ class Replica:
         """Continue from `training_weights` plus the local steps that they do not yet include."""
         settings = self._task.merge
         decay_factor = schedule.get_decay_factor(settings, merged_sample_count)
-        self._local_learning_rate = settings.local_learning_rate * decay_factor
+        self._optimizer.learning_rate = settings.local_learning_rate * decay_factor
         self._local.load(training_weights)
         for slot in unmerged_slots:
-            self._take_local_step(torch.from_numpy(slot[: self.layout.parameter_count]))
+            self._optimizer.repeat_steps(slot)
 
     def load_committed(self, weights: FlatArray) -> None:
         """Copy the weights that `recompute` and `predict` use."""
@@ -106,37 +108,37 @@ class Replica:
 
         With `accumulate`, add to `slot` instead. Raises InvalidBatchError if the tail or the loss
         raises, or a result is not finite. The replica and an accumulated slot are then unchanged.
+        Call `flush_slot` before another process reads `slot`, or a step uses another slot.
         """
-        if accumulate:
-            addend = np.empty_like(slot)
-            output = self.train(batch, label_counts, addend, replay, scaling=scaling)
-            slot += addend
-            return output
         settings, layout, local = self._task.merge, self.layout, self._local
         row_count = len(batch.activations)
-        slot[layout.parameter_count :] = 0
+        if len(slot) < layout.slot_size:
+            raise ValueError(f"slot has {len(slot)} values; the tail needs {layout.slot_size}")
         previous_buffers = local.buffers.clone()
         with local.preserve_buffers():
             gradient, loss, label_counts, parameter_gradients = self._compute_gradients(
-                local, batch, label_counts, local.parameters, scaling
+                local, batch, label_counts, scaling
             )
-            new_buffers = self._write_buffers(slot, previous_buffers, row_count)
-        slot_gradient = torch.from_numpy(slot[: layout.parameter_count])
-        step = slot_gradient if self._parameters.is_cpu else torch.empty_like(self._parameters)
-        _flatten_gradients(parameter_gradients, step)
+            new_buffers, slot_suffix = self._collect_buffers(previous_buffers, row_count)
+        step = self._optimizer.collect_gradient(parameter_gradients)
+        del parameter_gradients  # On an accelerator `step` is a copy.
         limit = schedule.get_gradient_limit(settings, row_count)
-        clip_factor = self._get_clip_factor("the tail's gradient", step, limit)
-        batch_weight = schedule.get_batch_weight(settings, row_count)
-        if (factor := batch_weight * clip_factor) != 1:
-            step *= factor
-        if replay is not None:
-            self._add_replay_gradient(step, replay)
+        clip_factor = self._get_clip_factor("the tail's gradient", step.norm, limit)
+        batch_weight = slot_suffix[-1] = schedule.get_batch_weight(settings, row_count)
+        replay_step = None if replay is None else self._compute_replay_gradient(replay)
 
-        slot[layout.batch_weight_index] = batch_weight
-        slot_gradient.copy_(step)  # Does nothing on the CPU, where they are one tensor.
+        self._optimizer.take_step(step, batch_weight * clip_factor, slot, accumulate)
+        if replay_step is not None:
+            self._optimizer.take_step(*replay_step, slot, accumulate=True)
+        if not accumulate:
+            slot[layout.parameter_count :] = 0
+        slot[layout.parameter_count : layout.slot_size] += slot_suffix
         local.buffers.copy_(new_buffers)
-        self._take_local_step(step)
         return StepOutput(gradient, loss, clip_factor < 1, label_counts)
+
+    def flush_slot(self) -> None:
+        """Complete the latest step's slot. Only `train` must not run at the same time."""
+        self._optimizer.flush_slot()
 
     @convert_allocation_failure()
     def recompute(
@@ -148,7 +150,7 @@ class Replica:
         """
         with self._committed.preserve_buffers():
             gradient, loss, label_counts, _ = self._compute_gradients(
-                self._committed, batch, label_counts, [], scaling, is_counted=bool(label_counts)
+                self._committed, batch, label_counts, scaling, is_counted=bool(label_counts)
             )
         return StepOutput(gradient, loss, False, label_counts)
 
@@ -167,7 +169,6 @@ class Replica:
         model: BoundModule,
         batch: Batch,
         label_counts: LabelCounts,
-        parameters: Sequence[Tensor],
         scaling: InputScaling | None,
         is_counted: bool = False,
     ) -> tuple[Tensor, float, LabelCounts, Sequence[Tensor]]:
@@ -184,14 +185,16 @@ class Replica:
                 torch.tensor(label_counts, dtype=torch.float32, device=self._device),
             )
             loss_value = loss.item()
-            gradient, *parameter_gradients = differentiate(loss, [activations, *parameters])
+            gradient, *parameter_gradients = model.differentiate(
+                loss, [activations], with_parameters=model is self._local
+            )
         if not math.isfinite(loss_value):
             raise _create_overflow_error("the loss")
         _check_finite("the activations' gradient", gradient)
         return gradient, loss_value, label_counts, parameter_gradients
 
-    def _add_replay_gradient(self, step: Tensor, replay: ReplayBatch) -> None:
-        """Add the replayed rows' gradient, clipped by itself. Their failure costs only them.
+    def _compute_replay_gradient(self, replay: ReplayBatch) -> tuple[Gradient, float] | None:
+        """Return the replayed rows' gradient and its clip factor, or None if they fail.
 
         The pass runs in evaluation mode, as the teacher's did. Each row is clipped before their sum
         is, so that one client's rows cannot use up the limit of the sum.
@@ -202,13 +205,12 @@ class Replica:
         try:
             with self._local.preserve_buffers(), _reject_batch_on_error():
                 loss = self._compute_replay_loss(replay)
-                gradient = torch.empty_like(step)
-                _flatten_gradients(differentiate(loss, self._local.parameters), gradient)
-            clip_factor = self._get_clip_factor("the replay gradient", gradient, limit)
+                gradients = self._local.differentiate(loss, [], with_parameters=True)
+            gradient = self._optimizer.collect_gradient(gradients)
+            return gradient, self._get_clip_factor("the replay gradient", gradient.norm, limit)
         except InvalidBatchError as error:
             logger.warning("skipped a replay batch: %s", error)
-            return
-        step.add_(gradient, alpha=clip_factor)
+            return None
 
     def _compute_replay_loss(self, replay: ReplayBatch) -> Tensor:
         """Return the weighted sum of the rows' losses, without the rows that overflow."""
@@ -231,33 +233,39 @@ class Replica:
             raise _create_overflow_error("the replay loss")
         return self._compute_replay_loss(replay.select_rows(is_finite))
 
-    def _write_buffers(self, slot: FlatArray, previous_buffers: Tensor, row_count: int) -> Tensor:
-        """Write the merged buffers that changed, weighted by `row_count`. Return all buffers."""
-        layout, buffers = self.layout, previous_buffers.clone()
+    def _collect_buffers(self, previous: Tensor, row_count: int) -> tuple[Tensor, FlatArray]:
+        """Return the buffers to keep, and the part of a slot that follows the parameters.
+
+        That part holds the merged buffers that differ from `previous`, weighted by `row_count`.
+        """
+        layout, offset = self.layout, self.layout.parameter_count
+        slot_suffix = np.zeros(layout.slot_size - offset, np.float32)
         for index, entry in enumerate(layout.buffers):
             if entry.names[0] not in self._local.merged_buffer_names:
                 continue
-            values = self._local.flat[entry.span]
-            buffer = buffers.narrow(0, entry.span.start - layout.parameter_count, len(values))
-            if not torch.equal(values, buffer):
-                _get_finite_norm(f"the buffer {entry.names[0]!r}", values)
-                buffer.copy_(values)
-                slot[entry.span] = values.cpu().numpy() * row_count
-                slot[layout.buffer_weight_span.start + index] = row_count
-        return buffers
+            span = slice(entry.span.start - offset, entry.span.stop - offset)
+            values = self._local.buffers[span]
+            if not torch.equal(values, previous[span]):
+                if not torch.dot(values, values).isfinite():
+                    raise _create_overflow_error(f"the buffer {entry.names[0]!r}")
+                previous[span] = values
+                slot_suffix[span] = values.cpu().numpy() * row_count
+                slot_suffix[layout.buffer_weight_span.start - offset + index] = row_count
+        return previous, slot_suffix
 
-    def _get_clip_factor(self, name: str, gradient: Tensor, limit: float) -> float:
+    def _get_clip_factor(self, name: str, norm: float, limit: float) -> float:
         """Return the factor that clips `gradient`. Raises if a merge could overflow even then."""
-        norm = _get_finite_norm(name, gradient)
-        if self._task.merge.rule == "muon" and min(norm, limit) > MAX_MUON_GRADIENT_NORM:
+        if not math.isfinite(norm):
+            raise _create_overflow_error(name)
+        if (
+            self._task.merge.rule not in ("mean", "sum")
+            and min(norm, limit) > MAX_MUON_GRADIENT_NORM
+        ):
             raise InvalidBatchError(
                 f"{name} has norm {norm:.3g}, and the limit is {MAX_MUON_GRADIENT_NORM:.0e}; check "
                 "the scale of the activations and labels, or lower max_gradient_norm"
             )
         return limit / norm if norm > limit else 1.0
-
-    def _take_local_step(self, step: Tensor) -> None:
-        self._parameters.sub_(step.to(self._device), alpha=self._local_learning_rate)
 
 
 def _parse_device(name: str) -> torch.device:
@@ -265,19 +273,6 @@ def _parse_device(name: str) -> torch.device:
         return torch.empty(0, device=name).device
     except (RuntimeError, AssertionError, ImportError) as error:
         raise ConfigurationError(f'device is {name!r}: {error}; use "cpu"') from error
-
-
-def differentiate(loss: Tensor, inputs: Sequence[Tensor]) -> list[Tensor]:
-    """Return dense gradients, which are zero for inputs that `loss` does not depend on."""
-    if not (loss.requires_grad and inputs):
-        return [torch.zeros_like(tensor) for tensor in inputs]
-    gradients = torch.autograd.grad(loss, inputs, materialize_grads=True)
-    return [gradient.to_dense() for gradient in gradients]
-
-
-def _flatten_gradients(gradients: Sequence[Tensor], output: Tensor) -> None:
-    if gradients:
-        torch.cat([gradient.reshape(-1) for gradient in gradients], out=output)
 
 
 @contextmanager
@@ -298,13 +293,11 @@ def _create_overflow_error(name: str) -> InvalidBatchError:
 
 
 def _check_finite(name: str, tensor: Tensor) -> None:
-    if not np.isfinite(tensor.numpy()).all():
+    if tensor.dtype == torch.bfloat16:
+        # An infinity or a NaN has all exponent bits set. This is ten times as fast as `isfinite`.
+        bits = view_as_array(tensor)
+        is_finite = bits.view(np.int16).max() < 0x7F80 and bits.max() < 0xFF80
+    else:
+        is_finite = np.isfinite(tensor.numpy()).all()
+    if not is_finite:
         raise _create_overflow_error(name)
-
-
-def _get_finite_norm(name: str, vector: Tensor) -> float:
-    """Return the L2 norm. It is finite only below 2e19, so sums of such vectors are finite too."""
-    norm = math.sqrt(torch.dot(vector, vector).item())
-    if not math.isfinite(norm):
-        raise _create_overflow_error(name)
-    return norm

@@ -15,7 +15,6 @@ from cutlayer.protocol.errors import ConfigurationError
 from cutlayer.protocol.task import Task, TaskSettings, import_function
 from cutlayer.tail.bound_module import BoundModule
 from cutlayer.tail.model import FlatArray
-from cutlayer.tail.replica import differentiate
 
 ROW_COUNT = 3
 
@@ -48,7 +47,7 @@ def validate_task(task: Task, task_directory: Path, weights: FlatArray) -> None:
         _check_logits(settings, outputs, row_count, "training")
     with report_tail_failure(settings, "in its backward pass"):
         total = sum((tensor.sum() for tensor in tensors), torch.zeros(()))
-        differentiate(total, [activations, *tail.parameters])
+        tail.differentiate(total, [activations], with_parameters=True)
 
 
 @contextlib.contextmanager

@@ -13,10 +13,11 @@ from blake3 import blake3
 from torch import Tensor
 from zstandard import ZstdCompressionParameters
 
+from cutlayer.protocol.bfloat16 import Array, view_as_array
 from cutlayer.protocol.errors import InvalidBatchError
 from cutlayer.protocol.formats import int4_kernels as kernels
 from cutlayer.protocol.formats.fields import get_vector
-from cutlayer.protocol.formats.int4_kernels import ESCAPE_CODE, MAX_CODE, Array
+from cutlayer.protocol.formats.int4_kernels import ESCAPE_CODE, MAX_CODE
 
 # The activations' scale, in standard deviations within a channel, pooled over all channels.
 ACTIVATION_SCALE_RATIO = 0.75
@@ -28,6 +29,7 @@ GRADIENT_SCALE_RATIO = 0.75
 REFERENCE_ROW_SIZE = 16384
 
 _MIN_SCALE = float(np.finfo(np.float32).tiny)
+_MAX_BFLOAT16_LEVEL = 64  # At larger offsets bfloat16 would merge adjacent codes.
 _MAX_LEVEL = 32000
 _MAX_SCALE = float(np.finfo(np.float32).max) / _MAX_LEVEL
 # Activations repeat where an image is flat. Gradients do not, so they get the smallest match table.
@@ -68,7 +70,8 @@ def decode_activations(
 ) -> tuple[Tensor, Array, float]:
     """Return channels-last activations, their codes, and an upper bound of their magnitude.
 
-    The caller has checked `shape`. `dtype` is float32 or bfloat16. Raises InvalidBatchError.
+    The caller has checked `shape`. `dtype` is float32 or bfloat16; large offsets always give
+    float32. Raises InvalidBatchError.
     """
     scales = get_vector(tensors, "activations_scale", torch.float32, shape[1])
     offsets = get_vector(tensors, "activations_offset", torch.float32, shape[1])
@@ -76,6 +79,8 @@ def decode_activations(
     if not math.isfinite(bound):
         raise InvalidBatchError("activations contains NaN or infinity; send finite values only")
     codes = decode_activation_codes(tensors, shape)
+    if bound > _MAX_BFLOAT16_LEVEL * float(np.abs(scales).max()):
+        dtype = torch.float32
     activations = _create_channels_last_tensor(shape, dtype)
     values = _get_channels_last_array(activations)
     kernels.dequantize_activations(codes.reshape(values.shape), scales, offsets, values)
@@ -148,7 +153,7 @@ def _create_channels_last_tensor(shape: tuple[int, ...], dtype: torch.dtype) -> 
 def _get_channels_last_array(tensor: Tensor) -> Array:
     """Return (row, position, channel) values. They share the memory of a channels-last tensor."""
     values = tensor.movedim(1, -1).contiguous().view(len(tensor), -1, tensor.shape[1])
-    return (values.view(torch.uint16) if values.dtype == torch.bfloat16 else values).numpy()
+    return view_as_array(values)
 
 
 def _compress_codes(codes: Array, parameters: ZstdCompressionParameters) -> Tensor:

@@ -4,28 +4,18 @@ A three-dimensional array is (row, position, channel), so that each inner loop i
 the channels. A uint16 array holds the bits of bfloat16 values.
 """
 
-from typing import Any
-
 import numpy as np
-from numpy.typing import NDArray
 
+from cutlayer.protocol.bfloat16 import Array, convert_to_float
 from cutlayer.protocol.jit import compile_kernel
 
 MAX_CODE = 15
 MAX_INLINE_LEVEL = 7
 ESCAPE_CODE = 8
 
-Array = NDArray[Any]
 
 _FLOAT_TYPES = ("f4", "u2")
 _READ_ONLY_BYTES = "Array(u1, 1, 'C', readonly=True)"
-
-
-@compile_kernel(*(f"f4({name})" for name in _FLOAT_TYPES))
-def _convert_to_float(value: Any) -> Any:
-    if isinstance(value, np.uint16):
-        return np.uint32(value << 16).view(np.float32)
-    return value
 
 
 @compile_kernel("void(f4[:, :, ::1], f4[::1], f4[::1], f8[::1], f8[::1])")
@@ -81,7 +71,7 @@ def sum_squares(values: Array, mask: Array, sums: Array) -> None:
         for position in range(values.shape[1]):
             for channel in range(values.shape[2]):
                 weight = np.float32(mask[row, position, channel] != 0)
-                value = np.float64(_convert_to_float(values[row, position, channel]) * weight)
+                value = np.float64(convert_to_float(values[row, position, channel]) * weight)
                 sums[channel] += value * value
 
 
@@ -102,7 +92,7 @@ def quantize_gradient(
     for row in range(values.shape[0]):
         for position in range(values.shape[1]):
             for channel in range(values.shape[2]):
-                value = _convert_to_float(values[row, position, channel]) * factor
+                value = convert_to_float(values[row, position, channel]) * factor
                 value *= np.float32(mask[row, position, channel] != 0)
                 total = remainders[row, channel] + value
                 level = np.floor(total)

@@ -1,0 +1,216 @@
+"""The compiled loops around a tail's matrix products. Callers check every length.
+
+A uint16 array holds the bits of bfloat16 values. Activations are (row, position, channel), so that
+each inner loop is vectorized across the channels. Float32 weights are (output, input, tap), as
+PyTorch stores them, and packed weights are bfloat16 (output, tap, input).
+"""
+
+import math
+
+import numpy as np
+
+from cutlayer.protocol.bfloat16 import Array, convert_to_bfloat16, convert_to_float
+from cutlayer.protocol.jit import compile_kernel
+
+_BITS = "u2[:, :, ::1]"
+_FLOATS = "f4[:, :, ::1]"
+_VECTOR = "f4[::1]"
+
+
+@compile_kernel(f"void({_BITS}, i8[::1], {_BITS})")
+def gather_patches(inputs: Array, positions: Array, patches: Array) -> None:
+    """Copy each row's channels at `positions`. A negative position is padding."""
+    for row in range(len(inputs)):
+        for index, position in enumerate(positions):
+            if position < 0:
+                for channel in range(inputs.shape[2]):
+                    patches[row, index, channel] = 0
+            else:
+                for channel in range(inputs.shape[2]):
+                    patches[row, index, channel] = inputs[row, position, channel]
+
+
+@compile_kernel(f"void({_BITS}, i8[::1], {_BITS})")
+def sum_patches(patches: Array, positions: Array, outputs: Array) -> None:
+    """Compute the adjoint of `gather_patches`, with sums in float32."""
+    sums = np.zeros(outputs.shape[1:], np.float32)
+    flat_sums, flat_outputs = sums.reshape(-1), outputs.reshape(len(outputs), -1)
+    for row in range(len(outputs)):
+        for index, position in enumerate(positions):
+            if position >= 0:
+                for channel in range(outputs.shape[2]):
+                    sums[position, channel] += convert_to_float(patches[row, index, channel])
+        for index in range(len(flat_sums)):
+            flat_outputs[row, index] = convert_to_bfloat16(flat_sums[index])
+            flat_sums[index] = 0
+
+
+@compile_kernel(f"void({_VECTOR}, i8, i8)")
+def _average_groups(sums: Array, group_size: int, position_count: int) -> None:
+    """Replace each channel's sum over its positions with the mean of its group."""
+    for start in range(0, len(sums), group_size):
+        total = 0.0
+        for channel in range(start, start + group_size):
+            total += sums[channel]
+        for channel in range(start, start + group_size):
+            sums[channel] = total / (group_size * position_count)
+
+
+@compile_kernel(f"void({_BITS}, {_VECTOR}, {_VECTOR}, i8, f4, f4, {_FLOATS}, {_BITS})")
+def normalize_groups(
+    inputs: Array,
+    weight: Array,
+    bias: Array,
+    group_size: int,
+    epsilon: float,
+    lower_bound: float,
+    statistics: Array,
+    outputs: Array,
+) -> None:
+    """Compute GroupNorm, clamped to `lower_bound`.
+
+    `statistics` is zero-filled (row, 2, channel), and receives means and reciprocal deviations.
+    """
+    row_count, position_count, channel_count = inputs.shape
+    for row in range(row_count):
+        means, scales = statistics[row, 0], statistics[row, 1]
+        for position in range(position_count):
+            for channel in range(channel_count):
+                means[channel] += convert_to_float(inputs[row, position, channel])
+        _average_groups(means, group_size, position_count)
+        for position in range(position_count):
+            for channel in range(channel_count):
+                centered = convert_to_float(inputs[row, position, channel]) - means[channel]
+                scales[channel] += centered * centered
+        _average_groups(scales, group_size, position_count)
+        for channel in range(channel_count):
+            scales[channel] = 1 / math.sqrt(scales[channel] + epsilon)
+        for position in range(position_count):
+            for channel in range(channel_count):
+                centered = convert_to_float(inputs[row, position, channel]) - means[channel]
+                value = centered * scales[channel] * weight[channel] + bias[channel]
+                # Unlike `max`, this comparison preserves NaN.
+                is_clamped = value <= lower_bound
+                outputs[row, position, channel] = convert_to_bfloat16(
+                    lower_bound if is_clamped else value
+                )
+
+
+@compile_kernel(
+    f"void({_BITS}, {_BITS}, {_BITS}, {_VECTOR}, i8, f4, {_FLOATS}, {_BITS}, f4[:, ::1])"
+)
+def differentiate_groups(
+    inputs: Array,
+    outputs: Array,
+    output_gradient: Array,
+    weight: Array,
+    group_size: int,
+    lower_bound: float,
+    statistics: Array,
+    input_gradient: Array,
+    affine_gradients: Array,
+) -> None:
+    """Differentiate `normalize_groups`. Add the gradients of weight and bias to the last array."""
+    row_count, position_count, channel_count = inputs.shape
+    for row in range(row_count):
+        means, scales = statistics[row, 0], statistics[row, 1]
+        slopes, offsets = np.zeros(channel_count, np.float32), np.zeros(channel_count, np.float32)
+        values, unmasked = outputs[row].reshape(-1), output_gradient[row].reshape(-1)
+        masked = input_gradient[row].reshape(-1)
+        for index in range(len(masked)):
+            masked[index] = unmasked[index] * (convert_to_float(values[index]) != lower_bound)
+        for position in range(position_count):
+            for channel in range(channel_count):
+                centered = convert_to_float(inputs[row, position, channel]) - means[channel]
+                gradient = convert_to_float(input_gradient[row, position, channel])
+                slopes[channel] += gradient * centered * scales[channel]
+                offsets[channel] += gradient
+        for channel in range(channel_count):
+            affine_gradients[0, channel] += slopes[channel]
+            affine_gradients[1, channel] += offsets[channel]
+            slopes[channel] *= weight[channel] * scales[channel]
+            offsets[channel] *= weight[channel]
+        _average_groups(slopes, group_size, position_count)
+        _average_groups(offsets, group_size, position_count)
+        for position in range(position_count):
+            for channel in range(channel_count):
+                centered = convert_to_float(inputs[row, position, channel]) - means[channel]
+                gradient = convert_to_float(input_gradient[row, position, channel])
+                value = gradient * weight[channel] - offsets[channel] - centered * slopes[channel]
+                input_gradient[row, position, channel] = convert_to_bfloat16(
+                    value * scales[channel]
+                )
+
+
+@compile_kernel(f"void({_FLOATS}, {_BITS})")
+def pack_weights(weights: Array, packed: Array) -> None:
+    output_count, input_count, tap_count = weights.shape
+    flat_weights = weights.reshape(output_count, -1)
+    for output in range(output_count):
+        if tap_count == 1:
+            for index in range(input_count):
+                packed[output, 0, index] = convert_to_bfloat16(flat_weights[output, index])
+            continue
+        bits = np.empty(input_count * tap_count, np.uint16)
+        for index in range(len(bits)):
+            bits[index] = convert_to_bfloat16(flat_weights[output, index])
+        matrix = bits.reshape(input_count, tap_count)
+        for tap in range(tap_count):
+            for index in range(input_count):
+                packed[output, tap, index] = matrix[index, tap]
+
+
+@compile_kernel("f8(u2[:, ::1])")
+def sum_squares(matrix: Array) -> float:
+    sums = np.zeros(matrix.shape[1], np.float32)
+    for row in range(len(matrix)):
+        for column in range(len(sums)):
+            value = convert_to_float(matrix[row, column])
+            sums[column] += value * value
+    return float(sums.sum())
+
+
+@compile_kernel(f"void(Array(f4, 1, 'C', readonly=True), f4, {_VECTOR})")
+def subtract_step(step: Array, rate: float, weights: Array) -> None:
+    """Repeat a step of `apply_gradient`, with the same rounding."""
+    for index in range(len(weights)):
+        weights[index] -= rate * step[index]
+
+
+@compile_kernel(f"void({_VECTOR}, f4, f4, b1, {_VECTOR}, {_VECTOR})")
+def apply_gradient(
+    gradient: Array, factor: float, rate: float, accumulate: bool, sums: Array, weights: Array
+) -> None:
+    """Write or add `factor * gradient` to `sums`, and subtract `rate` times it from `weights`."""
+    for index in range(len(weights)):
+        step = factor * gradient[index]
+        sums[index] = sums[index] + step if accumulate else step
+        weights[index] -= rate * step
+
+
+@compile_kernel(f"void({_BITS}, f4, f4, b1, {_VECTOR}, {_VECTOR}, {_BITS})")
+def apply_packed_gradient(
+    gradient: Array,
+    factor: float,
+    rate: float,
+    accumulate: bool,
+    sums: Array,
+    weights: Array,
+    packed: Array,
+) -> None:
+    """Run `apply_gradient` and `pack_weights` on one output at a time, within the CPU's cache."""
+    output_count, tap_count, input_count = gradient.shape
+    values = np.empty(input_count * tap_count, np.float32)
+    matrix = values.reshape(input_count, tap_count)
+    for output in range(output_count):
+        if tap_count == 1:
+            for index in range(input_count):
+                values[index] = convert_to_float(gradient[output, 0, index])
+        else:
+            for tap in range(tap_count):
+                for index in range(input_count):
+                    matrix[index, tap] = convert_to_float(gradient[output, tap, index])
+        start, stop = output * len(values), (output + 1) * len(values)
+        apply_gradient(values, factor, rate, accumulate, sums[start:stop], weights[start:stop])
+        updated = weights[start:stop].reshape(1, input_count, tap_count)
+        pack_weights(updated, packed[output : output + 1])

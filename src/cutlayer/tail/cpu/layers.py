@@ -1,0 +1,150 @@
+"""Runs a tail's standard layers on bfloat16 copies of their weights (journal/bfloat16-layers.md).
+
+Only instances of exactly these classes are changed, and only while autocast is on. All else in the
+tail, and any input that a kernel does not support, takes PyTorch's own path.
+"""
+
+import math
+from collections.abc import Callable
+from functools import partial
+from typing import Any
+
+import torch
+from torch import Tensor, nn
+from torch.nn import functional
+
+from cutlayer.protocol.bfloat16 import view_as_array
+from cutlayer.tail.cpu import kernels
+from cutlayer.tail.cpu.functions import Convolution, GroupNormalization, convert_to_channels_last
+
+
+class Bfloat16Layers:
+    """Replaces the `forward` of a module's layers.
+
+    `packed_weights` maps a float32 parameter to its copy, which receives the layer's gradient.
+    While `is_channels_last`, convolutions and GroupNorm return channels-last tensors.
+    """
+
+    def __init__(self, module: nn.Module) -> None:
+        self.packed_weights: dict[Tensor, Tensor] = {}
+        self.is_channels_last = any(map(_is_dense_convolution, module.modules()))
+        for layer in module.modules():
+            if "forward" in vars(layer):
+                continue
+            if type(layer) is nn.Linear and _has_plain_parameter(layer, "weight"):
+                self._replace_forward(layer, self._run_linear)
+            elif _is_dense_convolution(layer):
+                self._replace_forward(layer, self._run_convolution)
+            elif _is_affine_group_norm(layer):
+                self._replace_forward(layer, self._run_group_norm)
+            elif type(layer) is nn.Sequential and (indexes := _find_rectified_norms(layer)):
+                self._replace_forward(layer, partial(self._run_sequence, indexes))
+
+    def pack_weights(self) -> None:
+        """Bring every copy up to date with its parameter."""
+        for parameter, packed in self.packed_weights.items():
+            pack_weight(parameter, packed)
+
+    def disable_channels_last(self) -> None:
+        self.is_channels_last = False
+        for parameter in [each for each in self.packed_weights if each.ndim > 2]:
+            del self.packed_weights[parameter]
+
+    def _replace_forward(self, layer: nn.Module, forward: Callable[[Any, Tensor], Tensor]) -> None:
+        vars(layer)["forward"] = partial(forward, layer)
+        if isinstance(layer, nn.Linear | nn.Conv2d):
+            output_count, input_count, *kernel_size = layer.weight.shape
+            self.packed_weights[layer.weight] = torch.empty(
+                (output_count, math.prod(kernel_size), input_count),
+                dtype=torch.bfloat16,
+                requires_grad=layer.weight.requires_grad,
+            )
+
+    def _is_supported(self, inputs: Tensor) -> bool:
+        return (
+            torch.is_autocast_enabled("cpu")
+            and inputs.layout == torch.strided
+            and inputs.dtype in (torch.float32, torch.bfloat16)
+        )
+
+    def _is_supported_image(self, inputs: Tensor, channel_count: int) -> bool:
+        is_image = inputs.ndim == 4 and inputs.shape[1] == channel_count and inputs.numel() > 0
+        return self.is_channels_last and is_image and self._is_supported(inputs)
+
+    # The argument is named `input` as in PyTorch, since a tail may pass it by keyword.
+    def _run_linear(self, layer: nn.Linear, input: Tensor) -> Tensor:
+        packed = self.packed_weights.get(layer.weight)
+        if packed is None or not self._is_supported(input):
+            return nn.Linear.forward(layer, input)
+        return functional.linear(input, packed.flatten(1), layer.bias)
+
+    def _run_convolution(self, layer: nn.Conv2d, input: Tensor) -> Tensor:
+        packed = self.packed_weights.get(layer.weight)
+        if packed is None or not self._is_supported_image(input, packed.shape[2]):
+            return nn.Conv2d.forward(layer, input)
+        return _apply_function(Convolution, input, packed, layer.bias, layer)
+
+    def _run_group_norm(
+        self, layer: nn.GroupNorm, input: Tensor, is_rectified: bool = False
+    ) -> Tensor:
+        if not self._is_supported_image(input, layer.num_channels):
+            outputs = nn.GroupNorm.forward(layer, input)
+            return outputs.relu() if is_rectified else outputs
+        bound = 0.0 if is_rectified else -math.inf
+        return _apply_function(GroupNormalization, input, layer.weight, layer.bias, layer, bound)
+
+    def _run_sequence(self, norm_indexes: set[int], layers: nn.Sequential, input: Tensor) -> Tensor:
+        for index, layer in enumerate(layers):
+            if index in norm_indexes and isinstance(layer, nn.GroupNorm):
+                input = self._run_group_norm(layer, input, is_rectified=True)
+            elif index - 1 not in norm_indexes:
+                input = layer(input)
+        return input
+
+
+def pack_weight(parameter: Tensor, packed: Tensor) -> None:
+    weights = parameter.detach().reshape(packed.mT.shape).contiguous()
+    kernels.pack_weights(weights.numpy(), view_as_array(packed))
+
+
+def _apply_function(function: Any, inputs: Tensor, *arguments: object) -> Tensor:
+    outputs: Tensor = function.apply(convert_to_channels_last(inputs), *arguments)
+    return outputs
+
+
+def _has_plain_parameter(layer: nn.Module, name: str) -> bool:
+    parameter = dict(layer.named_parameters(recurse=False)).get(name)
+    return parameter is not None and parameter.dtype == torch.float32 and parameter.numel() > 0
+
+
+def _is_dense_convolution(layer: nn.Module) -> bool:
+    return (
+        type(layer) is nn.Conv2d
+        and (layer.groups, layer.padding_mode) == (1, "zeros")
+        and not isinstance(layer.padding, str)
+        and _has_plain_parameter(layer, "weight")
+        and layer.weight.shape[2:] == layer.kernel_size
+    )
+
+
+def _is_affine_group_norm(layer: nn.Module) -> bool:
+    return (
+        type(layer) is nn.GroupNorm
+        and all(_has_plain_parameter(layer, name) for name in ("weight", "bias"))
+        and layer.weight.shape == layer.bias.shape == (layer.num_channels,)
+        and layer.num_channels % layer.num_groups == 0
+    )
+
+
+def _find_rectified_norms(layers: nn.Sequential) -> set[int]:
+    """Return the index of each GroupNorm that a ReLU follows, unless either is customized."""
+    return {
+        index
+        for index in range(len(layers) - 1)
+        if _is_affine_group_norm(layers[index])
+        and type(layers[index + 1]) is nn.ReLU
+        and not any(
+            layer._forward_hooks or layer._forward_pre_hooks or "forward" in vars(layer)
+            for layer in (layers[index], layers[index + 1])
+        )
+    }
