@@ -105,11 +105,16 @@ class StreamReply(PlainReply):
             if self._is_finished:
                 return
             self._is_finished = is_last
-            start = prefix + api.FRAME_HEADER.pack(kind, len(head) + sum(map(len, parts))) + head
+            parts_size = sum(map(len, parts))
+            start = prefix + api.FRAME_HEADER.pack(kind, len(head) + parts_size) + head
             with contextlib.suppress(OSError):
                 await self.response.prepare(self._request)
                 if is_last:
                     await self.response.write_eof(start)
+                    return
+                if parts and parts_size <= self._pacer.chunk_size:  # Each write is a system call.
+                    await self.response.write(b"".join([start, *parts]))
+                    await self._pacer.wait(parts_size)
                     return
                 await self.response.write(start)
                 for part in parts:
