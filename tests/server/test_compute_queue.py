@@ -52,7 +52,7 @@ async def test_a_failed_rebase_is_repeated(runner, make_batch):
     replica = Mock(rebase=Mock(side_effect=[torch.OutOfMemoryError(), None]))
     weights = Mock(read=lambda reference, copy: copy(reference) or True)
     queue = ComputeQueue(replica, Mock(stage_times=StageTimes()), weights, np.empty((1, 1)), runner)
-    arguments = (Mock(), "clinic", 1, Mock(activations=make_batch()[0]), (), Mock())
+    arguments = (Mock(), "clinic", 1, Mock(activations=make_batch()[0]), ())
     with pytest.raises(UnavailableError, match="out of memory"):
         await queue.train(*arguments)
     await queue.train(*arguments)
@@ -60,14 +60,15 @@ async def test_a_failed_rebase_is_repeated(runner, make_batch):
     assert method_names == ["rebase", "rebase", "update_scaling", "train"]
 
 
-def start_step(queue, draw_replay_batch=lambda row_count: None):
-    batch = Mock(activations=torch.zeros(1, 1))
-    return asyncio.create_task(queue.train(Mock(), "clinic", 1, batch, (), draw_replay_batch))
+def start_step(queue, compute=lambda slot: None):
+    batch = Mock(activations=torch.zeros(1, 1), compute=compute)
+    return asyncio.create_task(queue.train(Mock(), "clinic", 1, batch, ()))
 
 
 async def create_queue(runner):
     """Return a queue that expects short computations."""
-    queue = ComputeQueue(Mock(), Mock(stage_times=StageTimes()), Mock(), np.empty((8, 1)), runner)
+    replica = Mock(train=lambda batch, counts, slot, *_: Mock(result=batch.compute(slot)))
+    queue = ComputeQueue(replica, Mock(stage_times=StageTimes()), Mock(), np.empty((8, 1)), runner)
     await start_step(queue)
     return queue
 
@@ -84,6 +85,74 @@ async def test_event_loop_runs_during_a_slow_computation_or_cache_read(runner):
     loop = asyncio.get_running_loop()
     await queue.run_committed(1, wait_for_event_loop)
     await start_step(queue, wait_for_event_loop)
+    await queue.replay_rows(1, wait_for_event_loop)
+
+
+class SummingWorker:
+    """A queue with two slots, whose steps and replay passes add given numbers to them."""
+
+    def __init__(self, runner):
+        self.sums, slots = [], np.full((2, 1), np.nan)
+        self.link = Mock(stage_times=StageTimes())
+        self.link.send = lambda computed: self.sums.append(slots[computed.slot_index, 0])
+        replica = Mock(replay_rows=self.add_value)
+        replica.train = lambda batch, _, *rest: Mock(result=self.add_value(batch.value, *rest[:2]))
+        self.queue = ComputeQueue(replica, self.link, Mock(), slots, runner)
+
+    def add_value(self, value, slot, accumulate):
+        if value is None:
+            raise InvalidBatchError("the loss is not finite")
+        slot[0] = value + (slot[0] if accumulate else 0)
+        return True
+
+    async def train(self, value, errors=None):
+        request = Mock(request_id=value, raise_if_failed=Mock(side_effect=errors))
+        await self.queue.train(request, "clinic", 1, Mock(activations=[0], value=value), ())
+
+    async def replay(self, value):
+        await self.queue.replay_rows(1, lambda row_count: value)
+
+
+@use_runner
+async def test_replay_gradient_is_submitted_once_with_the_next_valid_step(runner):
+    worker = SummingWorker(runner)
+    await worker.replay(None)
+    await worker.train(1)
+    worker.link.on_step_end(1)
+    await worker.replay(20)
+    await worker.replay(None)
+    with pytest.raises(InvalidBatchError):
+        await worker.train(None)
+    for value in (300, 4000):
+        await worker.train(value)
+        worker.link.on_step_end(value)
+    assert worker.sums == [1, 320, 4000]
+
+
+@use_runner
+async def test_replay_gradient_never_carries_a_failed_step_into_a_sum(runner):
+    def fail_steps(row_count):
+        for request_id in (50000, 4000):
+            worker.link.on_step_end(request_id)
+        return 20
+
+    worker = SummingWorker(runner)
+    await worker.replay(20)
+    with pytest.raises(UnavailableError):
+        await worker.train(300, [None, UnavailableError("withdrawn during its pass")])
+    await worker.train(4000)
+    await worker.train(50000)
+    await worker.queue.replay_rows(1, fail_steps)
+    await worker.train(1)
+    assert worker.sums == [4000, 1]
+
+
+@use_runner
+async def test_step_passes_a_waiting_replay(runner, monkeypatch):
+    monkeypatch.setattr(compute_queue, "BACKGROUND_DELAY_SECONDS", 1000)
+    worker = SummingWorker(runner)
+    await asyncio.gather(worker.replay(20), worker.replay(300), worker.train(1))
+    assert worker.sums == [21]
 
 
 @use_runner
@@ -91,7 +160,7 @@ async def test_overdue_computation_completes_and_other_requests_fail_over(runner
     queue = await create_queue(runner)
     monkeypatch.setattr(compute_queue, "MIN_OVERDUE_SECONDS", 0.01)
     may_finish = threading.Event()
-    slow_step = start_step(queue, lambda row_count: may_finish.wait(10))
+    slow_step = start_step(queue, lambda slot: may_finish.wait(10))
     cache_block = asyncio.create_task(queue.run_committed(1, lambda replica: "sealed"))
     for _ in ("queued before the timeout", "sent after it"):
         with pytest.raises(UnavailableError, match="slow batch"):

@@ -61,7 +61,9 @@ class Harness:
 
     def train(self, batch, replay=None, label_counts=()):
         slot = np.full(self.layout.size, np.nan, np.float32)
-        output = self.replica.train(batch, label_counts, slot, replay)
+        output = self.replica.train(batch, label_counts, slot)
+        if replay is not None:
+            self.replica.replay_rows(replay, slot, accumulate=True)
         self.replica.flush_slot()
         return output, slot
 

@@ -90,6 +90,25 @@ def test_emulated_device_gives_the_results_of_the_cpu(tail, loss, emulated_devic
         np.testing.assert_allclose(result, expected, atol=1e-5)
 
 
+def accumulate_steps(device):
+    harness = Harness(create_task(), device)
+    _, submitted_slot = harness.train(create_batch())
+    slot = np.full_like(submitted_slot, np.nan)
+    for seed in range(3):
+        harness.replica.train(create_batch(seed=seed), (), slot, accumulate=seed > 0)
+        harness.rebase([submitted_slot, slot])
+    assert np.isnan(slot[: harness.layout.parameter_count]).all() == (device != "cpu")
+    harness.replica.flush_slot()
+    return slot
+
+
+@pytest.mark.parametrize("device", ["emulated", *["cuda"] * torch.cuda.is_available()])
+def test_open_slot_stays_on_the_device_until_it_is_flushed(device, request):
+    if device == "emulated":
+        device = request.getfixturevalue("emulated_device")
+    np.testing.assert_allclose(accumulate_steps(device), accumulate_steps("cpu"), atol=1e-3)
+
+
 def test_emulated_device_refuses_mixed_operands(emulated_device):
     with pytest.raises(AssertionError, match="two devices"):
         torch.ones(2, device=emulated_device) + torch.ones(2)

@@ -72,6 +72,7 @@ class WorkerCache:
         self._has_update = asyncio.Event()
         self._queued_byte_count = 0
         self._owed_row_count = 0.0
+        self._replay_tasks: set[asyncio.Task[None]] = set()
         self._restores: tuple[Restore, ...] = ()
         self._stale_blocks: dict[str, list[sampling.ReadableBlock]] = {}
         cache_link.on_message = self._handle_instruction
@@ -95,13 +96,23 @@ class WorkerCache:
                     await self._seal_block(client, *taken)
             await self._reseal_stale_block()
 
-    def draw_replay_batch(self, row_count: int) -> ReplayBatch | None:
-        """Return the rows to replay beside a live batch of `row_count` rows, if they are due."""
-        self._owed_row_count += self._ratio * row_count
-        if self._owed_row_count < sampling.MIN_REPLAY_ROW_COUNT:
-            return None
-        drawn_count, self._owed_row_count = divmod(self._owed_row_count, 1)
-        rows = self._sampler.draw_rows(int(drawn_count))
+    def schedule_replay(self, live_row_count: int) -> None:
+        """Count the rows of a live batch, and queue a replay pass if one is due."""
+        self._owed_row_count += self._ratio * live_row_count
+        if self._owed_row_count >= sampling.MIN_REPLAY_ROW_COUNT:
+            row_count, self._owed_row_count = divmod(self._owed_row_count, 1)
+            task = asyncio.create_task(self._replay_rows(int(row_count)))
+            self._replay_tasks.add(task)
+            task.add_done_callback(self._replay_tasks.discard)
+
+    async def _replay_rows(self, row_count: int) -> None:
+        try:
+            await self._queue.replay_rows(row_count, self._draw_replay_batch)
+        except (InvalidBatchError, UnavailableError) as error:
+            logger.warning("skipped the replay of %d rows: %s", row_count, error)
+
+    def _draw_replay_batch(self, row_count: int) -> ReplayBatch | None:
+        rows = self._sampler.draw_rows(row_count)
         if rows is None:
             return None
         owners = [self._clients[owner] or ClientCache() for owner in rows.owners]

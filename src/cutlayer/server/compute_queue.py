@@ -21,6 +21,7 @@ from cutlayer.server.node_link import NodeLink, PendingRequest
 from cutlayer.server.shared_memory import WeightsRing
 from cutlayer.server.slot_pool import SlotPool
 from cutlayer.server.worker_messages import Computed, NewVersion, WeightsRef
+from cutlayer.tail.allocation import convert_allocation_failure
 from cutlayer.tail.losses import LabelCounts
 from cutlayer.tail.model import FlatArray
 from cutlayer.tail.replay_loss import ReplayBatch
@@ -30,6 +31,8 @@ MIN_OVERDUE_SECONDS = 1.0
 FIRST_OVERDUE_SECONDS = 10.0
 OVERDUE_FACTOR = 4
 IO_ITERATIONS_PER_TURN = 6
+BACKGROUND_DELAY_SECONDS = 0.1
+"""Requests that arrive within this time pass a waiting replay or teacher pass."""
 
 ResultT = TypeVar("ResultT")
 
@@ -87,7 +90,6 @@ class ComputeQueue:
         step_id: int,
         batch: Batch,
         label_counts: LabelCounts,
-        draw_replay_batch: Callable[[int], ReplayBatch | None],
         scaling: InputScaling | None = None,
         reference_rms: float = 0.0,
     ) -> tuple[StepOutput, Step]:
@@ -97,20 +99,22 @@ class ComputeQueue:
         def train(slot: FlatArray, accumulate: bool) -> StepOutput:
             nonlocal scaling
             scaling = self._replica.update_scaling(scaling, batch.activations, reference_rms)
-            replay = draw_replay_batch(row_count)
-            return self._replica.train(batch, label_counts, slot, replay, accumulate, scaling)
+            return self._replica.train(batch, label_counts, slot, accumulate, scaling)
 
         async with self._take_turn(row_count, is_retryable=True):
             await self._rebase(row_count)
             request.raise_if_failed()
             with self._slots.lock_open_slot() as (slot, accumulate):
+                output = None
                 try:
                     with self._link.stage_times.measure("compute"):
                         compute = partial(train, slot, accumulate)
                         output = await self._run(row_count, compute, is_training=True)
                     request.raise_if_failed()
-                except BaseException:
+                except BaseException as error:
                     self._base = None
+                    if output is not None or not isinstance(error, InvalidBatchError):
+                        self._slots.has_replay = False  # The sum may include this step.
                     raise
                 step = Step(
                     client=client,
@@ -125,6 +129,26 @@ class ComputeQueue:
                 )
                 self._slots.add_step(request.request_id, step)
             return output, step
+
+    async def replay_rows(
+        self, row_count: int, draw_replay_batch: Callable[[int], ReplayBatch | None]
+    ) -> None:
+        """Replay cached rows in a turn of their own. Their gradient joins the next step."""
+
+        @convert_allocation_failure()
+        def replay_rows(slot: FlatArray, accumulate: bool) -> bool:
+            replay = draw_replay_batch(row_count)
+            return replay is not None and self._replica.replay_rows(replay, slot, accumulate)
+
+        async with self._take_turn(row_count, is_retryable=False):
+            await self._rebase(row_count)
+            with self._slots.lock_open_slot() as (slot, accumulate):
+                # If the slot's steps fail during the pass, the pool resets `has_replay`.
+                self._slots.has_replay, is_written = True, False
+                try:
+                    is_written = await self._run(row_count, partial(replay_rows, slot, accumulate))
+                finally:
+                    self._slots.has_replay &= accumulate or is_written
 
     async def run_committed(
         self, row_count: int, compute: Callable[[Replica], ResultT], *, is_retryable: bool = False
@@ -223,7 +247,7 @@ class ComputeQueue:
     async def _take_turn(self, row_count: int, is_retryable: bool) -> AsyncIterator[None]:
         if self.is_overdue and is_retryable:
             raise UnavailableError(_OVERDUE_MESSAGE)
-        with self._link.stage_times.measure("queue"):
+        with self._link.stage_times.measure("queue") if is_retryable else contextlib.nullcontext():
             if self._is_taken and not await self._wait_for_turn(row_count, is_retryable):
                 raise UnavailableError(_OVERDUE_MESSAGE)
         self._is_taken = True
@@ -236,6 +260,7 @@ class ComputeQueue:
         """Return False if the turn is refused."""
         turn: asyncio.Future[bool] = asyncio.get_running_loop().create_future()
         due_at = time.monotonic() + row_count * (self._seconds_per_row or 0.0)
+        due_at += 0.0 if is_retryable else BACKGROUND_DELAY_SECONDS
         heapq.heappush(self._waiting, _Waiter(due_at, next(self._arrivals), turn, is_retryable))
         try:
             return await turn

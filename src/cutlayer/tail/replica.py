@@ -100,7 +100,6 @@ class Replica:
         batch: Batch,
         label_counts: LabelCounts,
         slot: FlatArray,
-        replay: ReplayBatch | None = None,
         accumulate: bool = False,
         scaling: InputScaling | None = None,
     ) -> StepOutput:
@@ -112,8 +111,6 @@ class Replica:
         """
         settings, layout, local = self._task.merge, self.layout, self._local
         row_count = len(batch.activations)
-        if len(slot) < layout.slot_size:
-            raise ValueError(f"slot has {len(slot)} values; the tail needs {layout.slot_size}")
         previous_buffers = local.buffers.clone()
         with local.preserve_buffers():
             gradient, loss, label_counts, parameter_gradients = self._compute_gradients(
@@ -121,23 +118,39 @@ class Replica:
             )
             new_buffers, slot_suffix = self._collect_buffers(previous_buffers, row_count)
         step = self._optimizer.collect_gradient(parameter_gradients)
-        del parameter_gradients  # On an accelerator `step` is a copy.
         limit = schedule.get_gradient_limit(settings, row_count)
         clip_factor = self._get_clip_factor("the tail's gradient", step.norm, limit)
         batch_weight = slot_suffix[-1] = schedule.get_batch_weight(settings, row_count)
-        replay_step = None if replay is None else self._compute_replay_gradient(replay)
 
-        self._optimizer.take_step(step, batch_weight * clip_factor, slot, accumulate)
-        if replay_step is not None:
-            self._optimizer.take_step(*replay_step, slot, accumulate=True)
-        if not accumulate:
-            slot[layout.parameter_count :] = 0
+        self._take_step(step, batch_weight * clip_factor, slot, accumulate)
         slot[layout.parameter_count : layout.slot_size] += slot_suffix
         local.buffers.copy_(new_buffers)
         return StepOutput(gradient, loss, clip_factor < 1, label_counts)
 
+    @convert_allocation_failure()
+    def replay_rows(self, replay: ReplayBatch, slot: FlatArray, accumulate: bool) -> bool:
+        """Like `train`, for cached rows. If they fail, change nothing and return False.
+
+        The pass runs in evaluation mode, as the teacher's did. Each row is clipped before their sum
+        is, so that one client's rows cannot use up the limit of the sum.
+        """
+        # Rows that stand for several live batches get the norm of that many independent ones.
+        rows_per_batch = max(1.0, self._task.replay.ratio * schedule.REFERENCE_BATCH_SIZE)
+        limit = self._task.merge.max_gradient_norm * math.sqrt(len(replay.weights) / rows_per_batch)
+        try:
+            with self._local.preserve_buffers(), _reject_batch_on_error():
+                loss = self._compute_replay_loss(replay)
+                gradients = self._local.differentiate(loss, [], with_parameters=True)
+            step = self._optimizer.collect_gradient(gradients)
+            clip_factor = self._get_clip_factor("the replay gradient", step.norm, limit)
+        except InvalidBatchError as error:
+            logger.warning("skipped a replay batch: %s", error)
+            return False
+        self._take_step(step, clip_factor, slot, accumulate)
+        return True
+
     def flush_slot(self) -> None:
-        """Complete the latest step's slot. Only `train` must not run at the same time."""
+        """Complete the latest step's slot. Only a step must not run at the same time."""
         self._optimizer.flush_slot()
 
     @convert_allocation_failure()
@@ -193,24 +206,12 @@ class Replica:
         _check_finite("the activations' gradient", gradient)
         return gradient, loss_value, label_counts, parameter_gradients
 
-    def _compute_replay_gradient(self, replay: ReplayBatch) -> tuple[Gradient, float] | None:
-        """Return the replayed rows' gradient and its clip factor, or None if they fail.
-
-        The pass runs in evaluation mode, as the teacher's did. Each row is clipped before their sum
-        is, so that one client's rows cannot use up the limit of the sum.
-        """
-        # Rows that stand for several live batches get the norm of that many independent ones.
-        rows_per_batch = max(1.0, self._task.replay.ratio * schedule.REFERENCE_BATCH_SIZE)
-        limit = self._task.merge.max_gradient_norm * math.sqrt(len(replay.weights) / rows_per_batch)
-        try:
-            with self._local.preserve_buffers(), _reject_batch_on_error():
-                loss = self._compute_replay_loss(replay)
-                gradients = self._local.differentiate(loss, [], with_parameters=True)
-            gradient = self._optimizer.collect_gradient(gradients)
-            return gradient, self._get_clip_factor("the replay gradient", gradient.norm, limit)
-        except InvalidBatchError as error:
-            logger.warning("skipped a replay batch: %s", error)
-            return None
+    def _take_step(self, step: Gradient, factor: float, slot: FlatArray, accumulate: bool) -> None:
+        if len(slot) < self.layout.slot_size:
+            raise ValueError(f"slot has {len(slot)} values; the tail needs {self.layout.slot_size}")
+        self._optimizer.take_step(step, factor, slot, accumulate)
+        if not accumulate:
+            slot[self.layout.parameter_count :] = 0
 
     def _compute_replay_loss(self, replay: ReplayBatch) -> Tensor:
         """Return the weighted sum of the rows' losses, without the rows that overflow."""
