@@ -18,6 +18,7 @@ from cutlayer.server.compute_runner import ComputeRunner
 from cutlayer.server.stage_times import StageTimes
 from cutlayer.tail.bound_module import BoundModule
 from cutlayer.tail.replica import Replica
+from tests.tail.harness import Harness, create_batch, create_task
 
 
 @pytest.fixture
@@ -58,6 +59,27 @@ async def test_a_failed_rebase_is_repeated(runner, make_batch):
     await queue.train(*arguments)
     method_names = [call[0] for call in replica.method_calls]
     assert method_names == ["rebase", "rebase", "update_scaling", "train"]
+
+
+@use_runner
+async def test_one_instance_of_a_large_tail_gives_the_results_of_two(runner, monkeypatch):
+    async def alternate_steps_and_predictions(has_one_instance):
+        harness, batch, results = Harness(create_task()), create_batch(), []
+        assert harness.replica.has_one_instance == has_one_instance
+        values = harness.rule.get_weights(harness.state)
+        weights = Mock(read=lambda reference, copy: copy(values) or True)
+        slots = np.empty((3, harness.layout.slot_size), np.float32)
+        link = Mock(stage_times=StageTimes(), version=Mock(sample_count=0))
+        queue = ComputeQueue(harness.replica, link, weights, slots, runner)
+        predict = partial(Replica.predict, activations=batch.activations)
+        for _ in range(4):
+            results.append((await queue.train(Mock(), "clinic", 1, batch, ()))[0].gradient)
+            results.append((await queue.run_committed(8, predict))[0])
+        return results
+
+    expected = await alternate_steps_and_predictions(False)
+    monkeypatch.setattr("cutlayer.tail.replica.MAX_DUPLICATED_BYTES", 0)
+    assert all(map(torch.equal, await alternate_steps_and_predictions(True), expected))
 
 
 def start_step(queue, compute=lambda slot: None):

@@ -160,6 +160,8 @@ class ComputeQueue:
         async with self._take_turn(row_count, is_retryable):
             while (version := self._link.version).weights != self._committed:
                 self._committed = None
+                if self._replica.has_one_instance:
+                    self._base = None
                 read = partial(self._weights.read, version.weights, self._replica.load_committed)
                 if await self._run(row_count, read):
                     self._committed = version.weights
@@ -188,6 +190,8 @@ class ComputeQueue:
                 merged_sample_count=version.sample_count,
             )
             self._base = version
+            if self._replica.has_one_instance:
+                self._committed = None
             read = partial(self._weights.read, version.training_weights, rebase)
             try:
                 if await self._run(row_count, read):

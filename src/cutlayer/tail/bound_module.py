@@ -52,7 +52,7 @@ class BoundModule:
         self._buffer_names = [name for name in names if name not in cache_names]
         self.input_scaler = InputScaler(self.module, task.task.activation_shape)
         self.layout = layout = Layout(self.module)
-        self.flat = torch.tensor(layout.flatten_state(self.module.state_dict()), device=device)
+        self.flat = torch.from_numpy(layout.flatten_state(self.module.state_dict())).to(device)
         self.module.to(device)
         # Batch statistics cancel these. Frozen ones would divide their steps by a small deviation.
         redundant_names = find_redundant_biases(self.module, self.input_scaler.graph)

@@ -32,6 +32,7 @@ from cutlayer.tail.row_clipping import clip_row_gradients
 # A round divides its sum by the root of its weight, so no feasible round of such gradients
 # reaches MAX_GRADIENT, which would void it.
 MAX_MUON_GRADIENT_NORM = MAX_GRADIENT / 1e6
+MAX_DUPLICATED_BYTES = 128 << 20
 
 logger = logging.getLogger(__name__)
 
@@ -49,6 +50,9 @@ class StepOutput:
 class Replica:
     """Two instances of the tail: one that takes local steps, and the committed one.
 
+    To save memory, a large tail on a CPU `has_one_instance`. Then `rebase` and `load_committed`
+    undo each other.
+
     Not thread-safe. All arguments and results are on the CPU, whatever `device` is. A lack of
     memory raises torch.OutOfMemoryError on every device.
     """
@@ -58,7 +62,13 @@ class Replica:
         self._device = _parse_device(device)
         self._loss = create_loss(task, task_directory)
         self._local = BoundModule(task, task_directory, self._device)
-        self._committed = BoundModule(task, task_directory, self._device)
+        flat = self._local.flat
+        self.has_one_instance = flat.is_cpu and flat.nbytes > MAX_DUPLICATED_BYTES
+        self._committed = (
+            self._local
+            if self.has_one_instance
+            else BoundModule(task, task_directory, self._device)
+        )
         self.layout = self._local.layout
         self.input_dtype = self._local.input_dtype
         self._optimizer = create_local_optimizer(self._local, task.merge.local_learning_rate)
@@ -258,10 +268,7 @@ class Replica:
         """Return the factor that clips `gradient`. Raises if a merge could overflow even then."""
         if not math.isfinite(norm):
             raise _create_overflow_error(name)
-        if (
-            self._task.merge.rule not in ("mean", "sum")
-            and min(norm, limit) > MAX_MUON_GRADIENT_NORM
-        ):
+        if self._task.merge.is_adaptive and min(norm, limit) > MAX_MUON_GRADIENT_NORM:
             raise InvalidBatchError(
                 f"{name} has norm {norm:.3g}, and the limit is {MAX_MUON_GRADIENT_NORM:.0e}; check "
                 "the scale of the activations and labels, or lower max_gradient_norm"
