@@ -22,7 +22,7 @@ def test_the_oldest_contribution_survives_a_resend_after_void_proposals():
         outbox.frames.extend(sequences)
         assert outbox.frames[0] == 1
         cursors = {1: Cursor(contributor.incarnation, max(sequences))}
-        contributor.observe_proposal(SimpleNamespace(cursors=cursors), 0.0)
+        contributor.observe_proposal(SimpleNamespace(number=1, cursors=cursors), 0.0)
 
 
 def test_steps_that_a_reset_refuses_during_their_encoding_are_never_sent():
@@ -32,7 +32,7 @@ def test_steps_that_a_reset_refuses_during_their_encoding_are_never_sent():
     contributor.flush_if_due(0)
     encoding = context.actions.pop()
     assert contributor.has_work
-    contributor.reset(SimpleNamespace(cursors={}), "no majority")
+    contributor.reset(SimpleNamespace(number=1, cursors={}), "no majority")
     encoding.on_result(encoding.compute())
     (refusal,) = context.actions
     assert (refusal.request_id, type(refusal.error)) == (5, UnavailableError)

@@ -99,6 +99,8 @@ class CommitMachine:
                     partial(Candidate.decode, message.encoded_delta),
                     partial(self._accept_proposal, sender, message),
                 )
+            case messages.FlushRequest():
+                self._contributor.accept_flush_request(message.number)
             case messages.Committed():
                 self.chain.learn_record(message.record)
             case messages.Fetch():
@@ -203,7 +205,7 @@ class CommitMachine:
     def _accept_proposal(
         self, sender: int, message: messages.Proposal, candidate: Candidate
     ) -> None:
-        self._contributor.observe_proposal(candidate.delta, message.cut_delay)
+        self._contributor.observe_proposal(candidate.delta, message.flush_delay)
         self.chain.accept_proposal(sender, candidate)
 
     def _refuse_if_unavailable(self, request_id: int) -> bool:

@@ -50,10 +50,16 @@ class Rejection(_Message, frozen=True):
 
 
 class Proposal(_Message, frozen=True):
-    """A candidate to fsync. The next contribution is due in `cut_delay` seconds."""
+    """A candidate to fsync. The next contribution is due in `flush_delay` seconds."""
 
     encoded_delta: Buffer
-    cut_delay: float
+    flush_delay: float
+
+
+class FlushRequest(_Message, frozen=True):
+    """Version `number` is about to commit, so the next contribution is due now."""
+
+    number: int
 
 
 class Synced(_Message, frozen=True):
@@ -114,6 +120,7 @@ Message = (
     BulkMessage
     | Heartbeat
     | Rejection
+    | FlushRequest
     | Synced
     | Committed
     | Fetch
