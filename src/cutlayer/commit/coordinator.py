@@ -23,8 +23,6 @@ from cutlayer.commit.messages import (
 )
 from cutlayer.commit.round import merge_round
 from cutlayer.commit.schedule import (
-    MIN_RELAYED_BYTES,
-    STAGGER_SECONDS,
     RoundSchedule,
     schedule_round,
 )
@@ -41,7 +39,6 @@ class _Round:
     candidate: Candidate | None = None
     proposed_at: float = 0.0
     synced_nodes: set[int] = field(default_factory=set)
-    deferred_peers: list[int] = field(default_factory=list)
     first_swap_at: float | None = None
     next_swap_at: float | None = 0.0
 
@@ -58,7 +55,6 @@ class Coordinator:
         self._queues: dict[int, dict[int, Contribution]] = defaultdict(dict)
         self._round: _Round | None = None
         self._schedule = RoundSchedule()
-        self._slower_peers: list[int] = []
 
     @property
     def is_stalled(self) -> bool:
@@ -119,12 +115,6 @@ class Coordinator:
         now, current = self._context.now, self._round
         if current is None or current.candidate is None:
             return
-        if current.deferred_peers and (
-            current.synced_nodes - {self._context.index}
-            or now >= current.proposed_at + STAGGER_SECONDS
-        ):
-            recipients, current.deferred_peers = current.deferred_peers, []
-            self._send_proposal(current.candidate, recipients)
         if self._chain.version.digest == current.candidate.digest:
             self._context.send(Committed(self._chain.record), *self._context.peers)
             self._round = None
@@ -209,22 +199,14 @@ class Coordinator:
             max_gather_seconds=self._context.timeouts.gather,
             contributors=candidate.delta.cursors.keys() - {self._context.index},
         )
-        if len(candidate.encoded) < MIN_RELAYED_BYTES:
-            # Copies share this node's link, so the last round's majority gets them first.
-            current.deferred_peers = self._slower_peers
         self._propose(current, candidate)
         self._chain.accept_proposal(self._context.index, candidate, version)
 
     def _propose(self, current: _Round, candidate: Candidate) -> None:
         current.proposed_at = self._context.now
-        skipped_nodes = {*current.synced_nodes, *current.deferred_peers}
-        self._send_proposal(
-            candidate, [peer for peer in self._context.peers if peer not in skipped_nodes]
-        )
-
-    def _send_proposal(self, candidate: Candidate, recipients: list[int]) -> None:
+        recipients = [peer for peer in self._context.peers if peer not in current.synced_nodes]
         flush_delay = self._schedule.get_flush_delay(self._context.now)
-        self._context.send(Proposal(memoryview(candidate.encoded), flush_delay), *recipients)
+        self._context.send(Proposal(candidate.encoded, flush_delay), *recipients)
 
     def _commit(self, current: _Round, candidate: Candidate) -> None:
         def finish(result: CommitRecord | None) -> None:
@@ -233,11 +215,9 @@ class Coordinator:
 
         if current.first_swap_at is None:
             current.first_swap_at = self._context.now
-            peers = self._context.peers
-            self._slower_peers = [peer for peer in peers if peer not in current.synced_nodes]
             if schedule := self._schedule.request_flush(self._context.now):
                 self._schedule = schedule
-                self._context.send(FlushRequest(candidate.delta.number), *peers)
+                self._context.send(FlushRequest(candidate.delta.number), *self._context.peers)
         current.next_swap_at = None
         record = self._chain.record
         assert record.epoch == self.epoch and record.digest == candidate.delta.parent

@@ -8,10 +8,6 @@ GATHER_TO_MERGE_RATIO = 2.0
 MAX_FLUSH_REQUEST_WAIT_SECONDS = 0.05
 MAX_TRANSIT_SECONDS = 0.015
 """How long a round waits for small contributions after they were requested."""
-STAGGER_SECONDS = 0.01
-"""The longest delay between a small proposal's first recipients and the others."""
-MIN_RELAYED_BYTES = 2 << 20
-"""Smaller proposals go directly to each peer, which saves a one-way trip."""
 MAX_SUBMITTED_COUNT = 4
 """A resend must fit a connection's queue, which would drop the one that has to merge first."""
 
