@@ -19,7 +19,6 @@ from cutlayer.protocol.task import TaskSettings, load_task
 from cutlayer.protocol.tensor_body import MAX_HEADER_SIZE
 from cutlayer.protocol.tensors import (
     compute_batch_digest,
-    compute_resend_key,
     decode_batch,
     decode_gradient,
     encode_batch,
@@ -100,7 +99,7 @@ def test_request_of_an_independent_encoder_is_answered():
     assert (batch.activations - ACTIVATIONS).abs().max() <= ACTIVATIONS.max() / 29.9
     reply = b"".join(encode_gradient(GRADIENT, batch))
     gradient = torch.from_numpy(independent_codec.read_gradient(reply, request))
-    assert (gradient - GRADIENT).abs().max() <= 0.75 * GRADIENT.square().mean().sqrt()
+    assert (gradient - GRADIENT).abs().max() <= 0.45 * GRADIENT.square().mean().sqrt()
 
 
 def test_sparse_preserves_every_bit():
@@ -125,7 +124,7 @@ def test_int4_gradient_is_unbiased_and_preserves_each_channels_sum():
     assert errors.sum((3, 4)).abs().max() < 1.001
 
 
-@pytest.mark.parametrize(("shape", "limit"), [((8, 64, 16, 16), 0.375), ((64, 256), 0.047)])
+@pytest.mark.parametrize(("shape", "limit"), [((8, 64, 16, 16), 0.225), ((64, 256), 0.029)])
 @pytest.mark.parametrize("power", [1, 5])
 def test_int4_gradient_error_is_bounded_and_smaller_for_small_rows(shape, limit, power):
     gradient = draw_normal(shape) ** power
@@ -173,20 +172,19 @@ def test_bytes_depend_on_the_values_alone(wire_format):
     assert run_step(*strided, wire_format)[::2] == (request, reply)
     unmasked_request = encode_step(ACTIVATIONS, wire_format, is_masked=False)
     assert compute_batch_digest(unmasked_request) == batch.digest
-    assert compute_resend_key(unmasked_request) == compute_resend_key(request)
-    assert compute_resend_key(encode_step(2 * ACTIVATIONS, wire_format)) != batch.digest
+    assert compute_batch_digest(encode_step(2 * ACTIVATIONS, wire_format)) != batch.digest
 
 
 def test_int4_bytes_are_the_same_on_every_machine():
     """If this digest changes, a step that was unresolved across the upgrade can train twice."""
     activations = (torch.arange(4 * 64 * 25) ** 2 % 1009 - 500).relu().view(4, 64, 5, 5) / 64
     assert (
-        compute_resend_key(encode_step(activations, "int4")).hex()
-        == "9ee2b0117613de45a3d21b1675927677"
+        compute_batch_digest(encode_step(activations, "int4")).hex()
+        == "90821041f05a2ba02670e213329afa79"
     )
 
 
-def test_int4_trains_a_new_reference_head_with_a_sixteenth_of_the_bytes():
+def test_int4_trains_a_new_reference_head_with_under_9_kb_a_sample():
     torch.manual_seed(0)
     images, labels = SyntheticClinic(0).generate_test_samples(32)
     head, tail, losses = build_head(0), build_tail(), []
@@ -201,7 +199,7 @@ def test_int4_trains_a_new_reference_head_with_a_sixteenth_of_the_bytes():
         activations.backward(decode_gradient(reply, request))
         step_head_optimizer(optimizer, step_id, 1.0)
     assert losses[-1] < losses[0] - 0.02
-    assert len(request) + len(reply) < 2 * activations.nbytes / 16
+    assert len(request) + len(reply) < 9000 * len(activations)
 
 
 @pytest.mark.parametrize("wire_format", FORMATS)

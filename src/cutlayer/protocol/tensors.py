@@ -177,17 +177,11 @@ def decode_gradient(reply_body: bytes | bytearray, request_body: bytes) -> Tenso
 
 
 def compute_batch_digest(body: bytes) -> bytes:
-    """Return the digest that the ledger records for `body`, a result of `encode_batch`."""
-    return _compute_digest(parse_tensors(body))
-
-
-def compute_resend_key(body: bytes) -> bytes:
-    """Return the digest by which a client's state directory recognizes a repeated batch.
+    """Return the digest that the ledger records for `body`, a result of `encode_batch`.
 
     It does not depend on the autograd graph, which a restarted program's saved batch lacks.
     """
-    is_dense = "activations" in parse_tensors(body)
-    return xxhash.xxh3_128_digest(body) if is_dense else compute_batch_digest(body)
+    return _compute_digest(parse_tensors(body))
 
 
 def get_max_body_size(task: TaskSettings) -> int:

@@ -20,11 +20,11 @@ from cutlayer.protocol.formats.fields import get_vector
 from cutlayer.protocol.formats.int4_kernels import ESCAPE_CODE, MAX_CODE
 
 # The activations' scale, in standard deviations within a channel, pooled over all channels.
-ACTIVATION_SCALE_RATIO = 0.75
+ACTIVATION_SCALE_RATIO = 0.35
 # Its limit in the channel's own standard deviations, so that a large channel erases no small one.
 MAX_CHANNEL_SCALE_RATIO = 2.0
 # The gradient's scale, relative to its root mean square. The relative error is at most half of it.
-GRADIENT_SCALE_RATIO = 0.75
+GRADIENT_SCALE_RATIO = 0.45
 # Smaller rows get smaller scales: fewer errors average out, and their bytes cost little.
 REFERENCE_ROW_SIZE = 16384
 
