@@ -103,11 +103,15 @@ BUGS = {
 }
 MOVE_AT_EVERY_STEP = Edit(
     "server/step_service.py",
-    "is_new, entry, move_to)",
-    "is_new, entry, (self._driver.machine.context.index + 1) % 3)",
+    "is_new, entry, move_to",
+    "is_new, entry, request.step_id % 3",
 )
+# With fewer slots than pending steps, a worker sums several steps in one, as with a large tail.
+USE_THREE_SLOTS = Edit("server/shared_memory.py", "min(32, max(3,", "min(3, max(3,")
 WINDOW_BUGS = {
-    "none-with-moves": Bug(["client-crash", "suspend", "leave"], [MOVE_AT_EVERY_STEP], 20, None),
+    "none-with-moves": Bug(
+        ["client-crash", "suspend", "leave"], [MOVE_AT_EVERY_STEP, USE_THREE_SLOTS], 20, None
+    ),
     "acknowledge-with-gradient": Bug(
         ["suspend"],
         [Edit("server/step_stream.py", "await self._batches.wait_for_commit(job)", "pass")],
@@ -115,7 +119,7 @@ WINDOW_BUGS = {
     ),
     "slot-keeps-last-step": Bug(
         ["resend"],
-        [Edit("server/compute_queue.py", "replay, accumulate)", "replay, False)")],
+        [Edit("server/compute_queue.py", "replay, accumulate", "replay, False"), USE_THREE_SLOTS],
         expected_text="the weights and the ledger disagree",
     ),
     "rebase-without-pending-steps": Bug(
@@ -140,16 +144,15 @@ WINDOW_BUGS = {
         expected_text="another payload was accepted",
     ),
     "lost-stream-reported-as-committed": Bug(
-        ["kill", "cut-download"],
-        [Edit("client/step_window.py", "if not (digest and compute", "if digest and not (compute")],
+        ["suspend", "cut-download"],
+        [Edit("client/step_window.py", "if not (digest and ", "if digest and not (")],
         30,
         "in the seen version",
     ),
     "unknown-reported-as-unapplied": Bug(
-        ["suspend"],
+        ["client-crash"],
         [Edit("client/step_window.py", "= unknown_ids, unapplied_ids", "= (), unknown_ids")],
-        30,
-        "counter",
+        expected_text="counter",
     ),
     "train-after-exclusion": Bug(
         ["suspend", "leave"],

@@ -18,7 +18,7 @@ HEADS_FILE = Path(__file__).with_name("heads.safetensors")
 
 HEAD_COUNT = 8
 _SAMPLES_PER_HEAD = 256
-# Without fresh label noise the tail memorizes the pool, and its gradients compress too well.
+# Without fresh label noise the tail memorizes the pool, and its loss falls to zero.
 _LABEL_NOISE_PROBABILITY = 0.03
 
 

@@ -53,12 +53,9 @@ class RecordedClient:
 
     async def close(self) -> None:
         """Close the connection, and abandon the pending steps."""
-        await asyncio.sleep(0)  # A waiter that has not started could not record its cancellation.
-        for waiter in self._waiters:
-            waiter.cancel()
-        await asyncio.gather(*self._waiters, return_exceptions=True)
         with contextlib.suppress(CutlayerError):
             await self.client.close(timeout=0)
+        await self.flush()  # Each waiter records the error of its own step.
 
     async def reopen(self) -> None:
         """Keep only the state directory, as a restarted process does."""
