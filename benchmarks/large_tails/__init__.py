@@ -1,0 +1,1 @@
+"""Large tails on a local cluster. See docs/large-tails.md."""
