@@ -1,6 +1,7 @@
 """Throughput, latency, memory, catch-up, backup and restore of a large tail on loopback."""
 
 import json
+import re
 import shutil
 import subprocess
 import sys
@@ -9,6 +10,7 @@ import time
 from pathlib import Path
 
 import click
+import torch
 
 from benchmarks.large_tails import tails
 from cutlayer.bench.cluster import LocalCluster, wait_until
@@ -25,7 +27,9 @@ LOG_EVENTS = {
 @click.argument("bench_options", nargs=-1)
 @click.option("--servers", "server_count", default=3, show_default=True)
 @click.option("--workers", "worker_count", default=1, show_default=True)
-@click.option("--operations", is_flag=True, help="Also time catch-up, export, backup and restore.")
+@click.option(
+    "--operations", is_flag=True, help="Also time export, backup, restore and a disk loss."
+)
 def main(
     tail_name: str,
     bench_options: tuple[str, ...],
@@ -33,6 +37,7 @@ def main(
     worker_count: int,
     operations: bool,
 ) -> None:
+    torch.set_num_threads(1)
     with tempfile.TemporaryDirectory(prefix="cutlayer-large-") as directory:
         shutil.copy(tails.__file__, directory)
         task_file = Path(directory) / "task.toml"
@@ -46,8 +51,7 @@ def main(
             if operations:
                 for command in ("export", "backup", "restore"):
                     print_figures(cluster, command, {"seconds": time_command(cluster, command)})
-                seconds = time_catch_up(cluster, bench_options)
-                print_figures(cluster, "catch-up", {"seconds": seconds})
+                print_figures(cluster, "disk-loss", time_disk_loss(cluster, bench_options))
 
 
 def start_command(cluster: LocalCluster, *arguments: str | Path) -> subprocess.Popen[bytes]:
@@ -83,6 +87,7 @@ def measure_load(cluster: LocalCluster, bench_options: tuple[str, ...]) -> dict[
         "coordinator_cores": cores[-1],
         "follower_cores": cores[(len(cores) - 1) // 2],
         "memory_gb": memory,
+        "node_private_gb": max(node.memory_full_info().uss for node in nodes) / 1e9,
         **{name: value for name, value in gauges.items() if name.endswith("_mean_ms")},
     }
 
@@ -95,18 +100,22 @@ def time_command(cluster: LocalCluster, command: str) -> float:
     return time.monotonic() - started_at
 
 
-def time_catch_up(cluster: LocalCluster, bench_options: tuple[str, ...]) -> float:
-    """Return the time from a follower's start with an empty disk until it serves, under load."""
-    index = (cluster.get_coordinator() + 1) % cluster.server_count
-    cluster.wipe(index)
-    batch_count = cluster.admin.get_status().batch_count
+def time_disk_loss(cluster: LocalCluster, bench_options: tuple[str, ...]) -> dict[str, float]:
+    """Under load, pause the coordinator until it is replaced, and restart it with an empty disk."""
+    index, batch_count = cluster.get_coordinator(), cluster.admin.get_status().batch_count
+    log_file = cluster.get_log_file((index + 1) % cluster.server_count)
     with start_command(cluster, "bench", *bench_options, "--duration", "300") as bench:
         try:
             wait_until(lambda: cluster.admin.get_status().batch_count > batch_count, 120)
+            offset, paused_at = len(log_file.read_text()), time.monotonic()
+            cluster.pause(index)
+            wait_until(lambda: re.search(r"the coordinator is \d", log_file.read_text()[offset:]))
+            figures = {"failover_seconds": time.monotonic() - paused_at}
+            cluster.wipe(index)
             started_at = time.monotonic()
             cluster.start(index)
             cluster.wait_until_healthy(240)
-            return time.monotonic() - started_at
+            return figures | {"catch_up_seconds": time.monotonic() - started_at}
         finally:
             bench.terminate()
 

@@ -37,6 +37,8 @@ _MAX_SILENCE_SECONDS = 20.0
 _TRANSFER_SHARE = 0.5
 _FAILOVER_FACTOR = 2.0
 _CONTROL_SILENCE_SECONDS = 5.0
+# A restore is answered once a majority has received and fsynced its backup.
+_MIN_COMMIT_BYTES_PER_SECOND = 10e6
 _SAME_SERVER_DELAY_SECONDS = 2.0
 _READ_DELAY_SECONDS = 0.045
 _RECHECK_SECONDS = 0.1
@@ -274,11 +276,12 @@ class Channel:
                 if replacement is None:
                     continue
                 silence = time.monotonic() - max(started_at, connection.received_at)
+                commit_seconds = len(request.body) / _MIN_COMMIT_BYTES_PER_SECOND
                 # Control requests get no PROGRESS frames; a probe of their server stands in.
                 if (
                     request.is_streamed
                     or replacement.index != connection.index
-                    or silence > silence_factor * _CONTROL_SILENCE_SECONDS
+                    or silence > silence_factor * _CONTROL_SILENCE_SECONDS + commit_seconds
                 ):
                     raise _StalledError(silence, replacement)
                 await replacement.close()

@@ -10,7 +10,7 @@ _M_MMAP_THRESHOLD = -3
 _M_ARENA_MAX = -8
 
 
-def tune_process(*, uses_one_arena: bool = False) -> None:
+def tune_process(*, uses_one_arena: bool = False, max_heap_buffer_bytes: int = 1 << 30) -> None:
     """Use one torch thread, and keep freed batch-sized buffers in glibc's heap.
 
     With the default thresholds every batch is mapped, faulted in and unmapped again, which costs
@@ -21,7 +21,7 @@ def tune_process(*, uses_one_arena: bool = False) -> None:
     if platform.libc_ver()[0] == "glibc":
         libc = ctypes.CDLL(None)
         libc.mallopt(_M_MMAP_THRESHOLD, 1 << 25)  # glibc before 2.35 refuses the next call.
-        libc.mallopt(_M_MMAP_THRESHOLD, 1 << 30)
+        libc.mallopt(_M_MMAP_THRESHOLD, max_heap_buffer_bytes)
         libc.mallopt(_M_TRIM_THRESHOLD, 1 << 28)
         if uses_one_arena:
             libc.mallopt(_M_ARENA_MAX, 1)

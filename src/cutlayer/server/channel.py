@@ -2,9 +2,11 @@
 
 import asyncio
 import contextlib
+import math
 import socket
 import ssl
 import struct
+import time
 from typing import Any, Generic, TypeVar
 
 import msgspec
@@ -50,11 +52,15 @@ async def accept_tls_stream(connection: socket.socket, ssl_context: ssl.SSLConte
 
 
 class Channel(Generic[MessageT]):
-    """Receives messages of `message_type`, a union of tagged structs."""
+    """Receives messages of `message_type`, a union of tagged structs.
+
+    `chunk_received_at` is the monotonic time at which a part of a large message last arrived.
+    """
 
     def __init__(
         self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter, message_type: Any
     ) -> None:
+        self.chunk_received_at = -math.inf
         self._reader = reader
         self._writer = writer
         self._has_sent_eof = False
@@ -99,6 +105,7 @@ class Channel(Generic[MessageT]):
                 raise EOFError
             frame[offset : offset + len(chunk)] = chunk
             offset += len(chunk)
+            self.chunk_received_at = time.monotonic()
         return frame.toreadonly()
 
     async def flush_and_close(self) -> None:

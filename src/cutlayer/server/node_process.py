@@ -46,7 +46,8 @@ def run_node(
     workers = fork_workers(worker_count)
 
     configure_logging(f"server-{config.index}")
-    tune_process()
+    # In the heap, freed copies of a large tail would stay resident.
+    tune_process(max_heap_buffer_bytes=32 << 20)
     # The merge and disk threads would otherwise wait 5 ms for the GIL after each library call.
     sys.setswitchinterval(0.0005)
     data_directory.mkdir(mode=0o700, parents=True, exist_ok=True)

@@ -250,7 +250,8 @@ class WorkerPool:
             for worker in list(self.workers.values()):
                 # Time in which this process did not run is not held against the worker.
                 worker.heard_at = min(now, (worker.heard_at or now) + now - checked_at - interval)
-                silence = now - worker.heard_at
+                # Its Alive messages wait behind a backup that it forwards.
+                silence = now - max(worker.heard_at, worker.channel.chunk_received_at)
                 if silence > STALL_SECONDS and not (worker.is_stalled or worker.is_retiring):
                     worker.is_stalled = True
                     self.responsive.pop(worker.index, None)

@@ -142,7 +142,7 @@ class Layout:
 
     def build_state_dict(self, weights: FlatArray, batch_count: int) -> dict[str, Tensor]:
         """Return the tail's `state_dict` after `batch_count` batches. No tensors share memory."""
-        flat = torch.tensor(weights)
+        flat = torch.from_numpy(weights.copy())
         state_dict = {}
         for entry in self.entries:
             for name in entry.names:
