@@ -119,7 +119,7 @@ WINDOW_BUGS = {
     ),
     "slot-keeps-last-step": Bug(
         ["resend"],
-        [Edit("server/slot_pool.py", "], bool(self._open_steps)", "], False"), USE_THREE_SLOTS],
+        [Edit("server/slot_pool.py", "], self._has_open_sum()", "], False"), USE_THREE_SLOTS],
         expected_text="the weights and the ledger disagree",
     ),
     "rebase-without-pending-steps": Bug(
