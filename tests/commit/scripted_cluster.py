@@ -1,7 +1,9 @@
-"""CommitMachines on an instant network and disk, for tests that read as scripts."""
+"""CommitMachines on a scripted network and disk, for tests that read as scripts."""
 
+import heapq
 import itertools
 from collections import deque
+from functools import partial
 
 from cutlayer.commit import actions
 from cutlayer.commit.admission import Request
@@ -14,7 +16,10 @@ TICK_SECONDS = 0.01
 
 
 class ScriptedCluster:
-    """Messages to the nodes in `paused` are buffered, as are those that `should_hold` selects."""
+    """Messages to the nodes in `paused` are buffered, as are those that `should_hold` selects.
+
+    Messages and writes take no time, unless `get_delay` or `write_seconds` says otherwise.
+    """
 
     def __init__(self, server_count=3):
         version, self.record = create_first_state(1 << 20)
@@ -32,7 +37,12 @@ class ScriptedCluster:
         self.now = 0.0
         self.paused = set()
         self.should_hold = lambda sender, recipient, message: False
+        self.get_delay = lambda sender, recipient: 0.0
+        self.write_seconds = {}
         self.answers = {}
+        self._timers = []
+        self._timer_ids = itertools.count()
+        self._disk_idle_at = [0.0] * server_count
         self.performed_actions = []
         self._messages = deque()
         self._requests = {}
@@ -101,6 +111,8 @@ class ScriptedCluster:
             for index in self.running:
                 self.machines[index].set_time(self.now)
                 self.machines[index].tick()
+            while self._timers and self._timers[0][0] <= self.now + 1e-9:
+                heapq.heappop(self._timers)[2]()
             self.deliver_messages()
 
     def deliver_messages(self):
@@ -124,18 +136,28 @@ class ScriptedCluster:
     def drop_messages(self):
         self._messages.clear()
 
+    def _call_at(self, time, callback):
+        if time > self.now:
+            heapq.heappush(self._timers, (time, next(self._timer_ids), callback))
+        else:
+            callback()
+
     def _perform_action(self, index, action):
         machine = self.machines[index]
         self.performed_actions.append((index, action))
         match action:
             case actions.Send():
-                self._messages.extend((index, each, action.message) for each in action.recipients)
+                for recipient in action.recipients:
+                    deliver = partial(self._messages.append, (index, recipient, action.message))
+                    self._call_at(self.now + self.get_delay(index, recipient), deliver)
             case actions.Swap():
                 if self.record == action.expected:
                     self.record = action.new
                 machine.finish_swap(action, self.record)
             case actions.WriteDelta() | actions.WriteSnapshot():
-                machine.finish_write(action)
+                started_at = max(self.now, self._disk_idle_at[index])
+                self._disk_idle_at[index] = started_at + self.write_seconds.get(index, 0.0)
+                self._call_at(self._disk_idle_at[index], partial(machine.finish_write, action))
             case actions.RunMerge():
                 machine.finish_merge(action, action.compute())
             case actions.ApplyDelta():

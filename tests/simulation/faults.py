@@ -35,6 +35,7 @@ class FaultInjector:
             self.cut_links,
             self.isolate_from_log,
             self.slow_down_disk,
+            self.slow_down_coordinator,
             self.race_commit_with_disk_loss,
             self.race_proposal_with_election,
             self.depose_unnoticed,
@@ -95,6 +96,7 @@ class FaultInjector:
             "cannot receive": lambda: cut_links(incoming_links),
             "has one cut link": lambda: cut_links(one_link),
             "cannot reach the log": lambda: world.log.isolated_nodes.add(server.index),
+            "has a slow link": lambda: world.network.send_delays.update({server.index: 0.04}),
             "has a stuck disk": lambda: setattr(server, "write_seconds", 1e6),
         }
         name = self._random.choice(list(faults))
@@ -168,6 +170,11 @@ class FaultInjector:
     def slow_down_disk(self, server):
         normal_seconds, server.write_seconds = 0.005, self._random.choice((0.1, 0.6))
         self._undo_later(setattr, server, "write_seconds", normal_seconds)
+
+    def slow_down_coordinator(self, _server):
+        delays, coordinator = self._world.network.send_delays, self._world.log.record.coordinator
+        delays[coordinator] = self._random.choice((0.03, 0.2))
+        self._undo_later(delays.pop, coordinator, None, seconds=2.5)
 
     def race_commit_with_disk_loss(self, _server):
         """Leave a version on a bare majority, hold its swap back, and destroy one of its copies."""

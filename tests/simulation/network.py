@@ -14,6 +14,7 @@ class Network:
 
     def __init__(self, world):
         self.cut_links = set()
+        self.send_delays = {}
         self.lost_proposals = deque(maxlen=len(world.servers))
         self.loss_rate = world.random.choice((0, 0, 0.02, 0.15))
         self.last_delivery_at = 0.0
@@ -26,7 +27,8 @@ class Network:
             if isinstance(message, Proposal):
                 self.lost_proposals.append((sender, recipient, message))
             return
-        self._schedule_delivery(world.draw_delay(0.002), sender, recipient, message)
+        delay = world.draw_delay(0.002) + self.send_delays.get(sender, 0.0)
+        self._schedule_delivery(delay, sender, recipient, message)
         if world.is_unlucky(self._duplicate_rate):
             self._schedule_delivery(world.random.uniform(0, 2), sender, recipient, message)
 
@@ -58,6 +60,9 @@ class Log:
 
     def swap(self, process, swap):
         world = self._world
+        election = process.machine.election
+        if swap.new.epoch > swap.expected.epoch and election.is_voting:
+            world.statistics["handover attempts"] += election.coordinator is not None
         is_isolated = process.index in self.isolated_nodes
         if is_isolated or world.is_unlucky(self._failure_rate):
             timeout = world.random.choice((0.01, 0.1, SWAP_TIMEOUT_SECONDS))

@@ -6,7 +6,7 @@ import random
 from collections import Counter
 from unittest import mock
 
-from cutlayer.commit import chain, messages
+from cutlayer.commit import chain, handover, messages
 from tests.simulation.checker import Checker, require
 from tests.simulation.clients import Client, WindowClient
 from tests.simulation.faults import FaultInjector
@@ -54,7 +54,11 @@ class World:
             name: self.random.choice((small_value, getattr(chain, name)))
             for name, small_value in _SMALL_CHAIN_LIMITS.items()
         }
-        with mock.patch.multiple(chain, **limits):
+        handover_delay = self.random.choice((0.1, handover.MIN_DELAY_SECONDS))
+        with (
+            mock.patch.multiple(chain, **limits),
+            mock.patch.object(handover, "MIN_DELAY_SECONDS", handover_delay),
+        ):
             for server in self.servers:
                 self.schedule(self.random.uniform(0, 0.1), self.start_server, server)
             injector = FaultInjector(self)
@@ -101,6 +105,7 @@ class World:
         self.trace("world", "faults stop")
         self.has_faults, self.trigger = False, None
         self.network.cut_links.clear()
+        self.network.send_delays.clear()
         self.log.isolated_nodes.clear()
         spare_count = (len(self.servers) - 1) // 2
         intact_servers = [server for server in self.servers if not server.has_lost_disk]

@@ -4,8 +4,10 @@ from msgspec.structs import replace
 
 from cutlayer.commit.actions import Context
 from cutlayer.commit.chain import Chain
+from cutlayer.commit.handover import Handover
 from cutlayer.commit.log import CommitRecord
 from cutlayer.commit.messages import Heartbeat
+from cutlayer.commit.slowness import Slowness
 
 HEARTBEAT_SECONDS = 0.1
 SWAP_RETRY_SECONDS = 0.02
@@ -17,6 +19,9 @@ class Election:
     A starting node may have lost its disk, and with it candidates that it acknowledged. It votes
     only after the epoch has risen, which voids those acknowledgements, and after it has fsynced the
     version that the record then names.
+
+    The fastest node also raises the epoch when the coordinator stays slow. That fails no step,
+    because the nodes send their unmerged contributions to the new coordinator.
     """
 
     def __init__(self, context: Context, chain: Chain) -> None:
@@ -33,6 +38,11 @@ class Election:
         self._next_swap_at: float | None = 0.0
         self._vacancy: tuple[int, float] | None = None
         self._connected: dict[int, Heartbeat] = {}
+        self._handover = Handover(context)
+
+    @property
+    def slow_servers(self) -> dict[int, Slowness]:
+        return self._handover.slow_servers
 
     @property
     def connected(self) -> dict[int, Heartbeat]:
@@ -63,6 +73,10 @@ class Election:
         self._chain.learn_record(heartbeat.record)
         self._update_connected()
 
+    def compare_servers(self, own_heartbeat: Heartbeat) -> None:
+        heartbeats = self._connected | {self._context.index: own_heartbeat}
+        self._handover.compare_servers(heartbeats, self.coordinator)
+
     def discount_stall(self, seconds: float) -> None:
         """Exclude from the peers' silence the `seconds` in which this process did not run.
 
@@ -88,7 +102,9 @@ class Election:
         may_swap = self._next_swap_at is not None and self._context.now >= self._next_swap_at
         if not self.is_voting:
             self._start_voting(may_swap and is_log_ready)
-        elif self._should_campaign() and self.may_lead and may_swap:
+            return
+        is_successor = is_eligible and self._handover.should_replace(record.coordinator)
+        if (self._should_campaign() or is_successor) and self.may_lead and may_swap:
             self._swap(replace(record, epoch=record.epoch + 1, coordinator=self._context.index))
 
     def _update_connected(self) -> None:

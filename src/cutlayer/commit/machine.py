@@ -29,6 +29,7 @@ from cutlayer.commit.coordinator import Coordinator
 from cutlayer.commit.election import HEARTBEAT_SECONDS, Election
 from cutlayer.commit.ledger import Step
 from cutlayer.commit.log import CommitRecord
+from cutlayer.commit.slowness import LatencyMeter
 from cutlayer.commit.status import CommitStatus
 from cutlayer.commit.version import Candidate, Version
 from cutlayer.protocol.errors import UnavailableError
@@ -56,6 +57,7 @@ class CommitMachine:
         self.election = Election(context, self.chain)
         self.gauges: dict[str, float] = {}
         self.problem = "this server is starting"
+        self._latency_meter = LatencyMeter(context)
         self._contributor = Contributor(context, nonce)
         self._admission = Admission(context, self.chain)
         self._coordinator: Coordinator | None = None
@@ -94,6 +96,7 @@ class CommitMachine:
         match message:
             case messages.Heartbeat():
                 self.election.accept_heartbeat(sender, message)
+                self._latency_meter.accept_latencies(sender, message.latencies)
             case messages.Proposal():
                 self.context.run_computation(
                     partial(Candidate.decode, message.encoded_delta),
@@ -122,6 +125,7 @@ class CommitMachine:
                 self._coordinator.accept_claim_message(sender, message, live_nodes)
 
     def finish_write(self, write: Write) -> None:
+        self._latency_meter.finish_write()
         self.chain.finish_write(write)
 
     def finish_swap(self, swap: Swap, result: CommitRecord | None) -> None:
@@ -178,6 +182,7 @@ class CommitMachine:
             heartbeats=self.election.heartbeats | {self.context.index: self.create_heartbeat()},
             live_peers=self.election.list_heard(),
             connected_peers=tuple(self.election.connected),
+            slow_servers=self.election.slow_servers,
         )
 
     def take_actions(self) -> list[Action]:
@@ -187,6 +192,9 @@ class CommitMachine:
             self.receive(context.index, context.own_messages.pop(0))
             self._advance()
         actions, context.actions = context.actions, []
+        for action in actions:
+            if isinstance(action, Write):
+                self._latency_meter.start_write()
         return actions
 
     def create_heartbeat(self) -> messages.Heartbeat:
@@ -200,6 +208,7 @@ class CommitMachine:
             has_coordinator=self.election.coordinator is not None,
             available=not self.problem,
             gauges=self.gauges,
+            latencies=self._latency_meter.get_latencies(),
         )
 
     def _accept_proposal(
@@ -291,4 +300,6 @@ class CommitMachine:
         if self.context.now >= self._heartbeat_at or state != self._announced:
             self._announced = state
             self._heartbeat_at = self.context.now + HEARTBEAT_SECONDS
-            self.context.send(self.create_heartbeat(), *self.context.peers)
+            heartbeat = self.create_heartbeat()
+            self.context.send(heartbeat, *self.context.peers)
+            self.election.compare_servers(heartbeat)

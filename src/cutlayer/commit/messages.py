@@ -17,6 +17,18 @@ class _Message(msgspec.Struct, frozen=True, tag=True, forbid_unknown_fields=True
     pass
 
 
+class Latencies(msgspec.Struct, frozen=True):
+    """The sender's median `round_trips` to its peers and `write`, in seconds; 0 is unknown.
+
+    `echoes` holds each peer's last `sent_at`, plus the time since that arrived.
+    """
+
+    sent_at: float
+    echoes: dict[int, float]
+    round_trips: dict[int, float]
+    write: float
+
+
 class Heartbeat(_Message, frozen=True):
     """Sent by every node to every other. `heard` lists the nodes whose heartbeats arrive."""
 
@@ -29,6 +41,7 @@ class Heartbeat(_Message, frozen=True):
     has_coordinator: bool
     available: bool
     gauges: dict[str, float]
+    latencies: Latencies
 
 
 class Contribution(_Message, frozen=True):

@@ -4,6 +4,7 @@ from collections.abc import Mapping
 from dataclasses import dataclass
 
 from cutlayer.commit.messages import Heartbeat
+from cutlayer.commit.slowness import Slowness
 
 
 @dataclass(frozen=True)
@@ -16,6 +17,7 @@ class CommitStatus:
         heartbeats: the latest heartbeat of every node that ever sent one, this node included.
         live_peers: the peers whose heartbeats arrive.
         connected_peers: the live peers that also receive this node's heartbeats.
+        slow_servers: the connected nodes, this one included, that are much slower than the others.
     """
 
     unavailable_reason: str
@@ -24,3 +26,4 @@ class CommitStatus:
     heartbeats: Mapping[int, Heartbeat]
     live_peers: tuple[int, ...]
     connected_peers: tuple[int, ...]
+    slow_servers: Mapping[int, Slowness]
