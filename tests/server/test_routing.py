@@ -1,92 +1,64 @@
-import random
-from collections import Counter
+"""The router in the seeded queue model, whose results are (samples/s, p99 in ms, moves/s)."""
 
 import pytest
 
-from cutlayer.server.routing import DECAY_SECONDS, Router
+from benchmarks.routing_model import WORKERS, Model, NoMoves, Scenario
+from cutlayer.commit.slowness import ROW_SECONDS_GAUGE, STEP_SECONDS_GAUGE
+from cutlayer.server.compute_speed import EXPIRY_SECONDS, SAMPLE_COUNT, ComputeSpeed
+from cutlayer.server.routing import Router
 
-TICK = 0.1
-WORKERS = range(4)
-
-
-def simulate(client_servers, get_step_seconds, seconds=60, send_probability=1.0):
-    """Every client sends one batch a tick, with `send_probability`.
-
-    Returns each server's final client count, and the moves made once the loads had built up.
-    """
-    random.seed(0)
-    routers = [Router(index) for index in range(3)]
-    placements = {
-        str(client): (server, routers[server].choose_worker(WORKERS))
-        for client, server in enumerate(client_servers)
-    }
-    move_count = 0
-    for tick in range(int(seconds / TICK)):
-        counts = Counter(server for server, _ in placements.values())
-        gauges = {index: router.get_gauges(len(WORKERS)) for index, router in enumerate(routers)}
-        for client, (server, worker) in random.sample(list(placements.items()), len(placements)):
-            if random.random() > send_probability:
-                continue
-            router = routers[server]
-            router.record_batch(client, worker, 1_000_000)
-            router.step_seconds.append(get_step_seconds(server, counts[server]))
-            peers = {index: each for index, each in gauges.items() if index != server}
-            target = router.choose_move(tick * TICK, client, worker, WORKERS, peers)
-            if target is not None:
-                placements[client] = (target, routers[target].choose_worker(WORKERS))
-                move_count += tick * TICK > DECAY_SECONDS
-        for index, router in enumerate(routers):
-            router.decay(TICK, 0)
-            if tick % 10 == 0:
-                peers = [gauges[peer] for peer in gauges if peer != index]
-                router.adjust_capacity(peers, len(WORKERS), False)
-    counts = Counter(server for server, _ in placements.values())
-    return [counts[index] for index in range(3)], move_count
+IDLE_PEERS = {1: Router(1).update_gauges(0.1, WORKERS, False, 0.0)}
 
 
-def test_a_returned_server_gets_its_share():
-    counts, _ = simulate([0, 1] * 60, lambda server, client_count: 0.2, seconds=20)
-    assert counts == pytest.approx([40, 40, 40], abs=4)
+def run_model(rate, policy=Router, start=25, end=30, **options):
+    return Model(policy, Scenario(rate, start=start, end=end, **options), seed=0).run()
 
 
-def test_a_server_of_half_the_speed_gets_about_half_the_clients():
-    counts, _ = simulate([0, 1, 2] * 40, lambda server, count: count * (2 if server == 0 else 1))
-    assert counts == pytest.approx([26, 47, 47], abs=5)
+def test_returned_servers_get_their_share():
+    assert run_model(70_000, fault="return")[0] > 69_000
+    assert run_model(70_000, NoMoves, fault="return")[0] < 60_000
 
 
-def test_noisy_loads_of_equal_servers_move_few_clients():
-    counts, move_count = simulate([0, 1, 2] * 40, lambda server, count: 0.2, send_probability=0.1)
-    assert counts == pytest.approx([40, 40, 40], abs=4)
-    assert move_count < 60  # Of 7,000 steps.
+@pytest.mark.parametrize(("fault", "row_bytes"), [("cpu", 5000), ("link", 65_536)])
+def test_slow_server_does_not_set_the_p99(fault, row_bytes):
+    _, normal_p99, _ = run_model(20_000, row_bytes=row_bytes)
+    options = {"fault": fault, "row_bytes": row_bytes, "start": 30, "end": 40}
+    assert run_model(20_000, **options)[1] < 1.3 * normal_p99
+    assert run_model(20_000, NoMoves, **options)[1] > 1.5 * normal_p99
 
 
-def measure_capacities(batch_counts, step_seconds):
-    """Return a server's capacity after each second. Its peers take 0.2 s for 100 batches."""
-    router, capacities = Router(0), []
-    peers = [{"load": 100.0, "capacity": 4.0, "median_step_seconds": 0.2}] * 2
-    for batch_count, seconds in [(0, 0)] * 10 + list(zip(batch_counts, step_seconds, strict=True)):
-        router.decay(100, 0)
-        router.record_batch("a", 0, batch_count)
-        router.step_seconds += [seconds] * batch_count
-        router.adjust_capacity(peers, len(WORKERS), False)
-        capacities.append(router.get_gauges(len(WORKERS))["capacity"])
-    return capacities[10:]
+def test_noisy_loads_move_few_clients():
+    rate, _, moves_per_second = run_model(20_000)
+    assert moves_per_second < 0.008 * rate / 32
 
 
-@pytest.mark.parametrize("batch_count", [6, 20])
-def test_saturated_link_loses_its_capacity_at_once_and_regains_it(batch_count):
-    capacities = measure_capacities([batch_count] * 5 + [0] * 60, [1.5] * 65)
-    assert capacities[4] < 4 * batch_count / 100 / 5
-    assert capacities[-1] > 2
+def count_moves(clients, upload_seconds=0.0, link_delay=0.0):
+    """Each client has a worker to itself, and takes 200 steps."""
+    router, move_count = Router(0), 0
+    for _ in range(200):
+        for worker, client in enumerate(clients):
+            router.record_batch(client, worker, 32, True)
+            move_count += router.choose_move(client, worker, WORKERS, IDLE_PEERS) is not None
+            upload = upload_seconds * (client == "slow")
+            router.record_stages(worker, {"upload": [upload], "compute": [0.02]})
+        router.update_gauges(0.1, WORKERS, True, link_delay)
+    return move_count
 
 
-@pytest.mark.parametrize(
-    ("batch_counts", "step_seconds"), [([100] * 3, [0.2, 1.5, 0.2]), ([1] * 30, [5] * 30)]
-)
-def test_one_pause_or_a_lone_slow_client_costs_little_capacity(batch_counts, step_seconds):
-    assert measure_capacities(batch_counts, step_seconds)[-1] > 3.8
+@pytest.mark.parametrize("clients", [["a"], ["slow"], ["slow", "a", "b"]])
+def test_lone_or_slow_client_moves_nobody(clients):
+    assert count_moves(clients, upload_seconds=5.0) == 0
 
 
-@pytest.mark.parametrize("client_servers", [[0], [0, 1, 2] * 4])
-def test_a_balanced_or_lone_client_is_not_moved(client_servers):
-    assert simulate(client_servers, lambda server, client_count: 0.2)[1] == 0
+def test_lone_client_leaves_a_server_with_a_slow_link():
+    assert count_moves(["a"], link_delay=0.5) > 100
+
+
+def test_compute_speed_ignores_a_cold_start_and_expires():
+    speed = ComputeSpeed()
+    for seconds in [3.0] + [0.5] * (SAMPLE_COUNT - 1):
+        assert not any(speed.get_gauges(0).values())
+        speed.record_admission(8, 0)
+        speed.record_computations([seconds])
+    assert speed.get_gauges(EXPIRY_SECONDS) == {STEP_SECONDS_GAUGE: 0.5, ROW_SECONDS_GAUGE: 0.0625}
+    assert not any(speed.get_gauges(EXPIRY_SECONDS + 1).values())

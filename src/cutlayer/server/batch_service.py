@@ -124,7 +124,7 @@ class BatchService:
                 step_id=job.step_id,
                 digest=batch.digest,
                 receipt=job.caller.receipt,
-                byte_count=batch.activations.numel() * torch.float32.itemsize,
+                row_count=len(batch.activations),
                 was_acknowledged=job.caller.was_acknowledged,
                 previous_request_id=previous.request.request_id if previous else None,
             )

@@ -18,7 +18,7 @@ from cutlayer.commit.messages import Command, Message
 from cutlayer.commit.status import CommitStatus
 from cutlayer.commit.store import VersionStore
 from cutlayer.commit.timeouts import CommitTimeouts, create_timeouts
-from cutlayer.commit.version import Version
+from cutlayer.commit.version import Delta, Version
 from cutlayer.protocol.errors import CutlayerError, OutcomeUnknownError, UnavailableError
 from cutlayer.server.computation_watchdog import ComputationWatchdog
 from cutlayer.server.peers import PeerNetwork
@@ -45,6 +45,7 @@ class CommitDriver:
         self, machine: CommitMachine, store: VersionStore, log: CommitLog, peers: PeerNetwork
     ) -> None:
         self.machine = machine
+        self.index = machine.context.index
         self.version = machine.chain.version
         self.on_answer: Callable[[Answer], None] = lambda answer: None
         self.version_listeners: list[Callable[[Version, Version], None]] = []
@@ -75,6 +76,13 @@ class CommitDriver:
 
     def get_status(self) -> CommitStatus:
         return self.machine.get_status()
+
+    def list_deltas(self, first_number: int, last_number: int) -> list[Delta]:
+        """Return those committed deltas of an inclusive range that are still in memory."""
+        return self.machine.chain.list_deltas(first_number, last_number)
+
+    def set_max_write_rate(self, bytes_per_second: float) -> None:
+        self.machine.context.max_write_bytes_per_second = bytes_per_second
 
     async def run(self, is_log_ready: Callable[[], bool]) -> None:
         """Run until cancelled. A failed write ends it, so that nothing false is acknowledged."""

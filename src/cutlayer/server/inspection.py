@@ -38,7 +38,10 @@ class Inspection:
         node = self._node
         if node.get_routing_weights()[node.index] > 0:
             return api.HealthReply(True, time.time())
-        problem = node.driver.machine.problem or "this server is stopping or has no worker"
+        problem = (
+            node.driver.get_status().unavailable_reason
+            or "this server is stopping or has no worker"
+        )
         return api.HealthReply(False, time.time(), problem)
 
     async def _get_status(self, identity: Identity, body: bytes) -> api.StatusReply:
@@ -47,7 +50,7 @@ class Inspection:
             await node.driver.read()
         except UnavailableError as error:
             problem = str(error).removeprefix("not applied: ")
-        if not problem and node.driver.machine.election.coordinator is None:
+        if not problem and node.driver.get_status().coordinator is None:
             problem = "the servers are choosing a coordinator"
         reports = await self._collect_reports()
         version = node.driver.version
@@ -68,6 +71,10 @@ class Inspection:
             ),
             warnings=(
                 *_list_server_warnings(servers),
+                *(
+                    f"server {index} ({servers[index].address}) is slow: {slowness.reason}"
+                    for index, slowness in sorted(node.driver.get_status().slow_servers.items())
+                ),
                 *list_cache_warnings(version, healths),
                 *_list_client_warnings(version, lifetime),
             ),
@@ -82,7 +89,7 @@ class Inspection:
         statistics = self._node.step_statistics
         return api.ServerReport(
             problem="; ".join(self._node.list_problems()),
-            has_alarm=bool(self._node.driver.machine.chain.alarm),
+            has_alarm=self._node.driver.get_status().has_alarm,
             certificate_expires_at=self._certificate_expires_at,
             latency_counts=tuple(statistics.latency_counts),
             latency_sum=statistics.latency_sum,
@@ -99,7 +106,7 @@ class Inspection:
         node = self._node
         own_report = self._create_report()
         reports = await node.peers.collect_replies(
-            node.driver.machine.election.connected,
+            node.driver.get_status().connected_peers,
             "report",
             api.ServerReport,
             REPORT_TIMEOUT_SECONDS,
@@ -107,13 +114,12 @@ class Inspection:
         return reports | {node.index: own_report}
 
     def _list_servers(self, reports: dict[int, api.ServerReport]) -> list[api.ServerStatus]:
-        node, machine = self._node, self._node.driver.machine
-        heartbeats = machine.election.heartbeats | {node.index: machine.create_heartbeat()}
+        node, status = self._node, self._node.driver.get_status()
         weights = node.get_routing_weights()
         feature_levels = node.list_supported_feature_levels()
         servers = []
         for index, address in enumerate(node.driver.version.servers):
-            heartbeat = heartbeats.get(index)
+            heartbeat = status.heartbeats.get(index)
             gauges = heartbeat.gauges if heartbeat else {}
             # A report can be late behind cache blocks, and a heartbeat cannot.
             report = reports.get(index)
@@ -122,7 +128,7 @@ class Inspection:
                 api.ServerStatus(
                     address=str(address),
                     healthy=weights[index] > 0 and bool(has_cache),
-                    coordinator=index == machine.election.coordinator,
+                    coordinator=index == status.coordinator,
                     version=heartbeat.number if heartbeat else 0,
                     digest=heartbeat.digest.hex() if heartbeat else "",
                     cache_bytes=int(gauges.get("cache_bytes", 0)),

@@ -166,21 +166,25 @@ class Node:
         ):
             await asyncio.sleep(0.05)
         with self.driver.update() as machine:
-            machine.election.retire()
+            machine.retire()
         await asyncio.sleep(0.05)
 
     def list_problems(self) -> list[str]:
         """Return why the commit protocol refuses requests, and what the etcd member waits for."""
         etcd_problem = self._etcd and self._etcd[0].problem and f"etcd: {self._etcd[0].problem}"
-        return [problem for problem in (self.driver.machine.problem, etcd_problem) if problem]
+        return [
+            problem
+            for problem in (self.driver.get_status().unavailable_reason, etcd_problem)
+            if problem
+        ]
 
     def get_routing_weights(self) -> list[float]:
-        """Return each server's capacity, or 0 if it takes no batches."""
-        machine = self.driver.machine
-        heartbeats = machine.election.connected | {self.index: machine.create_heartbeat()}
+        """Return each server's worker count, or 0 if it takes no batches."""
+        status = self.driver.get_status()
         weights = [0.0] * len(self.servers)
-        for index, heartbeat in heartbeats.items():
-            weights[index] = heartbeat.available * heartbeat.gauges.get("capacity", 0.0)
+        for index in (self.index, *status.connected_peers):
+            heartbeat = status.heartbeats[index]
+            weights[index] = heartbeat.available * heartbeat.gauges.get("workers", 0.0)
         return weights
 
     def list_supported_feature_levels(self) -> list[int]:
@@ -201,8 +205,7 @@ class Node:
             self._apply_task()
 
     def _apply_task(self) -> None:
-        context = self.driver.machine.context
-        context.max_write_bytes_per_second = self.task.merge.max_write_mib_per_second * 2**20
+        self.driver.set_max_write_rate(self.task.merge.max_write_mib_per_second * 2**20)
         self.pool.set_task(self.task)
 
     def _start_worker(self, worker: WorkerHandle) -> None:
@@ -214,7 +217,7 @@ class Node:
         elif isinstance(message, Alive):
             worker.request_count = message.request_count
             self.driver.stage_times.add_all(message.stage_seconds)
-            self._steps.router.step_seconds += message.stage_seconds.get("step", [])
+            self._steps.record_stages(worker, message.stage_seconds)
         else:
             self._steps.handle_message(worker, message)
 
@@ -234,30 +237,30 @@ class Node:
                 part.set_servers(version.servers)
 
     async def _update_gauges(self) -> None:
-        router = self._steps.router
+        updated_at = time.monotonic()
         for iteration in itertools.count():
             if iteration % 10 == 0:
                 self.gauges.update(self.driver.stage_times.summarize())
-            if iteration % 10 == 0 and self.pool.responsive:
-                is_coordinator = self.driver.machine.election.coordinator == self.index
-                peers = self._steps.list_serving_peers().values()
-                router.adjust_capacity(peers, len(self.pool.responsive), is_coordinator)
-            worker_count = 0 if self._steps.is_draining else len(self.pool.responsive)
-            self.gauges.update(router.get_gauges(worker_count), workers=worker_count)
-            started_at, sent_bytes = time.monotonic(), self.peers.sent_bytes
+            previous_update_at, updated_at = updated_at, time.monotonic()
+            self.gauges.update(self._steps.update_gauges(updated_at - previous_update_at))
             await asyncio.sleep(GAUGE_SECONDS)
-            router.decay(time.monotonic() - started_at, self.peers.sent_bytes - sent_bytes)
 
     async def _keep_etcd_leadership(self, member: EtcdMember, log: EtcdLog) -> None:
-        """A swap takes one round trip fewer when the coordinator's member leads etcd."""
+        """A swap takes one round trip fewer when the coordinator's member leads etcd.
+
+        A new coordinator asks at once, because the leader may be on its slow predecessor.
+        """
         while True:
-            await asyncio.sleep(LEADER_CHECK_SECONDS)
-            if self.driver.machine.election.coordinator == self.index and not member.has_slow_disk:
+            await asyncio.sleep(GAUGE_SECONDS)
+            status = self.driver.get_status()
+            is_slow = member.has_slow_disk or self.index in status.slow_servers
+            if status.coordinator == self.index and not is_slow:
                 await log.prefer_local_leader()
+                await asyncio.sleep(LEADER_CHECK_SECONDS)
 
     async def _query_disk_reports(self) -> dict[int, DiskReport]:
         return await self.peers.collect_replies(
-            self.driver.machine.context.peers,
+            set(range(len(self.servers))) - {self.index},
             "disk_report",
             DiskReport,
             DISK_REPORT_TIMEOUT_SECONDS,

@@ -1,178 +1,149 @@
 """Spreads the clients over the servers, and over each server's workers. No I/O.
 
-A load is a byte count that decays exponentially. A server's load includes what it sends to its
-peers, so the coordinator ends up with fewer clients. Its capacity is its worker count, reduced
-while its steps take longer than those of its peers (journal/load-balancing.md).
+At each step, a client's predicted gradient latency on its worker is compared with that on one
+random peer and on this server's other workers. See journal/load-balancing.md.
 """
 
 import math
 import random
 import statistics
-from collections import defaultdict
-from collections.abc import Collection, Mapping
+from collections import defaultdict, deque
+from collections.abc import Collection, Mapping, Sequence
+from dataclasses import dataclass
 
-DECAY_SECONDS = 3.0
-SERVER_TOLERANCE = 0.04
-WORKER_TOLERANCE = 0.10
-MOVE_INTERVAL_SECONDS = 0.05
-MOVE_GAIN = 0.25
-LATENCY_TOLERANCE = 0.12
-MIN_LATENCY_SAMPLES = 10
-MAX_SAMPLE_SECONDS = 5
-OUTLIER_RATIO = 0.5
-MIN_CAPACITY_FACTOR = 0.02
-RECOVERY_FACTOR = 0.5
-RECOVERY_GAIN = 0.5
-INTEGRAL_GAIN = 0.1
-PROPORTIONAL_GAIN = 0.5
-COORDINATOR_COST_PER_PEER = 0.12
-SLOW_START_SECONDS = 10
+DECAY_SECONDS = 1.0
+MIN_STEP_COUNT = 3
+MOVE_GAIN = 0.1
+MIN_GAIN_SECONDS = 0.002
+COORDINATOR_WAIT_FACTOR = 3.0
+"""Every step waits for the coordinator's node process, so its queues are kept shorter."""
 
 Gauges = Mapping[str, float]
 
 
+@dataclass
+class _WorkerLoad:
+    """Sums that decay exponentially. `assigned_rows` changes at once when a client moves."""
+
+    assigned_rows: float = 0.0
+    row_count: float = 0.0
+    step_count: float = 0.0
+    compute_seconds: float = 0.0
+    queue_seconds: float = 0.0
+
+    def decay(self, factor: float) -> None:
+        for name, value in vars(self).items():
+            setattr(self, name, value * factor)
+
+
 class Router:
     def __init__(self, server_index: int) -> None:
-        self.step_seconds: list[float] = []
         self._server_index = server_index
-        self._capacity_factor = 1.0
-        self._damping = 1.0
-        self._serving_seconds = 1
-        self._latency = 0.0
-        self._ratio = 1.0
-        self._sample_seconds = 0
-        self._client_loads: dict[str, float] = defaultdict(float)
-        self._worker_loads: dict[int, float] = defaultdict(float)
-        self._peer_load = 0.0
-        self._client_load = 0.0
-        self._next_move_at = 0.0
+        self._workers: dict[int, _WorkerLoad] = defaultdict(_WorkerLoad)
+        self._client_rows: dict[str, float] = defaultdict(float)
+        self._upload_seconds: deque[float] = deque(maxlen=200)
+        self._wait_factor = 1.0
+        self._row_seconds = self._step_seconds = self._network_seconds = 0.0
+        self._row_count = self._link_delay = 0.0
 
-    @property
-    def _load(self) -> float:
-        return self._client_load + self._peer_load
+    def record_batch(self, client: str, worker: int, row_count: int, is_trained: bool) -> None:
+        self._client_rows[client] += row_count
+        self._workers[worker].assigned_rows += row_count
+        self._workers[worker].row_count += row_count * is_trained
 
-    def get_gauges(self, worker_count: int) -> Gauges:
-        """Return what the peers' routers need to know of this server."""
-        # A server that has just returned has cold workers and a cache to repair.
-        start_factor = min(1.0, self._serving_seconds / SLOW_START_SECONDS)
-        return {
-            "load": self._load,
-            "capacity": worker_count * self._capacity_factor * self._damping * start_factor,
-            "median_step_seconds": self._latency,
-        }
+    def record_stages(self, worker: int, stage_seconds: Mapping[str, Sequence[float]]) -> None:
+        load, computations = self._workers[worker], stage_seconds.get("compute", ())
+        load.step_count += len(computations)
+        load.compute_seconds += sum(computations)
+        load.queue_seconds += sum(stage_seconds.get("queue", ()))
+        self._upload_seconds.extend(stage_seconds.get("upload", ()))
 
-    def adjust_capacity(
-        self, peers: Collection[Gauges], worker_count: int, is_coordinator: bool
-    ) -> None:
-        """Compare the median of `step_seconds` with the peers'. Call it each second of service.
+    def update_gauges(
+        self,
+        elapsed_seconds: float,
+        workers: Collection[int],
+        is_coordinator: bool,
+        link_delay: float,
+    ) -> Gauges:
+        """Decay the loads, and return what the peers' routers need to know of this server.
 
-        The median ignores the few clients whose own links are slow. Every step waits for the
-        coordinator, so it keeps its cores and its link partly free.
+        `link_delay` is how much longer a round trip to this server takes than one to the others.
         """
-        self._serving_seconds += 1
-        if not self._update_latency():
-            return
-        others = [peer["median_step_seconds"] for peer in peers if peer["median_step_seconds"]]
-        ratio = 1 + LATENCY_TOLERANCE
-        if self._latency and others:
-            ratio *= statistics.median(others) / self._latency
-        # A saturated server's load stays flat as clients leave: the integral alone oscillates.
-        self._damping = min(1.3, max(0.5, ratio)) ** PROPORTIONAL_GAIN
-        gain = RECOVERY_GAIN if self._capacity_factor < RECOVERY_FACTOR else INTEGRAL_GAIN
-        factor = self._capacity_factor * min(1.2, max(0.6, ratio)) ** gain
-        # A pause of the whole cluster makes one measurement an outlier, as the peers' are older.
-        lasting_ratio, self._ratio = max(ratio, self._ratio), ratio
-        if lasting_ratio < OUTLIER_RATIO and (peer_load := sum(peer["load"] for peer in peers)):
-            # A saturated link carries few bytes, which would otherwise look like room for more.
-            capacity = self._load / peer_load * sum(peer["capacity"] for peer in peers)
-            factor = min(factor, capacity / worker_count)
-            self._damping *= (lasting_ratio / OUTLIER_RATIO) ** 2
-        limit = 1 / (1 + is_coordinator * COORDINATOR_COST_PER_PEER * len(peers))
-        self._capacity_factor = min(limit, max(MIN_CAPACITY_FACTOR, factor))
-
-    def _update_latency(self) -> bool:
-        """Return False while the samples are too few. If they stay so, the latency is unknown."""
-        self._sample_seconds += 1
-        has_enough = len(self.step_seconds) >= MIN_LATENCY_SAMPLES
-        if not has_enough and self._sample_seconds < MAX_SAMPLE_SECONDS:
-            return not self._latency
-        self._latency = statistics.median(self.step_seconds) if has_enough else 0.0
-        self.step_seconds, self._sample_seconds = [], 0
-        return True
-
-    def decay(self, seconds: float, peer_bytes: int) -> None:
-        factor = math.exp(-seconds / DECAY_SECONDS)
-        self._peer_load = self._peer_load * factor + peer_bytes
-        self._client_load *= factor
-        for worker in self._worker_loads:
-            self._worker_loads[worker] *= factor
-        for client, load in list(self._client_loads.items()):
-            if load > 1:
-                self._client_loads[client] = load * factor
-            else:
-                del self._client_loads[client]
+        self._decay_loads(math.exp(-elapsed_seconds / DECAY_SECONDS))
+        loads = self._workers.values()
+        step_count = sum(load.step_count for load in loads)
+        self._row_count = sum(load.row_count for load in loads)
+        while len(self._upload_seconds) > step_count:
+            self._upload_seconds.popleft()
+        self._wait_factor = COORDINATOR_WAIT_FACTOR if is_coordinator else 1.0
+        self._link_delay = link_delay
+        self._row_seconds = self._step_seconds = self._network_seconds = 0.0
+        if step_count >= MIN_STEP_COUNT:
+            compute_seconds = sum(load.compute_seconds for load in loads)
+            self._row_seconds = compute_seconds / max(self._row_count, step_count)
+            self._step_seconds = compute_seconds / step_count
+            # The median ignores the few clients whose own links are slow.
+            self._network_seconds = statistics.median_low(self._upload_seconds or [0.0])
+        waits = [self._predict_wait(worker) for worker in workers]
+        return {
+            "delay_seconds": statistics.fmean(waits or [0.0]) + self._network_seconds + link_delay,
+            "row_seconds": self._row_seconds,
+        }
 
     def choose_worker(self, workers: Collection[int]) -> int:
         """Return the worker for a new connection, and charge it a typical client's load."""
-        worker = min(workers, key=self._worker_loads.__getitem__)
-        self._worker_loads[worker] += 1 + self._client_load / (1 + len(self._client_loads))
+        worker = min(
+            workers, key=lambda each: (self._predict_wait(each), self._workers[each].assigned_rows)
+        )
+        self._workers[worker].assigned_rows += 1 + self._row_count / (1 + len(self._client_rows))
         return worker
 
-    def record_batch(self, client: str, worker: int, byte_count: int) -> None:
-        self._client_loads[client] += byte_count
-        self._worker_loads[worker] += byte_count
-        self._client_load += byte_count
-
     def choose_move(
-        self,
-        now: float,
-        client: str,
-        worker: int,
-        workers: Collection[int],
-        peers: Mapping[int, Gauges],
+        self, client: str, worker: int, workers: Collection[int], peers: Mapping[int, Gauges]
     ) -> int | None:
         """Return the server to which `client` should reconnect, or None if it should stay."""
-        if now < self._next_move_at or worker not in workers:
+        if not self._step_seconds or worker not in workers:
             return None
-        load = self._client_loads[client]
-        servers = {
-            index: (gauges["load"], gauges["capacity"])
-            for index, gauges in {
-                **peers,
-                self._server_index: self.get_gauges(len(workers)),
-            }.items()
+        client_rows = self._client_rows[client]
+        # A client takes its own load, and its own slow uploads, to any other server.
+        network_seconds = self._network_seconds * max(0.0, 1 - client_rows / (1 + self._row_count))
+        service_seconds = self._step_seconds + network_seconds + self._link_delay
+        latencies = {
+            self._server_index: service_seconds + statistics.fmean(map(self._predict_wait, workers))
         }
-        target = _choose_target(servers, self._server_index, load, SERVER_TOLERANCE)
-        if target is not None:
-            self._client_load = max(0.0, self._client_load - load)
-            del self._client_loads[client]
-        else:
-            worker_loads = {index: (self._worker_loads[index], 1.0) for index in workers}
-            if _choose_target(worker_loads, worker, load, WORKER_TOLERANCE) is None:
-                return None
-            target = self._server_index
-        self._worker_loads[worker] = max(0.0, self._worker_loads[worker] - load)
-        self._next_move_at = now + MOVE_INTERVAL_SECONDS
+        if peers:
+            peer = random.choice(list(peers))
+            speed_ratio = peers[peer]["row_seconds"] / self._row_seconds or 1.0
+            latencies[peer] = speed_ratio * self._step_seconds + peers[peer]["delay_seconds"]
+        target = min(latencies, key=latencies.__getitem__)
+        current_latency = service_seconds + self._predict_wait(worker, client_rows)
+        if random.random() >= _get_move_probability(current_latency, latencies[target]):
+            return None
+        load = self._workers[worker]
+        remaining_rows = max(0.0, load.assigned_rows - self._client_rows.pop(client))
+        load.queue_seconds *= remaining_rows / load.assigned_rows
+        load.assigned_rows = remaining_rows
         return target
 
+    def _predict_wait(self, worker: int, excluded_rows: float = 0.0) -> float:
+        """By Little's law, the outstanding work is the utilization times the mean latency."""
+        load = self._workers[worker]
+        busy_seconds = max(0.0, load.assigned_rows - excluded_rows) * self._row_seconds
+        total_seconds = self._step_seconds + load.compute_seconds + load.queue_seconds
+        return (
+            self._wait_factor * busy_seconds / DECAY_SECONDS * total_seconds / (1 + load.step_count)
+        )
 
-def _choose_target(
-    members: Mapping[int, tuple[float, float]], source: int, client_load: float, tolerance: float
-) -> int | None:
-    """Given each member's (load, capacity), pick one with room if `source` has too much.
+    def _decay_loads(self, factor: float) -> None:
+        for load in self._workers.values():
+            load.decay(factor)
+        for client, row_count in list(self._client_rows.items()):
+            if row_count > 0.5:
+                self._client_rows[client] = row_count * factor
+            else:
+                del self._client_rows[client]
 
-    The chance of a move is proportional to the excess. Loads are noisy and lag by seconds, so
-    moving at any excess overshoots, and the clients swing between the members.
-    """
-    loads, capacities = zip(*members.values(), strict=True)
-    fair_load = sum(loads) / sum(capacities)
-    source_load, source_capacity = members[source]
-    limit = fair_load * source_capacity * (1 + tolerance)
-    if random.random() * limit >= MOVE_GAIN * (source_load - client_load / 2 - limit):
-        return None
-    room = {
-        member: fair_load * capacity - load
-        for member, (load, capacity) in members.items()
-        if fair_load * capacity - load > client_load / 2
-    }
-    return random.choices(list(room), list(room.values()))[0] if room else None
+
+def _get_move_probability(current_latency: float, target_latency: float) -> float:
+    """Predictions are noisy and lag, so small gains move few clients, and large ones all."""
+    return MOVE_GAIN * (current_latency / (target_latency + MIN_GAIN_SECONDS) - 1)

@@ -14,6 +14,7 @@ from cutlayer.commit.version import Tensors, Version
 from cutlayer.protocol.errors import CutlayerError, ErrorReply, UnavailableError
 from cutlayer.protocol.records import Restore
 from cutlayer.server.commit_driver import Answer, CommitDriver
+from cutlayer.server.compute_speed import ComputeSpeed
 from cutlayer.server.receipts import create_receipt, read_receipt
 from cutlayer.server.routing import Gauges, Router
 from cutlayer.server.step_statistics import StepStatistics
@@ -39,7 +40,9 @@ class StepService:
         receipt_key: bytes,
         statistics: StepStatistics,
     ) -> None:
-        self.router = Router(driver.machine.context.index)
+        self.router = Router(driver.index)
+        self._compute_speed = ComputeSpeed()
+        self._serving_peers: dict[int, Gauges] = {}
         self.is_draining = False
         self._driver = driver
         self._pool = pool
@@ -52,11 +55,24 @@ class StepService:
         self._share_version(driver.version)
         driver.on_answer = self._handle_answer
 
-    def list_serving_peers(self) -> dict[int, Gauges]:
-        return {
+    def record_stages(self, worker: WorkerHandle, stage_seconds: dict[str, list[float]]) -> None:
+        self.router.record_stages(worker.index, stage_seconds)
+        self._compute_speed.record_computations(stage_seconds.get("compute", ()))
+
+    def update_gauges(self, elapsed_seconds: float) -> Gauges:
+        """Read the peers' loads for the router, and return this server's."""
+        status, index = self._driver.get_status(), self._driver.index
+        self._serving_peers = {
             peer: heartbeat.gauges
-            for peer, heartbeat in self._driver.machine.election.connected.items()
-            if heartbeat.available and heartbeat.gauges.get("capacity")
+            for peer in status.connected_peers
+            if (heartbeat := status.heartbeats[peer]).available and heartbeat.gauges.get("workers")
+        }
+        link_delay = status.slow_servers[index].link_delay if index in status.slow_servers else 0.0
+        workers, is_coordinator = self._pool.responsive, status.coordinator == index
+        return {
+            **self.router.update_gauges(elapsed_seconds, workers, is_coordinator, link_delay),
+            **self._compute_speed.get_gauges(time.monotonic()),
+            "workers": 0 if self.is_draining else len(workers),
         }
 
     def send_version(self, worker: WorkerHandle) -> None:
@@ -97,9 +113,10 @@ class StepService:
         All are withdrawn at once, since each may have been computed on the local step before it.
         """
         request_ids, worker.uncomputed_request_ids = worker.uncomputed_request_ids, set()
-        with self._driver.update():
+        with self._driver.update() as machine:
             for request_id in request_ids:
-                self._abandon_step(request_id)
+                self._statistics.forget_request(request_id)
+                machine.abandon_step(request_id)
                 _fail(worker, request_id, UnavailableError("not applied: the worker stalled"))
 
     def _add_steps(self, worker: WorkerHandle, computed: Computed) -> None:
@@ -112,7 +129,8 @@ class StepService:
 
     def _abandon_step(self, request_id: int) -> None:
         self._statistics.forget_request(request_id)
-        self._driver.machine.abandon_step(request_id)
+        with self._driver.update() as machine:
+            machine.abandon_step(request_id)
 
     def _handle_answer(self, answer: Answer) -> None:
         if isinstance(answer, actions.Publish):
@@ -145,12 +163,13 @@ class StepService:
         is_new = isinstance(answer, actions.AllowTraining)
         if is_new:
             worker.uncomputed_request_ids.add(request.request_id)
-        self.router.record_batch(client, worker.index, request.byte_count)
+            self._compute_speed.record_admission(request.row_count, time.monotonic())
+        self.router.record_batch(client, worker.index, request.row_count, is_new)
         move_to = self.router.choose_move(
-            time.monotonic(), client, worker.index, self._pool.responsive, self.list_serving_peers()
+            client, worker.index, self._pool.responsive, self._serving_peers
         )
         if worker.is_retiring:
-            move_to = self._driver.machine.context.index
+            move_to = self._driver.index
         entry = answer.version.ledger.get(client, EMPTY_ENTRY)
         reference = None if entry.input_scaling else find_reference_scaling(answer.version.ledger)
         worker.channel.send(Admitted(request.request_id, is_new, entry, move_to, reference))

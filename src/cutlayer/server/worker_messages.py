@@ -41,7 +41,7 @@ class AdmissionRequest(_Message, frozen=True):
     step_id: int
     digest: bytes
     receipt: str
-    byte_count: int
+    row_count: int
     was_acknowledged: bool = False
     previous_request_id: int | None = None
 

@@ -97,8 +97,7 @@ class ProcessHost:
             channel.send(payload)
 
     def update_gauges(self, gauges: Mapping[str, float]) -> None:
-        self._node.send(CacheReport(dict(gauges), self._peers.sent_byte_count))
-        self._peers.sent_byte_count = 0
+        self._node.send(CacheReport(dict(gauges)))
 
     def publish_health(self, health: CacheHealth) -> None:
         self._node.send(HealthReport(health))

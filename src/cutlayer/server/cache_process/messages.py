@@ -76,10 +76,9 @@ class CommitRequest(_Message, frozen=True):
 
 
 class CacheReport(_Message, frozen=True):
-    """The process's heartbeat. `sent_byte_count` is its traffic to peers since the last one."""
+    """The process's heartbeat."""
 
     gauges: dict[str, float]
-    sent_byte_count: int
 
 
 class HealthReport(_Message, frozen=True):

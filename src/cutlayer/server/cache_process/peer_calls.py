@@ -60,7 +60,6 @@ class PeerCalls:
         first_version_number: int,
     ) -> None:
         self.servers = servers
-        self.sent_byte_count = 0
         self._index = directory.config.index
         self._greeting = _Greeting(first_version_number)
         self._client_context = directory.create_peer_client_context()
@@ -80,7 +79,6 @@ class PeerCalls:
                 cleanup.callback(connection.channel.close)
                 if version_number < connection.first_version_number:
                     raise UnavailableError(f"version {version_number} is behind server {index}")
-                self.sent_byte_count += len(payload)
                 connection.channel.send(_Call(self.servers[self._index], index, payload))
                 result = await connection.channel.receive()
             if result and len(idle_connections) < _MAX_IDLE_CONNECTION_COUNT:
@@ -116,7 +114,6 @@ class PeerCalls:
                 except CutlayerError as error:
                     channel.send(_Return(b"", ErrorReply.from_error(error)))
                 else:
-                    self.sent_byte_count += len(payload)
                     channel.send(_Return(payload))
 
     async def _acquire_connection(self, address: ServerAddress) -> _Connection:

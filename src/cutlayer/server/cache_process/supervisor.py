@@ -167,7 +167,6 @@ class CacheSupervisor:
             case CacheReport():
                 self._has_started, self._seconds_until_kill = True, KILL_SECONDS
                 self._node.gauges.update(message.gauges)
-                self._node.peers.sent_bytes += message.sent_byte_count
             case HealthReport():
                 self.health = message.health
             case StartFailure() if self._has_started:
@@ -207,11 +206,11 @@ class CacheSupervisor:
         self._sent_version = node.driver.version
         if self._channel:
             changes = VersionChanges.from_version(self._sent_version, changed)
-            peers = frozenset(node.driver.machine.election.connected)
+            peers = frozenset(node.driver.get_status().connected_peers)
             self._channel.send(NodeUpdate(changes, node.task.replay, node.servers, peers))
 
     def _list_changed_clients(self, previous: Version, version: Version) -> ChangedClients:
-        deltas = self._node.driver.machine.chain.list_deltas(previous.number + 1, version.number)
+        deltas = self._node.driver.list_deltas(previous.number + 1, version.number)
         if len(deltas) != version.number - previous.number:
             # A snapshot has no deltas, and the largest deltas are not kept.
             return compare_versions(previous, version)
