@@ -1,8 +1,10 @@
 """Read-only views of the cluster: health, status, metrics and the exported tail."""
 
 import asyncio
+import tempfile
 import time
 from collections.abc import Callable, Iterator, Sequence
+from pathlib import Path
 
 import msgspec
 import safetensors.torch
@@ -149,7 +151,11 @@ class Inspection:
         state_dict = self._node.layout.build_state_dict(weights, version.batch_count)
         scaling = find_reference_scaling(version.ledger)
         state_dict |= self._node.input_folding.fold_scaling(state_dict, scaling)
-        return safetensors.torch.save(state_dict, {"version": str(version.number)})
+        # `safetensors.torch.save` holds the GIL, for a large tail past the failure timeout.
+        with tempfile.TemporaryDirectory() as directory:
+            path = Path(directory) / "tail.safetensors"
+            safetensors.torch.save_file(state_dict, path, {"version": str(version.number)})
+            return path.read_bytes()
 
 
 def _list_server_warnings(servers: Sequence[api.ServerStatus]) -> Iterator[str]:
