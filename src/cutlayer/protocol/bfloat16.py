@@ -3,22 +3,11 @@
 from typing import Any
 
 import numpy as np
-import torch
-from numpy.typing import NDArray
-from torch import Tensor
 
 from cutlayer.protocol.jit import compile_kernel
-
-Array = NDArray[Any]
-
-
-def view_as_array(tensor: Tensor) -> Array:
-    return (tensor.view(torch.uint16) if tensor.dtype == torch.bfloat16 else tensor).numpy()
-
-
-def view_as_tensor(array: Array) -> Tensor:
-    tensor = torch.from_numpy(array)
-    return tensor.view(torch.bfloat16) if array.dtype == np.uint16 else tensor
+from cutlayer.protocol.tensor_body import Array as Array
+from cutlayer.protocol.tensor_body import view_as_array as view_as_array
+from cutlayer.protocol.tensor_body import view_as_tensor as view_as_tensor
 
 
 @compile_kernel("f4(f4)", "f4(u2)")

@@ -6,26 +6,30 @@ throughput (journal/step-cpu-time.md). The tests compare this module with that p
 
 import math
 from collections.abc import Mapping
-from typing import Annotated, NamedTuple
+from typing import Annotated, Any, NamedTuple
 
 import msgspec
+import numpy as np
 import torch
+from numpy.typing import NDArray
 from torch import Tensor
 
 from cutlayer.protocol.errors import InvalidBatchError
+
+Array = NDArray[Any]
 
 MAX_HEADER_SIZE = 4096
 LENGTH_SIZE = 8
 MAX_RANK = 16
 
 _METADATA_KEY = "__metadata__"
-_DTYPES = {
-    "F32": torch.float32,
-    "BF16": torch.bfloat16,
-    "U8": torch.uint8,
-    "I8": torch.int8,
-    "I16": torch.int16,
-    "I64": torch.int64,
+_DTYPES: dict[str, np.dtype[Any]] = {
+    "F32": np.dtype(np.float32),
+    "BF16": np.dtype(np.uint16),
+    "U8": np.dtype(np.uint8),
+    "I8": np.dtype(np.int8),
+    "I16": np.dtype(np.int16),
+    "I64": np.dtype(np.int64),
 }
 _DTYPE_NAMES = {dtype: name for name, dtype in _DTYPES.items()}
 
@@ -47,21 +51,37 @@ class ParsedTensor(NamedTuple):
     @property
     def tensor(self) -> Tensor:
         """A view of `data`, or of a copy if that is immutable or unaligned."""
-        dtype = _DTYPES[self.dtype_name]
-        if not self.data:
-            return torch.empty(0, dtype=dtype).view(self.shape)
+        return view_as_tensor(self.array)
+
+    @property
+    def array(self) -> Array:
+        """As `tensor`, but a bfloat16 value is a uint16."""
         data = self.data if self.is_aligned and not self.data.readonly else bytearray(self.data)
-        return torch.frombuffer(data, dtype=dtype).view(self.shape)
+        return np.ndarray(self.shape, _DTYPES[self.dtype_name], data)
 
 
-def serialize_tensors(tensors: Mapping[str, Tensor]) -> list[memoryview]:
+def view_as_array(tensor: Tensor) -> Array:
+    """Return a view of a CPU tensor, in which a bfloat16 value is a uint16."""
+    return (tensor.view(torch.uint16) if tensor.dtype == torch.bfloat16 else tensor).numpy()
+
+
+def view_as_tensor(array: Array) -> Tensor:
+    tensor = torch.from_numpy(array)
+    return tensor.view(torch.bfloat16) if array.dtype == np.uint16 else tensor
+
+
+def serialize_tensors(tensors: Mapping[str, Tensor | Array]) -> list[memoryview]:
     """Return a body's parts: the header, and a view of each contiguous CPU tensor."""
+    arrays = {
+        name: view_as_array(tensor) if isinstance(tensor, Tensor) else tensor
+        for name, tensor in tensors.items()
+    }
     entries, parts, offset = {}, [], 0
     # With the largest elements first, every tensor is aligned.
-    for name, tensor in sorted(tensors.items(), key=lambda item: (-item[1].itemsize, item[0])):
-        offsets = (offset, offset := offset + tensor.nbytes)
-        entries[name] = _HeaderEntry(_DTYPE_NAMES[tensor.dtype], tuple(tensor.shape), offsets)
-        parts.append(tensor.as_strided([tensor.numel()], [1]).view(torch.uint8).numpy().data)
+    for name, array in sorted(arrays.items(), key=lambda item: (-item[1].itemsize, item[0])):
+        offsets = (offset, offset := offset + array.nbytes)
+        entries[name] = _HeaderEntry(_DTYPE_NAMES[array.dtype], array.shape, offsets)
+        parts.append(array.ravel().view(np.uint8).data)
     header = msgspec.json.encode(entries)
     header += b" " * (-len(header) % LENGTH_SIZE)
     return [memoryview(len(header).to_bytes(LENGTH_SIZE, "little") + header), *parts]
@@ -89,10 +109,10 @@ def parse_tensors(body: bytes | bytearray) -> dict[str, ParsedTensor]:
                 f"in a body of {len(body)} bytes"
             )
         # The length of the body does not limit the other sizes of an empty tensor.
-        if len(entry.shape) > MAX_RANK or math.prod(filter(None, entry.shape)) >= 1 << 63:
+        if len(entry.shape) > MAX_RANK or math.prod(filter(None, entry.shape)) >= 1 << 48:
             raise InvalidBatchError(
                 f"{name} has shape {entry.shape}; send at most {MAX_RANK} dimensions, "
-                "with fewer than 2^63 values"
+                "with fewer than 2^48 values"
             )
         data = memoryview(body)[data_start + start : data_start + offset]
         is_aligned = (data_start + start) % dtype.itemsize == 0

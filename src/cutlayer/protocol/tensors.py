@@ -2,14 +2,12 @@
 
 import importlib
 import math
-from collections.abc import Mapping
 from dataclasses import dataclass
 from typing import get_args
 
 import numpy as np
 import torch
 import xxhash
-from numpy.typing import NDArray
 from torch import Tensor
 
 from cutlayer.protocol.batch_checks import UNKNOWN_LABEL as UNKNOWN_LABEL
@@ -21,7 +19,7 @@ from cutlayer.protocol.batch_checks import (
 )
 from cutlayer.protocol.errors import InvalidBatchError
 from cutlayer.protocol.formats import sparse
-from cutlayer.protocol.formats.fields import get_vector
+from cutlayer.protocol.formats.fields import Fields, get_vector
 from cutlayer.protocol.formats.masking import is_relu_output
 from cutlayer.protocol.task import TaskSettings
 from cutlayer.protocol.task import WireFormat as WireFormat
@@ -29,16 +27,12 @@ from cutlayer.protocol.tensor_body import (
     LENGTH_SIZE,
     MAX_HEADER_SIZE,
     MAX_RANK,
-    ParsedTensor,
+    Array,
     parse_tensors,
     serialize_tensors,
 )
 
-_WIRE_FORMATS: dict[torch.dtype, WireFormat] = {
-    torch.float32: "float32",
-    torch.bfloat16: "bfloat16",
-    torch.int8: "int8",
-}
+_WIRE_FORMATS: dict[str, WireFormat] = {"F32": "float32", "BF16": "bfloat16", "I8": "int8"}
 _MASK_FLAG = "mask_gradient"
 _COMPACT_NAMES = {
     "sparse": {"activations_shape", "activations_bitmap", "activations_values"},
@@ -59,7 +53,7 @@ class Batch:
     labels: Tensor | None
     wire_format: WireFormat
     digest: bytes
-    gradient_mask: NDArray[np.uint8] | None = None
+    gradient_mask: Array | None = None
     decoded_size: int = 0
 
 
@@ -82,19 +76,20 @@ def encode_batch(
     Raises InvalidBatchError for a batch that no task accepts.
     """
     check_argument("activations", activations, (torch.float32,))
+    tensors: dict[str, Tensor | Array] = {}
     if wire_format in _COMPACT_NAMES and activations.dim() > 1:
         # The rows of "int4" share their scales, and a prediction must not depend on other rows.
         if wire_format == "int4" and labels is not None:
             from cutlayer.protocol.formats import int4
 
-            tensors = int4.encode_activations(activations.detach().cpu().resolve_neg())
+            tensors |= int4.encode_activations(activations.detach().cpu().resolve_neg())
         else:
-            tensors = sparse.encode_tensor("activations", _make_contiguous(activations))
-        tensors["activations_shape"] = torch.from_numpy(np.array(activations.shape, np.int64))
+            tensors |= sparse.encode_tensor("activations", _make_contiguous(activations))
+        tensors["activations_shape"] = np.array(activations.shape, np.int64)
         is_masked = is_rectified or is_relu_output(activations)
-        tensors[_MASK_FLAG] = torch.from_numpy(np.array([is_masked], np.uint8))
+        tensors[_MASK_FLAG] = np.array([is_masked], np.uint8)
     else:
-        tensors = _compress("activations", activations, wire_format)
+        tensors |= _compress("activations", activations, wire_format)
     if labels is not None:
         check_argument("labels", labels, (torch.int64, torch.float32))
         tensors["labels"] = _make_contiguous(labels)
@@ -113,13 +108,13 @@ def decode_batch(
     The activations of "int4" are channels-last and have `dtype`, float32 or bfloat16. All others
     are contiguous float32. The batch may share memory with a mutable `body`.
     """
-    parsed = parse_tensors(body)
-    tensors = {name: entry.tensor for name, entry in parsed.items()}
+    tensors = parse_tensors(body)
     _check_names(tensors, labeled)
     shape = _get_activation_shape(tensors)
     check_shape(shape, task)
-    if labeled:
-        check_labels(tensors["labels"], shape[0], task)
+    labels = tensors["labels"].tensor if labeled else None
+    if labels is not None:
+        check_labels(labels, shape[0], task)
     wire_format, mask, magnitude_bound = _get_compact_format(tensors), None, math.inf
     if wire_format == "int4":
         from cutlayer.protocol.formats import int4
@@ -131,13 +126,13 @@ def decode_batch(
         mask = (activations.numpy() != 0).view(np.uint8) if _is_masked(tensors) else None
     else:
         activations = _decompress("activations", tensors)
-        wire_format = _WIRE_FORMATS[tensors["activations"].dtype]
+        wire_format = _WIRE_FORMATS[tensors["activations"].dtype_name]
     if magnitude_bound > min(task.max_activation, _MAX_FLOAT):
         check_magnitude(activations, task)
     decoded_size = 0 if wire_format == "float32" else activations.nbytes
     decoded_size += 0 if mask is None else mask.nbytes
-    digest = _compute_digest(parsed)
-    return Batch(activations, tensors.get("labels"), wire_format, digest, mask, decoded_size)
+    digest = _compute_digest(tensors)
+    return Batch(activations, labels, wire_format, digest, mask, decoded_size)
 
 
 def encode_gradient(gradient: Tensor, batch: Batch) -> list[memoryview]:
@@ -166,7 +161,7 @@ def decode_gradient(reply_body: bytes | bytearray, request_body: bytes) -> Tenso
     """
     if "activations" in parse_tensors(request_body):
         return decode_tensor("gradient", reply_body)
-    request, reply = _parse_body(request_body), _parse_body(reply_body)
+    request, reply = parse_tensors(request_body), parse_tensors(reply_body)
     shape = _get_activation_shape(request)
     if _get_compact_format(request) == "sparse":
         return sparse.decode_tensor("gradient", reply, shape)
@@ -210,7 +205,7 @@ def encode_tensor(name: str, tensor: Tensor, wire_format: WireFormat) -> list[me
 
 def decode_tensor(name: str, body: bytes | bytearray) -> Tensor:
     """Return the float32 tensor of a reply body. Raises InvalidBatchError if it is malformed."""
-    tensors = _parse_body(body)
+    tensors = parse_tensors(body)
     if name not in tensors:
         raise InvalidBatchError(f"the body has tensors {sorted(tensors)}; expected {name!r}")
     return _decompress(name, tensors)
@@ -231,20 +226,16 @@ def quantize_int8(tensor: Tensor) -> tuple[Tensor, Tensor]:
     return values.to(torch.int8).reshape(tensor.shape), scale.reshape(scale_shape)
 
 
-def _parse_body(body: bytes | bytearray) -> dict[str, Tensor]:
-    return {name: entry.tensor for name, entry in parse_tensors(body).items()}
-
-
-def _get_compact_format(tensors: Mapping[str, Tensor]) -> WireFormat | None:
+def _get_compact_format(tensors: Fields) -> WireFormat | None:
     if "activations_codes" in tensors:
         return "int4"
     return "sparse" if "activations_bitmap" in tensors else None
 
 
-def _get_activation_shape(tensors: Mapping[str, Tensor]) -> tuple[int, ...]:
+def _get_activation_shape(tensors: Fields) -> tuple[int, ...]:
     if "activations" in tensors:
-        return tuple(tensors["activations"].shape)
-    sizes = get_vector(tensors, "activations_shape", torch.int64)
+        return tensors["activations"].shape
+    sizes = get_vector(tensors, "activations_shape", "I64")
     if len(sizes) > MAX_RANK:
         raise InvalidBatchError(
             f"activations_shape has {len(sizes)} sizes; the limit is {MAX_RANK}"
@@ -252,11 +243,11 @@ def _get_activation_shape(tensors: Mapping[str, Tensor]) -> tuple[int, ...]:
     return tuple(sizes.tolist())
 
 
-def _is_masked(tensors: Mapping[str, Tensor]) -> bool:
-    return _MASK_FLAG in tensors and bool(get_vector(tensors, _MASK_FLAG, torch.uint8, 1)[0])
+def _is_masked(tensors: Fields) -> bool:
+    return _MASK_FLAG in tensors and bool(get_vector(tensors, _MASK_FLAG, "U8", 1)[0])
 
 
-def _check_names(tensors: Mapping[str, Tensor], labeled: bool) -> None:
+def _check_names(tensors: Fields, labeled: bool) -> None:
     names, optional_name = {"activations"}, "activations_scale"
     if compact_format := _get_compact_format(tensors):
         names, optional_name = _COMPACT_NAMES[compact_format], _MASK_FLAG
@@ -290,23 +281,23 @@ def _compress(name: str, tensor: Tensor, wire_format: WireFormat) -> dict[str, T
     return {name: tensor.bfloat16() if wire_format == "bfloat16" else tensor}
 
 
-def _decompress(name: str, tensors: dict[str, Tensor]) -> Tensor:
+def _decompress(name: str, tensors: Fields) -> Tensor:
     values, scale = tensors[name], tensors.get(f"{name}_scale")
-    if values.dtype not in _WIRE_FORMATS:
-        raise InvalidBatchError(f"{name} has dtype {values.dtype}; send float32")
-    if values.dtype != torch.int8:
+    if values.dtype_name not in _WIRE_FORMATS:
+        raise InvalidBatchError(f"{name} has dtype {values.dtype_name}; send float32")
+    if values.dtype_name != "I8":
         if scale is not None:
-            raise InvalidBatchError(f"{name} has dtype {values.dtype}; omit {name}_scale")
-        return values.float()
+            raise InvalidBatchError(f"{name} has dtype {values.dtype_name}; omit {name}_scale")
+        return values.tensor.float()
     scale_shape = _get_scale_shape(tuple(values.shape))
-    if scale is None or scale.dtype != torch.float32 or scale.shape != scale_shape:
+    if scale is None or scale.dtype_name != "F32" or scale.shape != scale_shape:
         raise InvalidBatchError(
             f"{name} has dtype int8; send a float32 {name}_scale of shape {scale_shape} with it"
         )
-    return values.float().mul_(scale)
+    return values.tensor.float().mul_(scale.tensor)
 
 
-def _compute_digest(parsed: dict[str, ParsedTensor]) -> bytes:
+def _compute_digest(parsed: Fields) -> bytes:
     digest = xxhash.xxh3_128()
     for name in sorted(parsed.keys() - {_MASK_FLAG}):
         dtype_name, shape, data, _ = parsed[name]

@@ -1,24 +1,24 @@
 """Checked access to the tensors of a received body."""
 
 from collections.abc import Mapping
-from typing import Any
-
-import torch
-from numpy.typing import NDArray
-from torch import Tensor
 
 from cutlayer.protocol.errors import InvalidBatchError
+from cutlayer.protocol.tensor_body import Array, ParsedTensor
+
+Fields = Mapping[str, ParsedTensor]
 
 
-def get_vector(
-    tensors: Mapping[str, Tensor], name: str, dtype: torch.dtype, length: int | None = None
-) -> NDArray[Any]:
-    """Return `tensors[name]`. Raises InvalidBatchError unless it has `dtype` and `length`."""
-    if (tensor := tensors.get(name)) is None:
-        raise InvalidBatchError(f"the body has tensors {sorted(tensors)}; {name} is missing")
-    if tensor.dtype != dtype or tensor.dim() != 1 or length not in (None, tensor.numel()):
+def get_vector(fields: Fields, name: str, dtype_name: str, length: int | None = None) -> Array:
+    """Return `fields[name]`. Raises InvalidBatchError unless it has that type and `length`."""
+    if (field := fields.get(name)) is None:
+        raise InvalidBatchError(f"the body has tensors {sorted(fields)}; {name} is missing")
+    if (
+        field.dtype_name != dtype_name
+        or len(field.shape) != 1
+        or length not in (None, *field.shape)
+    ):
         raise InvalidBatchError(
-            f"{name} has dtype {tensor.dtype} and shape {tuple(tensor.shape)}; "
-            f"expected {dtype} and ({'N' if length is None else length},)"
+            f"{name} has dtype {field.dtype_name} and shape {field.shape}; "
+            f"expected {dtype_name} and ({'N' if length is None else length},)"
         )
-    return tensor.numpy()
+    return field.array
