@@ -108,6 +108,7 @@ class MockCluster:
         self.weights = [1.0] * server_count
         self.version = 1
         self.servers_revision = 0
+        self.failure_timeout_seconds = api.DEFAULT_FAILURE_SECONDS
         self.ledger = []
         self.outputs = None
         self.attempts = []
@@ -227,6 +228,7 @@ class MockCluster:
             servers_revision=self.servers_revision,
             task=self.task.task,
             clinic=self.task.clinic,
+            failure_timeout_seconds=self.failure_timeout_seconds,
             recent_digests=b"".join(each[:8] for each in self.ledger[-MAX_PENDING_STEPS:]).hex(),
         )
         return create_json_response(session)

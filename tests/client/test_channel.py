@@ -51,6 +51,18 @@ async def test_paused_minority_is_left_for_an_answering_server(tmp_path, make_ba
         assert len(mock.attempts) == 2
 
 
+async def test_silence_within_the_failure_timeout_of_the_cluster_causes_no_resend(mock, make_batch):
+    async def answer_late(attempt):
+        await asyncio.sleep(1.5)
+        return await attempt.answer()
+
+    mock.failure_timeout_seconds = 5.0
+    client = await mock.join()
+    mock.faults.append(answer_late)
+    await client.train_step(*make_batch(), timeout=20)
+    assert len(mock.attempts) == 1
+
+
 async def test_servers_that_never_complete_a_handshake_are_skipped(mock, make_batch):
     await mock.join()
     with socket.create_server(("127.0.0.1", 0)) as listener:

@@ -9,6 +9,7 @@ from cutlayer import Client
 from cutlayer.bench.cluster import LocalCluster, wait_until
 from cutlayer.commit.actions import Send
 from cutlayer.commit.messages import Synced
+from cutlayer.commit.timeouts import create_timeouts
 from cutlayer.server.commit_driver import CommitDriver
 
 HANGING_SERVER_SCRIPT = """
@@ -47,6 +48,7 @@ runpy.run_module("cutlayer", run_name="__main__")
 def create_driver():
     machine = Mock()
     machine.chain.version.tensor_byte_count = 0
+    machine.context.timeouts = create_timeouts()
     machine.take_actions.return_value = []
     return CommitDriver(machine, Mock(), Mock(), Mock())
 
@@ -54,7 +56,7 @@ def create_driver():
 @pytest.mark.timeout(60)
 async def test_a_failed_action_ends_the_driver_though_its_caller_goes_on():
     driver = create_driver()
-    machine, peers = driver.machine, driver._peers
+    machine, peers = driver._machine, driver._peers
     running = asyncio.create_task(driver.run(lambda: True))
     await asyncio.sleep(0)
 

@@ -8,6 +8,7 @@ from pathlib import Path
 
 import click
 
+from cutlayer.protocol.api import DEFAULT_FAILURE_SECONDS
 from cutlayer.protocol.deployment import AdminDirectory, ServerDirectory, parse_address
 from cutlayer.server.processes import start_child, watch_stop_signals
 
@@ -26,12 +27,21 @@ _device_option = click.option(
     type=click.Path(exists=True, dir_okay=False, path_type=Path),
     help="Task file. Default: the reference task.",
 )
-def init_command(directory: Path, servers: str, task_file: Path | None) -> None:
+@click.option(
+    "--failure-timeout",
+    default=DEFAULT_FAILURE_SECONDS,
+    show_default=True,
+    metavar="SECONDS",
+    help="Silence after which servers and clients give up on a server.",
+)
+def init_command(
+    directory: Path, servers: str, task_file: Path | None, failure_timeout: float
+) -> None:
     """Create DIRECTORY/admin and one directory for each server."""
     from cutlayer.server.initialize import create_cluster_directory
 
     addresses = [parse_address(text) for text in servers.split(",")]
-    create_cluster_directory(directory, addresses, task_file)
+    create_cluster_directory(directory, addresses, task_file, failure_timeout)
     click.echo(f"{directory / 'admin'}: keep it off the servers")
     for index, address in enumerate(addresses):
         click.echo(f"{directory / f'server-{index}'}: run it at {address}")

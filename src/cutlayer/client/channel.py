@@ -25,12 +25,10 @@ from cutlayer.client.connection import (
     describe_error,
 )
 from cutlayer.client.router import CertificateValidityError, Router
+from cutlayer.protocol.api import DEFAULT_FAILURE_SECONDS
 from cutlayer.protocol.buffers import has_buffer
 from cutlayer.protocol.certificates import create_tls_context
 from cutlayer.protocol.errors import CutlayerError, OutcomeUnknownError, UnavailableError
-
-MIN_SILENCE_SECONDS = 0.6
-"""Three missed PROGRESS frames."""
 
 _MAX_UNUSABLE_REPLIES_PER_SERVER = 3
 _MAX_SILENCE_SECONDS = 20.0
@@ -82,6 +80,7 @@ class Channel:
 
     def __init__(self, router: Router) -> None:
         self.router = router
+        self.min_silence_seconds = DEFAULT_FAILURE_SECONDS
         self.lock = asyncio.Lock()
         self.renew_certificate: Callable[[Call], Awaitable[None]] | None = None
         self.wait_until_idle: Callable[[Call], Awaitable[None]] | None = None
@@ -267,7 +266,7 @@ class Channel:
                 progress_at = max(progress_at, connection.received_at)
                 # A failover repeats the transfer, so a slow transfer is worth a longer wait.
                 duration = max(progress_at - started_at, min(self._recent_durations, default=0))
-                limit = silence_factor * max(MIN_SILENCE_SECONDS, _TRANSFER_SHARE * duration)
+                limit = silence_factor * max(self.min_silence_seconds, _TRANSFER_SHARE * duration)
                 remaining = progress_at + min(limit, _MAX_SILENCE_SECONDS) - time.monotonic()
                 if remaining > 0:
                     await asyncio.wait([exchange], timeout=remaining)

@@ -93,6 +93,7 @@ class Session:
         self.last_step_id = reply.last_step_id
         self._servers_revision = reply.servers_revision
         self.channel.router.routes = reply.routes
+        self.channel.min_silence_seconds = reply.failure_timeout_seconds
         servers = tuple(route.address for route in reply.routes)
         await self._store_config(
             replace(self.config, servers=servers, has_left=reply.state == "left")

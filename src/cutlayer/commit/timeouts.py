@@ -2,7 +2,8 @@
 
 from dataclasses import dataclass
 
-DEFAULT_FAILURE_SECONDS = 0.6
+from cutlayer.protocol.api import DEFAULT_FAILURE_SECONDS
+
 _BYTES_PER_SIZE_FACTOR = 24 << 20
 
 

@@ -18,6 +18,10 @@ RATE_HEADER = "Cutlayer-Max-Bytes-Per-Second"
 RESULT_HEADER = "Cutlayer-Result"
 STREAM_CONTENT_TYPE = "application/vnd.cutlayer.stream"
 PROGRESS_INTERVAL_SECONDS = 0.2
+DEFAULT_FAILURE_SECONDS = 0.6
+"""Three missed PROGRESS frames or six missed heartbeats. It is also the minimum."""
+MAX_FAILURE_SECONDS = 5.0
+FailureSeconds = Annotated[float, msgspec.Meta(ge=DEFAULT_FAILURE_SECONDS, le=MAX_FAILURE_SECONDS)]
 MAX_INVITATION_SECONDS = 3650 * 86400
 LATENCY_BOUNDS_SECONDS = (0.01, 0.025, 0.05, 0.1, 0.15, 0.2, 0.3, 0.5, 0.75, 1, 2, 5, math.inf)
 
@@ -109,6 +113,7 @@ class SessionReply(msgspec.Struct, frozen=True):
     task: TaskSettings
     clinic: ClinicSettings
     recent_digests: str = ""
+    failure_timeout_seconds: float = DEFAULT_FAILURE_SECONDS
 
 
 class HealthReply(msgspec.Struct, frozen=True):

@@ -16,6 +16,7 @@ from cryptography import x509
 from cryptography.exceptions import InvalidSignature
 
 from cutlayer.protocol import certificates
+from cutlayer.protocol.api import DEFAULT_FAILURE_SECONDS, FailureSeconds
 from cutlayer.protocol.certificates import Authority, create_tls_context
 from cutlayer.protocol.errors import ConfigurationError, FormatVersionError
 from cutlayer.protocol.files import write_atomically
@@ -69,6 +70,7 @@ class AdminConfig(ConfigFile, frozen=True, kw_only=True):
     servers: Annotated[tuple[ServerAddress, ...], msgspec.Meta(min_length=1)]
     servers_revision: int = 0
     client_certificate_days: Annotated[float, msgspec.Meta(gt=0, le=3650)] = 90.0
+    failure_timeout_seconds: FailureSeconds = DEFAULT_FAILURE_SECONDS
 
 
 class ServerConfig(AdminConfig, frozen=True, kw_only=True, forbid_unknown_fields=True):

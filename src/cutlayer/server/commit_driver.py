@@ -17,7 +17,7 @@ from cutlayer.commit.machine import CommitMachine
 from cutlayer.commit.messages import Command, Message
 from cutlayer.commit.status import CommitStatus
 from cutlayer.commit.store import VersionStore
-from cutlayer.commit.timeouts import CommitTimeouts, create_timeouts
+from cutlayer.commit.timeouts import CommitTimeouts
 from cutlayer.commit.version import Delta, Version
 from cutlayer.protocol.errors import CutlayerError, OutcomeUnknownError, UnavailableError
 from cutlayer.server.computation_watchdog import ComputationWatchdog
@@ -44,7 +44,7 @@ class CommitDriver:
     def __init__(
         self, machine: CommitMachine, store: VersionStore, log: CommitLog, peers: PeerNetwork
     ) -> None:
-        self.machine = machine
+        self._machine = machine
         self.index = machine.context.index
         self.version = machine.chain.version
         self.on_answer: Callable[[Answer], None] = lambda answer: None
@@ -53,7 +53,6 @@ class CommitDriver:
         self._proposed_at = 0.0
         machine.context.is_state_small = self.version.tensor_byte_count <= SMALL_STATE_BYTES
         self._started_at = time.monotonic()
-        machine.context.timeouts = create_timeouts(self.version.tensor_byte_count)
         self._store = store
         self._log = log
         self._peers = peers
@@ -72,17 +71,17 @@ class CommitDriver:
 
     @property
     def timeouts(self) -> CommitTimeouts:
-        return self.machine.context.timeouts
+        return self._machine.context.timeouts
 
     def get_status(self) -> CommitStatus:
-        return self.machine.get_status()
+        return self._machine.get_status()
 
     def list_deltas(self, first_number: int, last_number: int) -> list[Delta]:
         """Return those committed deltas of an inclusive range that are still in memory."""
-        return self.machine.chain.list_deltas(first_number, last_number)
+        return self._machine.chain.list_deltas(first_number, last_number)
 
     def set_max_write_rate(self, bytes_per_second: float) -> None:
-        self.machine.context.max_write_bytes_per_second = bytes_per_second
+        self._machine.context.max_write_bytes_per_second = bytes_per_second
 
     async def run(self, is_log_ready: Callable[[], bool]) -> None:
         """Run until cancelled. A failed write ends it, so that nothing false is acknowledged."""
@@ -108,13 +107,13 @@ class CommitDriver:
     @contextlib.contextmanager
     def update(self) -> Iterator[CommitMachine]:
         """Pass events to the machine inside this block. Its actions are carried out at the end."""
-        self.machine.set_time(time.monotonic() - self._started_at)
-        yield self.machine
+        self._machine.set_time(time.monotonic() - self._started_at)
+        yield self._machine
         if self._is_flushing:
             return
         self._is_flushing = True
         try:
-            while self._is_running and (pending := self.machine.take_actions()):
+            while self._is_running and (pending := self._machine.take_actions()):
                 for action in pending:
                     self._perform(action)
         except Exception as error:
@@ -131,7 +130,7 @@ class CommitDriver:
             async with self._order_lock:
                 await self._run_in_thread(compute)
 
-        if self._is_running and not self.machine.context.is_state_small:
+        if self._is_running and not self._machine.context.is_state_small:
             self._tasks.create_task(run_locked())
         else:
             compute()
@@ -266,7 +265,7 @@ class CommitDriver:
 
     async def _run_computation(self, compute: Callable[[], ResultT]) -> ResultT:
         """In a thread, a short computation would mostly wait for the GIL."""
-        if not self.machine.context.is_state_small:
+        if not self._machine.context.is_state_small:
             return await self._run_in_thread(compute)
         # uvloop writes to sockets between iterations, and the messages queued so far are urgent.
         for _ in range(2):

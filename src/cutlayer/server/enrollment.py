@@ -115,6 +115,7 @@ class Enrollment:
             servers_revision=version.servers_revision,
             task=node.task.task,
             clinic=node.task.clinic,
+            failure_timeout_seconds=node.directory.config.failure_timeout_seconds,
         )
         tables = {"task": describe_table(reply.task), "clinic": describe_table(reply.clinic)}
         return asdict(reply) | tables

@@ -19,8 +19,6 @@ QUOTA_BYTES = 1 << 30
 
 # etcd 3.4 to 3.7 accept all of these. journal/etcd.md has the measurements behind the values.
 _FIXED_FLAGS = (
-    "--heartbeat-interval=40",
-    "--election-timeout=400",
     "--pre-vote=true",
     "--strict-reconfig-check=false",
     "--auto-compaction-mode=periodic",
@@ -119,8 +117,12 @@ def build_flags(
 ) -> list[str]:
     """Return the flags that do not depend on the membership. Resolves `listen_host`."""
     listen_ip = str(socket.getaddrinfo(listen_host or "0.0.0.0", None)[0][4][0])
+    # etcd waits for one to two election timeouts, so on average as long as the nodes do.
+    heartbeat_milliseconds = round(1000 * server_directory.config.failure_timeout_seconds / 15)
     flags = [
         *_FIXED_FLAGS,
+        f"--heartbeat-interval={heartbeat_milliseconds}",
+        f"--election-timeout={10 * heartbeat_milliseconds}",
         f"--quota-backend-bytes={QUOTA_BYTES}",
         f"--data-dir={etcd_directory}",
         f"--listen-client-urls=https://{ServerAddress(listen_ip, address.etcd_client_port)}",

@@ -12,6 +12,7 @@ import msgspec
 import safetensors
 import safetensors.torch
 
+from cutlayer.protocol.api import DEFAULT_FAILURE_SECONDS, MAX_FAILURE_SECONDS
 from cutlayer.protocol.certificates import Authority, encode_certificate, encode_key
 from cutlayer.protocol.deployment import (
     AdminConfig,
@@ -34,7 +35,10 @@ ROLES = ("server", "admin", "client")
 
 
 def create_cluster_directory(
-    directory: Path, addresses: Sequence[ServerAddress], task_file: Path | None = None
+    directory: Path,
+    addresses: Sequence[ServerAddress],
+    task_file: Path | None = None,
+    failure_timeout: float = DEFAULT_FAILURE_SECONDS,
 ) -> None:
     """Write `directory`/admin and `directory`/server-N for each address.
 
@@ -42,13 +46,18 @@ def create_cluster_directory(
     invalid or if `directory` already holds a cluster.
     """
     check_addresses(addresses)
+    if not DEFAULT_FAILURE_SECONDS <= failure_timeout <= MAX_FAILURE_SECONDS:
+        raise ConfigurationError(
+            f"--failure-timeout is {failure_timeout:g}; "
+            f"use {DEFAULT_FAILURE_SECONDS:g} to {MAX_FAILURE_SECONDS:g} seconds"
+        )
     task_file = (task_file or REFERENCE_TASK_FILE).absolute()
     task, task_files = load_task(task_file), _read_task_files(task_file)
     with _copy_task_files(task_files) as task_directory:
         initial_weights = _build_initial_weights(task, task_directory, task_file.parent)
     with stage_cluster_directory(directory) as staging_directory:
         admin = AdminDirectory(staging_directory / "admin")
-        _write_admin_directory(admin, addresses)
+        _write_admin_directory(admin, addresses, failure_timeout)
         write_atomically(admin.receipt_key_file, secrets.token_bytes(32))
         write_atomically(admin.initial_weights_file, initial_weights)
         _write_files(admin.task_directory, task_files)
@@ -138,7 +147,9 @@ def _build_initial_weights(task: Task, task_directory: Path, weights_directory: 
     return safetensors.torch.save(layout.build_state_dict(weights, batch_count=0))
 
 
-def _write_admin_directory(admin: AdminDirectory, addresses: Sequence[ServerAddress]) -> None:
+def _write_admin_directory(
+    admin: AdminDirectory, addresses: Sequence[ServerAddress], failure_timeout: float
+) -> None:
     admin.path.mkdir(mode=0o700)
     cluster_id = secrets.token_hex(8)
     for role in ROLES:
@@ -146,7 +157,10 @@ def _write_admin_directory(admin: AdminDirectory, addresses: Sequence[ServerAddr
         write_atomically(admin.get_ca_file(role), encode_certificate(authority.certificate))
         write_atomically(admin.get_ca_key_file(role), encode_key(authority.key))
     admin.write_credentials(admin.load_authority("admin"), "admin")
-    write_config(admin.config_file, AdminConfig(cluster_id=cluster_id, servers=tuple(addresses)))
+    config = AdminConfig(
+        cluster_id=cluster_id, servers=tuple(addresses), failure_timeout_seconds=failure_timeout
+    )
+    write_config(admin.config_file, config)
 
 
 def write_server_directory(path: Path, admin: AdminDirectory, index: int) -> ServerDirectory:

@@ -18,6 +18,7 @@ from cutlayer.commit.log import CommitLog
 from cutlayer.commit.machine import CommitMachine
 from cutlayer.commit.store import VersionStore
 from cutlayer.commit.task_state import SUPPORTED_FEATURE_LEVEL
+from cutlayer.commit.timeouts import create_timeouts
 from cutlayer.commit.version import Version, create_first_version
 from cutlayer.protocol.deployment import ServerDirectory
 from cutlayer.protocol.errors import ConfigurationError, CutlayerError
@@ -90,6 +91,7 @@ class Node:
             merge_rule=self.merge_rule,
             update_cache=QuotaPolicy(task.replay).update_cache,
             max_write_bytes_per_second=task.merge.max_write_mib_per_second * 2**20,
+            timeouts=create_timeouts(first.tensor_byte_count, config.failure_timeout_seconds),
         )
         machine = CommitMachine(
             context, initial, snapshot or first, candidates, secrets.randbits(32)
