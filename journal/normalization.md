@@ -1,4 +1,4 @@
-# Running statistics are frozen
+# Running statistics are frozen, and each client has an input scaling
 
 ## The problem
 
@@ -20,7 +20,7 @@ new clinic with three classes trains alone for 400 steps; the figure is the abse
 - Pretrained: the last stage of `timm/resnet18.a1_in1k`, on fixed features with a trainable affine
   head. It ran 50 rounds, and joins of 100 steps.
 
-## Options
+## Options for the statistics
 
 The small tail after 200 rounds, and the pretrained one:
 
@@ -30,7 +30,7 @@ The small tail after 200 rounds, and the pretrained one:
 | Median over clients | 75.6 | 14.3 | -5.1, -2.5, -3.7 (a) | |
 | One set for each client | 81.1 | 81.7 | -8.1, -7.4, -5.6 (a) | 75.4, +1.3 (a) |
 | Frozen, calibrated to an RMS of 1 | 85.2 | 69.9 (a) | -2.2, -1.8, -4.5 | 72.2, +2.6 (a) |
-| **Frozen, and large rows scaled down** | 86.6 | 78.2 (b) | -3.8, -2.9, -3.4 (b) | 70.2, +2.1 (b) |
+| Frozen, and large rows scaled down (the first design) | 86.6 | 78.2 (b) | -3.8, -2.9, -3.4 (b) | 70.2, +2.1 (b) |
 
 (a) Each replay pass had one owner, which by itself cost frozen statistics 0.6 to 3.4 points in a join.
 (b) Rows below an RMS of 0.25 were still scaled up.
@@ -86,7 +86,7 @@ CPU ms for a step, with replay in every fourth, alternating on a busy machine: t
 19.4, 15.6 and 13.0 against 22.5, 20.0 and 15.7 in 0.3.0. The ResNet stage took 491, 316 and 364 against
 348, 282 and 314. It was slower in each pair, and has not been profiled.
 
-## Results
+## Results of the first design
 
 After 600 rounds, joins at scales 1 and 1e4 cost the absent clinics 0.1 to 0.6 points in six runs, and
 the worst clinic 1.8 at any check. A join of 4,000 steps at 1e4 cost 1.3, and the worst 3.0. Clinics that
@@ -106,3 +106,67 @@ Two upgrades go less well:
   after 25, and reaches 89 after 100. A convolution's bias had no gradient under batch statistics, and
   now has one divided by a tiny deviation. Zeroing it gave 66, 87 and 91, but the rule `sum` would no
   longer apply the exact gradient. Tails trained at scales of 1 and 100 were better after 5 rounds.
+
+## An input scaling for each client
+
+**Wrong guess: a limit for each row is enough.** An independent check found that 0.3.0 did better in
+several ordinary cases. The limit came from statistics after the first convolution, so a tail trained to
+88 at a scale of 10 predicted 70 after its upgrade. Small activations learned slowly or not at all, and a
+search for similar cases added offsets and uneven channels. A row alone cannot show whether it is small
+because of its head or because of its image, so the scale has to be state of the client.
+
+The ledger now holds it: four fields, and two floats a channel only for a client that is standardized.
+The tail is still one function, rows are cached after scaling, and replay needs nothing for each owner.
+One client trained a new tail on fixed features for 300 steps, one run each:
+
+| Tail starts with | Activations | 0.3.0 | Row limit | Input scaling |
+|---|---|---|---|---|
+| Convolution | x | 84 | 86 | 86 |
+| | 0.05 x | 84 | 75 | 86 |
+| | 0.003 x | 64 | 49 | 86 |
+| | x + 30 | 71 | 68 | 68 |
+| Linear layer | 0.003 x | 82 | 24 | 87 |
+| | x + 3 | 85 | 83 | 82 |
+| | x + 30 | 80 | 67 | 84 |
+| BatchNorm | 0.003 x | 86 | 24 | 85 |
+| | x + 30 | 86 | 64 | 85 |
+| | Channels from 0.01 to 100 | 85 | 56 | 85 |
+| Identity shortcut | 0.003 x | 74 | | 81 |
+
+Offsets that are too small for standardization, or that precede a padded convolution, still cost 3 points.
+
+- **The expected scale is measured, not derived.** A client's first batch runs to the first statistics, and
+  the gain that reproduces them gives the expected RMS: 1.94 to 2.04 for the pretrained tail, whose inputs
+  have about 2.1. Weights drift, so a later client takes the median of the earlier ones' values.
+- **A scaling changes rarely.** One blank image in a last batch must not change a client's predictions.
+- **Exports fold the median scaling,** because a plain export of 0.3.0 worked for a network of any one
+  scale. Each process verifies the folding numerically when it starts. At first a tail that failed this
+  was not scaled, which left a client at chance behind a GELU. Its export now has an extra tensor.
+- **Biases before frozen statistics get no gradient** after all, as under batch statistics.
+
+Not built: batch statistics in training with statistics for each client, for the reasons above. No
+client's predictions would equal the export's.
+
+On a running server, tails that 0.3.0 had trained at scales of 10 and 0.02 gave identical logits after the
+upgrade. They scored 88 and 86, and at least 85 and 84 after 1, 5, 25 and 100 more steps. On three servers,
+clients at 0.003, 1, 1.5 and 1e4 scored 88.2 to 89.6, also after 600 steps of the last alone and after a
+failover. The export equalled the servers' outputs for the two ordinary clients, and for the first while
+it was the only client.
+
+Tails without running statistics are not scaled. With one of four reference heads at 1e4, the other three
+reached 85.2 with GroupNorm and 86.2 with no normalization, against 85.2 and 85.7 at equal scales. The
+large head itself reached 86.1 with GroupNorm, and stayed at chance with no normalization.
+
+## Local steps with trained statistics
+
+Frozen statistics first seemed to cost the pretrained tail 2 points. More seeds showed that it can be
+13. The cause is the replica's SGD step, which batch statistics no longer damp. After 50 rounds:
+
+| | Seed 0 | Seed 1 | Seed 2 |
+|---|---|---|---|
+| 0.3.0 | 73.2 | 71.7 | 74.8 |
+| Frozen, local learning rate 0.1 | 60.2 | 71.4 | 73.4 |
+| **Frozen, local learning rate 0.01** | 75.9 | 76.4 | |
+
+Adaptive rules therefore use a tenth of the rate when the statistics come from data. No other factor
+was tried, and rounds held four batches.

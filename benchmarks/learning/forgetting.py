@@ -70,15 +70,14 @@ def run_experiment(variant: str, seed: int, scale: float, settings: Overrides) -
         def record_losses(snapshots: Sequence[Snapshot]) -> dict[str, float]:
             scores = harness.score(early, snapshots, scenario.test_count)
             for snapshot, losses in zip(snapshots, np.subtract(before, scores), strict=True):
-                weights = safetensors.torch.load(snapshot.content).values()
+                tensors = safetensors.torch.load(snapshot.content).values()
+                weights = filter(torch.is_floating_point, tensors)
                 curve.append(
                     {
                         "samples": snapshot.sample_count,
                         "mean": float(losses.mean()),
                         "worst": float(losses.max()),
-                        "norm": torch.nn.utils.get_total_norm(
-                            map(torch.Tensor.float, weights)
-                        ).item(),
+                        "norm": torch.nn.utils.get_total_norm(weights).item(),
                     }
                 )
             print(variant, curve[-1], flush=True)

@@ -202,6 +202,17 @@ def test_scaling_ignores_outliers_and_follows_a_lasting_change():
     assert gains == [1] * 9 + [1 / 2] * 3 + [1 / 1024] * 3 + [1]
 
 
+@pytest.mark.parametrize(("trained_scale", "learning_rate"), [(None, 0.1), (1, 0.01)])
+def test_local_step_is_smaller_with_trained_statistics(trained_scale, learning_rate):
+    network = Network(build_convolutional, trained_scale)
+    batch = create_batch(32, labels=torch.zeros(32, dtype=torch.int64))
+    _, slot = network.train(batch)
+    weights = network.rule.get_weights(network.state) - learning_rate * slot
+    network.replica.load_committed(weights)
+    expected_loss = network.replica.recompute(batch, ()).loss
+    assert network.train(batch)[0].loss == pytest.approx(expected_loss, rel=1e-4)
+
+
 def test_client_gradient_includes_the_scaling():
     network, batch = Network(build_convolutional), create_batch(scale=1 / 64)
     gradient = network.replica.recompute(batch, (), InputScaling(64)).gradient

@@ -23,7 +23,8 @@ def get_merge_settings(
     The factor is at least `min_decay_factor`, and returns to 1 as the decay takes over.
     """
     settings = task.merge
-    if settings.rule in ("mean", "sum") or not task.replay.ratio or len(ledger) > MAX_CLIENT_COUNT:
+    has_default_decay = settings.is_adaptive and not settings.decay_end_samples
+    if not has_default_decay or not task.replay.ratio or len(ledger) > MAX_CLIENT_COUNT:
         return settings
     cutoff = batch_count - RECENT_BATCHES_PER_CLIENT * len(ledger)
     active_count = sum(entry.batch_index > cutoff for entry in ledger.values())

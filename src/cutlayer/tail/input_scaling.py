@@ -90,7 +90,7 @@ class InputScaler:
 
     def _fit_channels(self, activations: Tensor, min_deviation: float) -> bytes:
         """Standardize the channels if offsets or a few large channels hide the others' signal."""
-        if not self.folding.supports_channels or self._has_trained_statistics():
+        if not self.folding.supports_channels or self.has_trained_statistics():
             return b""
         values = activations.transpose(0, 1).flatten(1)
         value_counts = (values > values.amin(dim=1, keepdim=True)).sum(dim=1)
@@ -109,13 +109,14 @@ class InputScaler:
         layer = self._tail.get_submodule(self.graph.norm_names[0])
         return layer.get_buffer("running_mean"), layer.get_buffer("running_var")
 
-    def _has_trained_statistics(self) -> bool:
-        return bool(self._get_first_statistics()[0].any())
+    def has_trained_statistics(self) -> bool:
+        """Return whether the first statistics come from data, and not from `init`."""
+        return bool(self.graph.norm_names and self._get_first_statistics()[0].any())
 
     @torch.no_grad()
     def _find_expected_rms(self, activations: Tensor, rms: float) -> float:
         """Return the RMS at which `activations` reproduce the first running statistics."""
-        if not self._has_trained_statistics():
+        if not self.has_trained_statistics():
             return CALIBRATION_INPUT_RMS
         mean, variance = self._get_first_statistics()
         # The response to a row of zeros separates the biases from the signal.

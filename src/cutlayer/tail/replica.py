@@ -32,6 +32,8 @@ from cutlayer.tail.row_clipping import clip_row_gradients
 # A round divides its sum by the root of its weight, so no feasible round of such gradients
 # reaches MAX_GRADIENT, which would void it.
 MAX_MUON_GRADIENT_NORM = MAX_GRADIENT / 1e6
+# Local steps overshoot in a tail that was trained with batch statistics (journal/normalization.md).
+TRAINED_STATISTICS_LOCAL_FACTOR = 0.1
 MAX_DUPLICATED_BYTES = 128 << 20
 
 logger = logging.getLogger(__name__)
@@ -87,8 +89,10 @@ class Replica:
         """Continue from `training_weights` plus the local steps that they do not yet include."""
         settings = self._task.merge
         decay_factor = schedule.get_decay_factor(settings, merged_sample_count)
-        self._optimizer.learning_rate = settings.local_learning_rate * decay_factor
         self._local.load(training_weights)
+        if settings.is_adaptive and self._local.input_scaler.has_trained_statistics():
+            decay_factor *= TRAINED_STATISTICS_LOCAL_FACTOR
+        self._optimizer.learning_rate = settings.local_learning_rate * decay_factor
         for slot in unmerged_slots:
             self._optimizer.repeat_steps(slot)
 
