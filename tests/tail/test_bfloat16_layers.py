@@ -12,7 +12,7 @@ from torch.nn import functional
 from cutlayer.protocol.errors import InvalidBatchError
 from cutlayer.protocol.task import load_task
 from cutlayer.tail.bound_module import uses_bfloat16
-from cutlayer.tail.cpu import functions
+from cutlayer.tail.cpu import functions, winograd
 from cutlayer.tail.cpu.layers import Bfloat16Layers
 from tests.tail.harness import Harness, create_batch, create_replay_batch, create_task
 
@@ -69,6 +69,8 @@ def assert_near(actual, expected, tolerance):
     "build_layers",
     [
         lambda: [nn.Conv2d(18, 5, 3, stride=2, padding=1)],
+        lambda: [nn.Conv2d(18, 5, 3, padding=1)],
+        lambda: [nn.ZeroPad2d((1, 0, 0, 1)), nn.Conv2d(18, 3, 3, padding=1, bias=False)],
         lambda: [nn.Conv2d(18, 1, 1, bias=False)],
         lambda: [nn.Conv2d(18, 7, (2, 3), stride=(3, 1), padding=(0, 4), dilation=(1, 2))],
         lambda: [nn.Conv2d(18, 4, (7, 5))],
@@ -80,6 +82,8 @@ def assert_near(actual, expected, tolerance):
 @pytest.mark.parametrize("row_count", [1, 7])
 def test_layers_match_pytorch(build_layers, row_count, monkeypatch):
     monkeypatch.setattr(functions, "PATCHES_PER_PRODUCT", 30)
+    monkeypatch.setattr(winograd, "MIN_CHANNEL_COUNT", 1)
+    monkeypatch.setattr(winograd, "MIN_POSITION_COUNT", 100)
     torch.manual_seed(0)
     plain = nn.Sequential(*build_layers())
     for parameter in plain.parameters():

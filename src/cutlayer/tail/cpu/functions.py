@@ -40,9 +40,9 @@ class Convolution(torch.autograd.Function):
         positions, height, width = _build_patch_index(
             inputs.shape[2:], layer.kernel_size, layer.dilation, layer.padding, layer.stride
         )
-        outputs = _create_channels_last_tensor((len(inputs), len(weight), height, width))
+        outputs = create_channels_last_tensor((len(inputs), len(weight), height, width))
         output_matrix, weight_matrix = _view_as_matrix(outputs), weight.flatten(1).t()
-        input_bits = _get_position_bits(inputs)
+        input_bits = get_position_bits(inputs)
         for rows, patch_range in _split_rows(len(inputs), height * width):
             patches = _gather_patches(input_bits[rows], positions, len(weight_matrix))
             if bias is None:
@@ -59,8 +59,8 @@ class Convolution(torch.autograd.Function):
         (inputs, weight), positions = context.saved_tensors, context.positions
         needs_input, needs_weight, needs_bias, _ = context.needs_input_grad
         matrix = _view_as_matrix(convert_to_channels_last(gradient))
-        input_bits, weight_matrix = _get_position_bits(inputs), weight.flatten(1)
-        input_gradient = _create_channels_last_tensor(inputs.shape) if needs_input else None
+        input_bits, weight_matrix = get_position_bits(inputs), weight.flatten(1)
+        input_gradient = create_channels_last_tensor(inputs.shape) if needs_input else None
         weight_gradient = None
         for rows, patch_range in _split_rows(len(inputs), math.prod(gradient.shape[2:])):
             part = matrix[patch_range]
@@ -75,7 +75,7 @@ class Convolution(torch.autograd.Function):
             if input_gradient is not None:
                 torch.mm(part, weight_matrix, out=patches)
                 patch_bits = view_as_array(patches).reshape(-1, len(positions), inputs.shape[1])
-                kernels.sum_patches(patch_bits, positions, _get_position_bits(input_gradient)[rows])
+                kernels.sum_patches(patch_bits, positions, get_position_bits(input_gradient)[rows])
         return input_gradient, weight_gradient, matrix.sum(0) if needs_bias else None, None
 
 
@@ -91,18 +91,18 @@ class GroupNormalization(torch.autograd.Function):
         layer: nn.GroupNorm,
         lower_bound: float,
     ) -> Tensor:
-        outputs = _create_channels_last_tensor(inputs.shape)
+        outputs = create_channels_last_tensor(inputs.shape)
         group_size = layer.num_channels // layer.num_groups
         statistics = np.zeros((len(inputs), 2, layer.num_channels), np.float32)
         kernels.normalize_groups(
-            _get_position_bits(inputs),
+            get_position_bits(inputs),
             weight.detach().numpy(),
             bias.detach().numpy(),
             group_size,
             layer.eps,
             lower_bound,
             statistics,
-            _get_position_bits(outputs),
+            get_position_bits(outputs),
         )
         # Without a ReLU any finite tensor masks nothing, and the next layer may work in place.
         context.save_for_backward(inputs, outputs if lower_bound == 0 else inputs, weight)
@@ -114,17 +114,17 @@ class GroupNormalization(torch.autograd.Function):
     def backward(context: Any, gradient: Tensor) -> tuple[Tensor | None, ...]:
         inputs, outputs, weight = context.saved_tensors
         group_size, lower_bound, statistics = context.arguments
-        input_gradient = _create_channels_last_tensor(inputs.shape)
+        input_gradient = create_channels_last_tensor(inputs.shape)
         affine_gradients = np.zeros((2, len(weight)), np.float32)
         kernels.differentiate_groups(
-            _get_position_bits(inputs),
-            _get_position_bits(outputs),
-            _get_position_bits(convert_to_channels_last(gradient)),
+            get_position_bits(inputs),
+            get_position_bits(outputs),
+            get_position_bits(convert_to_channels_last(gradient)),
             weight.detach().numpy(),
             group_size,
             lower_bound,
             statistics,
-            _get_position_bits(input_gradient),
+            get_position_bits(input_gradient),
             affine_gradients,
         )
         return input_gradient, *map(torch.from_numpy, affine_gradients), None, None
@@ -162,7 +162,7 @@ def _gather_patches(input_bits: Array, positions: Array, patch_size: int) -> Ten
     return patches.view(-1, patch_size)
 
 
-def _create_channels_last_tensor(shape: tuple[int, ...]) -> Tensor:
+def create_channels_last_tensor(shape: tuple[int, ...]) -> Tensor:
     return torch.empty(shape, dtype=torch.bfloat16, memory_format=torch.channels_last)
 
 
@@ -170,7 +170,7 @@ def _view_as_matrix(tensor: Tensor) -> Tensor:
     return tensor.permute(0, 2, 3, 1).view(-1, tensor.shape[1])
 
 
-def _get_position_bits(tensor: Tensor) -> Array:
+def get_position_bits(tensor: Tensor) -> Array:
     """Return the (row, position, channel) view of a channels-last tensor."""
     bits = view_as_array(tensor)
     return bits.transpose(0, 2, 3, 1).reshape(len(bits), -1, bits.shape[1])

@@ -45,6 +45,29 @@ def sum_patches(patches: Array, positions: Array, outputs: Array) -> None:
             flat_sums[index] = 0
 
 
+@compile_kernel(f"void({_BITS}, i8[::1], i8[::1], {_VECTOR}, b1, {_BITS})")
+def combine_positions(
+    inputs: Array, offsets: Array, columns: Array, values: Array, is_adjoint: bool, outputs: Array
+) -> None:
+    """Multiply the positions of each row by a matrix in compressed sparse rows.
+
+    `inputs` is (row, position, channel) and `outputs` (position, row, channel). With `is_adjoint`
+    the two layouts are exchanged.
+    """
+    sums = np.zeros(inputs.shape[2], np.float32)
+    for row in range(len(outputs) if is_adjoint else len(inputs)):
+        for position in range(len(offsets) - 1):
+            for entry in range(offsets[position], offsets[position + 1]):
+                outer, inner = (columns[entry], row) if is_adjoint else (row, columns[entry])
+                value = values[entry]
+                for channel in range(len(sums)):
+                    sums[channel] += value * convert_to_float(inputs[outer, inner, channel])
+            outer, inner = (row, position) if is_adjoint else (position, row)
+            for channel in range(len(sums)):
+                outputs[outer, inner, channel] = convert_to_bfloat16(sums[channel])
+                sums[channel] = 0
+
+
 @compile_kernel(f"void({_VECTOR}, i8, i8)")
 def _average_groups(sums: Array, group_size: int, position_count: int) -> None:
     """Replace each channel's sum over its positions with the mean of its group."""

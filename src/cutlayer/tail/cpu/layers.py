@@ -16,6 +16,7 @@ from torch.nn import functional
 from cutlayer.protocol.bfloat16 import view_as_array
 from cutlayer.tail.cpu import kernels
 from cutlayer.tail.cpu.functions import Convolution, GroupNormalization, convert_to_channels_last
+from cutlayer.tail.cpu.winograd import WinogradConvolution, is_winograd_faster
 
 
 class Bfloat16Layers:
@@ -82,7 +83,8 @@ class Bfloat16Layers:
         packed = self.packed_weights.get(layer.weight)
         if packed is None or not self._is_supported_image(input, packed.shape[2]):
             return nn.Conv2d.forward(layer, input)
-        return _apply_function(Convolution, input, packed, layer.bias, layer)
+        function = WinogradConvolution if is_winograd_faster(layer, input) else Convolution
+        return _apply_function(function, input, packed, layer.bias, layer)
 
     def _run_group_norm(
         self, layer: nn.GroupNorm, input: Tensor, is_rectified: bool = False
