@@ -1,6 +1,7 @@
 """Process-wide tuning for programs that move batches."""
 
 import ctypes
+import os
 import platform
 
 import torch
@@ -18,6 +19,8 @@ def tune_process(*, uses_one_arena: bool = False, max_heap_buffer_bytes: int = 1
     64 MiB, so pass `uses_one_arena` if another thread moves the batches.
     """
     torch.set_num_threads(1)
+    # Each batch size takes a dozen of oneDNN's generated kernels, and the default keeps 1,024.
+    os.environ.setdefault("ONEDNN_PRIMITIVE_CACHE_CAPACITY", "4096")
     if platform.libc_ver()[0] == "glibc":
         libc = ctypes.CDLL(None)
         libc.mallopt(_M_MMAP_THRESHOLD, 1 << 25)  # glibc before 2.35 refuses the next call.
