@@ -1,6 +1,7 @@
 """Versions on disk: one snapshot, and one file for each later delta."""
 
 import logging
+import os
 import struct
 from collections.abc import Callable
 from pathlib import Path
@@ -49,18 +50,12 @@ class VersionStore:
         if isinstance(write, WriteDelta):
             candidate = write.candidate
             name = f"{candidate.delta.number:020}.{candidate.digest.hex()}.delta"
-            self._write(self._directory / name, candidate.encoded)
+            _write_delta_file(self._directory / name, _add_header(candidate.encoded))
             return
-        self._write(self._snapshot_file, *encode_parts(write.version))
+        write_atomically(self._snapshot_file, *_add_header(*encode_parts(write.version)))
         for path in self._directory.glob("*.delta"):
             if bytes.fromhex(path.name.split(".")[1]) not in write.kept_digests:
                 path.unlink()
-
-    def _write(self, path: Path, *parts: Buffer) -> None:
-        checksum = xxhash.xxh3_64(seed=FORMAT_VERSION)
-        for part in parts:
-            checksum.update(part)
-        write_atomically(path, _HEADER.pack(FORMAT_VERSION, checksum.intdigest()), *parts)
 
     def _read(self, path: Path, decode: Callable[[Buffer], _Stored | None]) -> _Stored | None:
         stored = path.read_bytes().ljust(_HEADER.size, b"\0")
@@ -80,8 +75,33 @@ class VersionStore:
                     f"{path} is from a later release ({error}); upgrade this server"
                 ) from error
         if value is None:
-            logger.error("%s is damaged; its version will be fetched from a peer", path)
+            logger.error(
+                "%s is damaged or incomplete; its version will be fetched from a peer", path
+            )
         return value
+
+
+def _add_header(*parts: Buffer) -> list[Buffer]:
+    checksum = xxhash.xxh3_64(seed=FORMAT_VERSION)
+    for part in parts:
+        checksum.update(part)
+    return [_HEADER.pack(FORMAT_VERSION, checksum.intdigest()), *parts]
+
+
+def _write_delta_file(path: Path, parts: list[Buffer]) -> None:
+    """Without a rename, a journaling file system commits once instead of twice.
+
+    A torn file was never acknowledged, and fails its checksum. An existing file may have been
+    acknowledged, so it is replaced atomically.
+    """
+    if path.exists():
+        write_atomically(path, *parts)
+        return
+    with open(os.open(path, os.O_WRONLY | os.O_CREAT, 0o600), "wb") as file:
+        file.writelines(parts)
+        file.flush()
+        os.fsync(file.fileno())
+    sync_directory(path.parent)
 
 
 def _decode_snapshot(content: Buffer) -> Version | None:
