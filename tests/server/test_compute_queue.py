@@ -171,10 +171,12 @@ async def test_replay_gradient_never_carries_a_failed_step_into_a_sum(runner):
 
 @use_runner
 async def test_step_passes_a_waiting_replay(runner, monkeypatch):
-    monkeypatch.setattr(compute_queue, "BACKGROUND_DELAY_SECONDS", 1000)
+    monkeypatch.setattr(compute_queue, "BACKGROUND_COST_FACTOR", 1e9)
     worker = SummingWorker(runner)
-    await asyncio.gather(worker.replay(20), worker.replay(300), worker.train(1))
-    assert worker.sums == [21]
+    await worker.train(4000)
+    worker.link.on_step_end(4000)
+    await asyncio.gather(worker.replay(20), worker.train(1))
+    assert worker.sums == [4000, 1]
 
 
 @use_runner

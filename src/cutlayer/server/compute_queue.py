@@ -31,8 +31,8 @@ MIN_OVERDUE_SECONDS = 1.0
 FIRST_OVERDUE_SECONDS = 10.0
 OVERDUE_FACTOR = 4
 IO_ITERATIONS_PER_TURN = 6
-BACKGROUND_DELAY_SECONDS = 0.1
-"""Requests that arrive within this time pass a waiting replay or teacher pass."""
+BACKGROUND_COST_FACTOR = 20
+"""Requests pass a waiting replay or teacher pass for this multiple of its expected duration."""
 
 ResultT = TypeVar("ResultT")
 
@@ -263,8 +263,8 @@ class ComputeQueue:
     async def _wait_for_turn(self, row_count: int, is_retryable: bool) -> bool:
         """Return False if the turn is refused."""
         turn: asyncio.Future[bool] = asyncio.get_running_loop().create_future()
-        due_at = time.monotonic() + row_count * (self._seconds_per_row or 0.0)
-        due_at += 0.0 if is_retryable else BACKGROUND_DELAY_SECONDS
+        cost = row_count * (self._seconds_per_row or 0.0)
+        due_at = time.monotonic() + cost * (1 if is_retryable else BACKGROUND_COST_FACTOR)
         heapq.heappush(self._waiting, _Waiter(due_at, next(self._arrivals), turn, is_retryable))
         try:
             return await turn
