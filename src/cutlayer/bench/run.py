@@ -45,6 +45,7 @@ class ClusterSettings:
     fault_interval: float = 2.0
     spared_index: int | None = None
     device: str = "cpu"
+    precision: str | None = None
 
 
 def run_load(
@@ -85,8 +86,12 @@ def start_local_cluster(
     """Yield a healthy cluster on the servers' cores, and its fault injector if it has faults."""
     cpus, _ = split_cpus(settings.cpus)
     task_file = settings.task_file
+    changes: dict[str, dict[str, object]] = {}
     if settings.replay_ratio is not None:
-        changes = {"replay": {"ratio": settings.replay_ratio}}
+        changes["replay"] = {"ratio": settings.replay_ratio}
+    if settings.precision is not None:
+        changes["task"] = {"precision": settings.precision}
+    if changes:
         task_file = write_task_variant(task_file, directory / "task", changes)
     count = settings.server_count
     with contextlib.ExitStack() as stack:

@@ -162,6 +162,8 @@ def _run_benchmark(admin: Path | None, directory: Path, options: dict[str, Any])
     if admin is None:
         if settings.timeout:
             cluster_options.setdefault("task_file", COUNTING_TASK_FILE)
+        if settings.load == "dense" and "task_file" not in cluster_options:
+            cluster_options["precision"] = "float32"
         return run_local(ClusterSettings(**cluster_options), settings, directory, _print_fault)
     if cluster_options:
         raise click.UsageError(
