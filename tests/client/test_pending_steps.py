@@ -1,6 +1,7 @@
 """The window of pending steps, against scripted servers that commit only when a test says so."""
 
 import asyncio
+import contextlib
 import subprocess
 import sys
 
@@ -16,7 +17,7 @@ from cutlayer import (
     StepConflictError,
     UnavailableError,
 )
-from cutlayer.client import async_client, step_window
+from cutlayer.client import async_client, step_file, step_window
 from cutlayer.client.batch_sender import SendMode
 from cutlayer.protocol.tensors import compute_batch_digest, encode_batch
 
@@ -210,6 +211,21 @@ async def test_step_that_loses_its_id_to_an_abandoned_one_takes_the_next(mock, b
     assert [step.step_id for step in steps] == [2, 3]
     assert mock.ledger == list_digests([batches[0], batches[2]])
     mock.may_commit.set()
+
+
+@pytest.mark.parametrize(("step_id", "is_sent"), [(None, False), (1, True)])
+async def test_only_a_step_without_an_id_needs_a_synced_record(
+    mock, batches, monkeypatch, step_id, is_sent
+):
+    def fail_sync(descriptor):
+        raise OSError("the disk failed")
+
+    monkeypatch.setattr(step_file, "_sync_data", fail_sync)
+    mock.may_commit.set()
+    with contextlib.suppress(ConfigurationError):
+        async with await mock.join() as client:
+            await client.submit_step(*batches[0], step_id=step_id)
+    assert len(mock.ledger) == is_sent
 
 
 async def test_other_calls_follow_the_pending_steps(mock, batches):

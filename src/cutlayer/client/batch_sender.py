@@ -47,6 +47,7 @@ class _StepCall:
     batch: EncodedBatch
     digest: bytes
     mode: SendMode
+    needs_synced_record: bool
     call: Call
     held_lock: contextlib.AsyncExitStack
 
@@ -74,8 +75,10 @@ class BatchSender:
             step_id = _check_step_id(step_id)
         self._records.confirm_results()
         digest = compute_batch_digest(batch.body)
+        # After a power loss, a program that names its pending steps finds them in the ledger.
+        needs_sync = step_id is None or mode is SendMode.ACKNOWLEDGED
         async with self._limit_call("the step", timeout) as call:
-            step = _StepCall(batch, digest, mode, call, contextlib.AsyncExitStack())
+            step = _StepCall(batch, digest, mode, needs_sync, call, contextlib.AsyncExitStack())
             self._find_unresolved_step(step, step_id)
             async with step.held_lock:
                 await step.held_lock.enter_async_context(self._channel.lock)
@@ -152,7 +155,8 @@ class BatchSender:
         self._window.raise_unreported_error()
         call.may_be_applied = self._records.record_send(key)
         try:
-            await self._records.sync_records()
+            if step.needs_synced_record:
+                await self._records.sync_records()
             await self._check_size(batch, call)
             if is_pipelined:
                 await step.held_lock.aclose()
