@@ -64,6 +64,29 @@ in 10,000 seeds with added or reordered rows, against 278 in 1,000 before. With 
 one more fault, in 13 seeds: a late step that completed the last epoch left the unconfirmed schedule
 on the disk. The confirmed one is now written back.
 
+## A window in flight
+
+With pending steps, a killed process can leave up to 64 steps on their way. For a fixed set nothing
+changes: a step commits only after its own predecessor's payload, so the count stays a position.
+For a changed set, the first acknowledged step no longer proves anything. It can be identical to the
+dead run's step, whose successors then still commit.
+
+The model check is now a test, `tests/client/test_trainer_crashes.py`. Every crashed run's window
+commits at random later times. Seeds of 500 with a sample trained twice or never:
+
+| Option | 1 crash, 10% removed | 4 crashes, 120 or 160 rows | 4 crashes, also 10% removed |
+|---|---|---|---|
+| Lead with 64 batches of the old order, and keep the old schedule up to the first removed sample | 0 | 17 | 40 |
+| **A fence** | 0 | 0 | 0 |
+
+The first option was expected to leave only a rare case, and did not. The fence is the digest option
+from above, which the session's `recent_digests` made cheap. The first step for a changed set is sent
+alone, and starts with another sample than the old order has there. Its ID, digest and samples are stored
+beside the *old* schedule before it is sent. If the ledger shows that digest, no older step can commit
+any more, and the new schedule begins after it. Otherwise the old schedule still describes the ledger.
+The confirmation in memory, the leading samples and the uncertain ones are gone; a schedule that 0.3.0
+wrote keeps its order. A change of the set costs one commit's wait.
+
 ## The head
 
 The head and its optimizer are saved every 2 seconds, but at most 1 MiB a second on average, and on any
@@ -117,11 +140,8 @@ One assertion was corrected first, by a second tester: its timer for the 30 s li
 
 - A directory restored from before a change of the set no longer knows when the change happened. No
   step ID is reused, but the position in the current epoch is approximate.
-- A late step that holds samples which were then removed, followed by a second crash before the first
-  reply, skips as many other samples for that epoch. The removed ones first repeated if they returned
-  within it (59 of 3,000 seeds). They now count as trained until the first reply proves otherwise, so
-  they can miss that epoch instead. The first version took any reply as that proof, and left 19
-  repeats in 30,000 seeds; it must be the reply to the schedule's first step. Then none remained.
+- If one sample of the epoch is left, the batch size is 1 and the set has changed, the fence can equal
+  a dead run's step. Late steps with removed samples then skip as many in the next epoch.
 - If a decoder's upgrade changes pixels, the image cache keeps the old digest and so the ID. If the
   cache is then deleted, or the file moved or touched, those images get new IDs. They can repeat within the current epoch, and
   `evaluate` knows them only by their patients.

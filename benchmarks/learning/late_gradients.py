@@ -1,27 +1,29 @@
 """The accuracy of heads whose gradients come one update late, as Trainer's do on a slow link."""
 
+import asyncio
 from collections import deque
 from statistics import fmean
 
 import numpy as np
 
-from benchmarks.learning.harness import Overrides, start_harness
-from benchmarks.learning.learner import Learner, create_learners
+from benchmarks.learning.harness import Overrides
+from benchmarks.learning.learner import Learner, TailConnection, create_learners
 from benchmarks.learning.results import Result, create_command
+from benchmarks.learning.sequential import SequentialTail
 from cutlayer.client.classifier import run_head
 from cutlayer.client.head_rules import step_head_optimizer
 
-FOUNDER_COUNT, JOINER_COUNT = 32, 16
-FOUNDER_STEP_COUNT, JOINER_STEP_COUNT = 200, 150
-TEST_COUNT = 500
+FOUNDER_COUNT, JOINER_COUNT = 4, 2
+STAGE_STEP_COUNT = 150
+TEST_COUNT = 1000
 
 
-class PendingLearner(Learner):
-    """It sends pending steps, and applies each gradient `delay` updates late."""
+class DelayedLearner(Learner):
+    """It applies each gradient `delay` updates late."""
 
     delay = 0
 
-    async def train(self, connection, step_count: int) -> None:
+    async def train(self, connection: TailConnection, step_count: int) -> None:
         generator = np.random.default_rng([self.seed, self.step_count])
         unapplied = deque()
         self.head.train()
@@ -29,42 +31,41 @@ class PendingLearner(Learner):
             indices = generator.choice(self.data.indices, self.batch_size, replace=False)
             images, labels = self.data.source.generate_samples(indices)
             activations = run_head(self.head, images, copies_weights=True)
-            unapplied.append((activations, await connection.submit_step(activations, labels)))
+            unapplied.append((activations, await connection.train_step(activations, labels)))
             while len(unapplied) > min(self.delay, remaining_count):
-                activations, step = unapplied.popleft()
-                activations.backward(step.gradient)
+                activations, reply = unapplied.popleft()
+                activations.backward(reply.gradient)
                 self.step_count += 1
                 step_head_optimizer(self.optimizer, self.step_count)
+            await asyncio.sleep(0)
 
 
 def run_experiment(variant: str, seed: int, scale: float, settings: Overrides) -> Result:
-    """Train 32 clients on a new tail, and then with 16 joiners."""
-    dataset, wire_format, timing = variant.split("-")
+    """Train 4 clients, and then 2 joiners with them, on one sequential tail.
+
+    Both variants of a seed have the same initial weights and batches.
+    """
+    dataset, timing = variant.split("-")
     learners = [
-        PendingLearner(each.seed, each.data, each.head)
+        DelayedLearner(each.seed, each.data, each.head)
         for each in create_learners(dataset, seed, range(FOUNDER_COUNT + JOINER_COUNT))
     ]
     for learner in learners:
         learner.delay = int(timing == "late")
-    overrides = {"clinic.wire_format": wire_format, **settings}
-    with start_harness(overrides, server_count=1, worker_count=6) as harness:
-        harness.train(learners[:FOUNDER_COUNT], max(1, round(scale * FOUNDER_STEP_COUNT)))
-        snapshots = harness.train(learners, max(1, round(scale * JOINER_STEP_COUNT)))
-        [scores] = harness.score(learners, snapshots, TEST_COUNT)
-        summary = {
-            "founders": fmean(scores[:FOUNDER_COUNT]),
-            "joiners": fmean(scores[FOUNDER_COUNT:]),
-            "batches_per_merge": harness.batches_per_merge,
-        }
-    return {"summary": summary}
+    step_count = max(1, round(scale * STAGE_STEP_COUNT))
+    tail = SequentialTail(seed, 1e-3, step_count * (FOUNDER_COUNT + len(learners)))
+    tail.train(learners[:FOUNDER_COUNT], step_count)
+    tail.train(learners, step_count)
+    scores = [learner.score_tails([tail.module], TEST_COUNT)[0] for learner in learners]
+    founders, joiners = fmean(scores[:FOUNDER_COUNT]), fmean(scores[FOUNDER_COUNT:])
+    return {"summary": {"founders": founders, "joiners": joiners}}
 
 
 command = create_command(
     "late-gradients",
-    [
-        f"{dataset}-{method}"
-        for dataset in ("synthetic", "fashion")
-        for method in ("float32-prompt", "int4-prompt", "int4-late")
-    ],
+    [f"{name}-{timing}" for name in ("synthetic", "fashion") for timing in ("prompt", "late")],
     run_experiment,
 )
+
+if __name__ == "__main__":
+    command()

@@ -2,8 +2,11 @@
 
 import asyncio
 import contextlib
+import math
 import subprocess
 import sys
+import time
+import types
 
 import msgspec
 import pytest
@@ -251,10 +254,16 @@ async def test_wrong_early_result_is_not_used(mock, batches, overrides):
     mock.may_commit.set()
 
 
-async def test_move_connects_first_and_uploads_no_step_twice(mock, batches, monkeypatch):
+@pytest.mark.parametrize("is_commit_late", [False, True])
+async def test_move_connects_first_and_a_late_commit_cancels_it(
+    mock, batches, monkeypatch, is_commit_late
+):
+    monkeypatch.setattr(step_window, "time", clock := types.SimpleNamespace())
+    clock.monotonic = lambda: math.inf if is_commit_late else time.monotonic()
     monkeypatch.setattr(step_window, "_MAX_MOVE_DELAY_SECONDS", 0)
     client = await mock.join()
     await client.submit_step(*batches[0])
+    client._channel.min_silence_seconds = 3600
     target_index = (client.server_index + 1) % 3
     mock.unavailable_indexes = {0, 1, 2}
     mock.streams[0].early_overrides = {"move_to": target_index}
@@ -265,8 +274,9 @@ async def test_move_connects_first_and_uploads_no_step_twice(mock, batches, monk
     await asyncio.wait([call], timeout=0.1)
     mock.may_commit.set()
     await (await call).wait()
-    assert [stream.received_ids for stream in mock.streams] == [[1, 2, 3], [4]]
-    assert mock.streams[1].index == target_index
+    expected_ids = [[1, 2, 3, 4]] if is_commit_late else [[1, 2, 3], [4]]
+    assert [stream.received_ids for stream in mock.streams] == expected_ids
+    assert (client.server_index != target_index) == is_commit_late
 
 
 async def test_pipelined_step_never_follows_the_step_of_another_process(mock, batches):

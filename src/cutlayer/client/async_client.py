@@ -44,8 +44,8 @@ ResultT = TypeVar("ResultT")
 class ClientOptions(TypedDict, total=False):
     """The keyword arguments of AsyncClient and Client. See docs/client.md."""
 
-    # "int4" sends a thirtieth of the bytes. It is off because a caller may rely on exact gradients;
-    # use it for training, as Trainer does (journal/wire-formats.md).
+    # "int4" sends a twenty-fifth of the bytes. It is off because a caller may rely on exact
+    # gradients; use it for training, as Trainer does (journal/wire-formats.md).
     wire_format: WireFormat
     addresses: Addresses | None
     proxy: str | None

@@ -119,15 +119,19 @@ class Channel:
             move, self._move = self._move, None
             await self._replace_connection(move.result())
 
+    async def cancel_move(self) -> None:
+        move, self._move, self.move_prepared_at = self._move, None, None
+        if move and _discard_task(move) and (connection := move.result()):
+            await connection.close()
+
     async def close(self) -> None:
         await self._replace_connection(None)
 
     async def _replace_connection(self, replacement: Connection | None) -> None:
         connection, self._connection = self._connection, replacement
-        move, self._move, self.move_prepared_at = self._move, None, None
-        async with contextlib.AsyncExitStack() as cleanup:
-            if move and _discard_task(move) and (unused_connection := move.result()):
-                cleanup.push_async_callback(unused_connection.close)
+        try:
+            await self.cancel_move()
+        finally:
             if connection is not None:
                 await connection.close()
 

@@ -21,6 +21,7 @@ from cutlayer.protocol.api import (
     EarlyResult,
     FrameKind,
 )
+from cutlayer.protocol.congestion import avoid_idle_restart
 
 
 class StepStream:
@@ -98,6 +99,7 @@ class StepStream:
 
     async def _write_steps(self, writer: StreamWriter) -> None:
         self._transport = writer.transport
+        avoid_idle_restart(writer.transport)
         while True:
             await self._connection.write_body(await self._take_frame(), writer, self._mark_sent)
 

@@ -30,6 +30,7 @@ from cutlayer.protocol.api import BatchResult, EarlyResult, SessionReply
 from cutlayer.protocol.records import MAX_PENDING_STEPS, find_short_digest
 
 _MAX_MOVE_DELAY_SECONDS = 1.0
+_OUTLIER_FACTOR = 3.0
 
 _Outcome = asyncio.Future[BatchResult | errors.CutlayerError]
 
@@ -52,6 +53,7 @@ class _Step:
     is_returned: bool = False
     gradient: torch.Tensor | None = None
     loss: float = 0.0
+    submitted_at: float = field(default_factory=time.monotonic)
     is_answered: asyncio.Event = field(default_factory=asyncio.Event)
     outcome: _Outcome = field(default_factory=asyncio.Future)
 
@@ -81,6 +83,7 @@ class StepWindow:
         self._task: asyncio.Task[None] | None = None
         self._call = Call("the first pending step", math.inf)
         self._logs_delays = False
+        self._latency = 0.0
         self._last_submitted_id: int | None = None
         self._unreported_error: errors.CutlayerError | None = None
 
@@ -140,7 +143,7 @@ class StepWindow:
         self.raise_unreported_error()
         if is_pipelined and self._last_submitted_id != key.step_id - 1:
             raise _create_gap_error(key.step_id - 1)
-        self._last_submitted_id, started_at = key.step_id, time.monotonic()
+        self._last_submitted_id = key.step_id
         step = _Step(key, batch, call.may_be_applied, call.may_be_applied)
         self._logs_delays = call.is_warning_due
         self._steps.append(step)
@@ -165,7 +168,8 @@ class StepWindow:
         if outcome:
             return StepResult(key.step_id, outcome.version, gradient, step.loss, outcome.duplicate)
         wait = functools.partial(self._wait_for_result, step.outcome, gradient, step.loss)
-        return PendingStep(key.step_id, gradient, step.loss, wait, time.monotonic() - started_at)
+        seconds = time.monotonic() - step.submitted_at
+        return PendingStep(key.step_id, gradient, step.loss, wait, seconds)
 
     async def flush(self, timeout: float | None) -> None:
         """Return once every step that `submit` has returned is acknowledged."""
@@ -224,11 +228,17 @@ class StepWindow:
         try:
             while self._steps:
                 description = f"step {self._steps[0].key.step_id}"
+                submitted_at = self._steps[0].submitted_at
                 self._call = Call(description, math.inf, is_warning_due=self._logs_delays)
                 if self._is_move_due() and (self._stream is None or self._stream.is_idle):
                     self._close_stream()
                     await self._channel.finish_move()
                 await self._channel.retry(self._run_attempt, self._call)
+                previous_latency, self._latency = self._latency, time.monotonic() - submitted_at
+                limit = max(self._channel.min_silence_seconds, _OUTLIER_FACTOR * previous_latency)
+                if self._latency > limit:
+                    # Servers may have failed, and the move's target among them.
+                    await self._channel.cancel_move()
         except errors.CutlayerError as error:
             self._fail_steps(error)
         except Exception as error:

@@ -6,6 +6,7 @@ import time
 from aiohttp import StreamReader, web
 
 from cutlayer.protocol import api
+from cutlayer.protocol.congestion import avoid_idle_restart
 from cutlayer.protocol.errors import CutlayerError, InvalidRequestError
 from cutlayer.server.batch_reply import StreamReply
 from cutlayer.server.batch_service import BatchJob, BatchService, Caller, create_result
@@ -23,6 +24,7 @@ class StepStream:
     def __init__(
         self, request: web.BaseRequest, caller: Caller, batches: BatchService, link: NodeLink
     ) -> None:
+        avoid_idle_restart(request.transport)
         self._content = request.content
         self._reply = StreamReply(request)
         self._reply.response.force_close()
