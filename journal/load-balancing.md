@@ -86,3 +86,48 @@ of 775 against 825 ms in the model, whose cost of a busy coordinator is a guess.
   33,000 samples/s, p99 was 525, 373 and 399 ms with it and 404, 391 and 397 without. Removed.
 - The mean step time as the signal was rejected on paper: one client on a 2 Mbit/s link would push
   all others off its server. The median ignores it.
+
+## Replacing the controller
+
+All of the above describes 0.3.0, whose router had 16 constants and balanced bytes. With int4 the CPU
+binds, and with pending steps a client waits for its gradient, not for the commit. The router was
+compared with the textbook policy in `python -m benchmarks.routing_model`: 9 servers of 8 workers whose
+speeds differ by 1.6x, and 400 clients, of which 8 are busy. The router of 0.3.0 ran through a throwaway
+adapter, which added 70 ms for the commit to each step.
+
+A stream cannot choose a server at each step, so the textbook policy chooses again at 2% or 20% of
+the steps: the less loaded of two random servers, by outstanding steps. The table has the p99 gradient
+latency in ms, and moves a second, as means of three seeds that were not used for tuning.
+
+| Scenario | No moves | 0.3.0 | Two choices, 2% | Two choices, 20% | **Predicted latency** |
+|---|---|---|---|---|---|
+| 20,000 samples/s | 80 | 70 (0.9) | 92 (4) | 108 (46) | 70 (1.1) |
+| 80,000 | 149 | 133 (0.5) | 125 (23) | 212 (371) | 92 (1.5) |
+| Unpaced | 241 | 260 (0.8) | 224 (39) | 304 (482) | 197 (0.9) |
+| 1,000 clients, unpaced | 477 | 543 (2.5) | 489 (39) | 636 (453) | 438 (4.6) |
+| Dense load, unpaced | 405 | 397 (0.6) | 381 (17) | 421 (189) | 330 (1.4) |
+| 20,000, from 10 s after one link slows | 81 | 77 (0.6) | 94 (5) | 157 (47) | 69 (1.3) |
+| The same, dense load | 1,279 | 89 (1.3) | 855 (5) | 618 (59) | 81 (0.5) |
+| 20,000, from 10 s after one CPU slows 4x | 161 | 160 (1.4) | 153 (5) | 188 (49) | 73 (1.5) |
+| 40,000, 2 to 7 s after 4 servers fail | 117 | 153 (2.9) | 163 (8) | 226 (167) | 98 (4.3) |
+| 70,000, 2 to 7 s after 4 return | 369 | 244 (29) | 248 (31) | 310 (330) | 106 (11) |
+
+Unpaced, 0.3.0 reached 93,200 samples/s and the new router 96,800. The old controller lost to no
+moves at all in three scenarios. The textbook policy counts a client's own steps against its worker,
+and moves it for any gain, however small.
+
+The new router keeps the textbook's random choice and outstanding work. It leaves out the client's own
+load, adds the server's speed and upload time, and moves with a probability that follows the gain. Each
+part by itself, on two other seeds:
+
+| Variant | Unpaced | Slow CPU | 4 return | Verdict |
+|---|---|---|---|---|
+| With a tolerance of 20% | 206 | 71 | 108 | |
+| No tolerance | 196 | 73 | 110 | The tolerance was deleted. |
+| No tolerance and no minimum gain of 2 ms | 197 | 73 | 103 | Kept: at 80,000 it halves the moves. |
+| Tolerance, and a gain of 0.05 instead of 0.1 | 209 | 96 | 101 | |
+| Tolerance, and a gain of 0.25 | 203 | 70 | 106 | Nearly twice the moves after a return. |
+| Tolerance, and a move does not lower the measured queue | 200 | 70 | 131 | The correction was kept. |
+
+The model has no commits, so it cannot judge the factor of 3 on the coordinator's queues. That replaces
+a halved capacity, which left a real coordinator 25 to 40% idle beside saturated followers.

@@ -124,3 +124,27 @@ def test_server_with_a_cut_link_does_not_succeed():
     slow_down_cpu(cluster, cluster.coordinator)
     assert len(commit_for(cluster, 5)) == 1
     assert cluster.coordinator not in cut_link
+
+
+def test_slow_disk_is_found_although_it_makes_rounds_rare():
+    """Every swap waits for the disk of etcd's leader, which is the coordinator's."""
+    cluster = ScriptedCluster()
+    commit_for(cluster, 1)
+    slow_down_disk(cluster, slow_index := cluster.coordinator)
+    for _ in range(2):
+        commit_for(cluster, 0)
+        cluster.run_for(1.2)
+    status = cluster.get_status(cluster.followers[0])
+    assert status.slow_servers[slow_index].has_slow_disk
+    assert status.successor in cluster.followers
+
+
+def test_one_long_write_does_not_make_a_disk_slow():
+    cluster = ScriptedCluster()
+    commit_for(cluster, 1)
+    cluster.write_seconds[cluster.coordinator] = 3.0
+    for _ in range(12):
+        commit_for(cluster, 0)
+        cluster.write_seconds.clear()
+        cluster.run_for(0.5)
+        assert not cluster.get_status(0).slow_servers

@@ -7,7 +7,6 @@ from cutlayer.commit.chain import Chain
 from cutlayer.commit.handover import Handover
 from cutlayer.commit.log import CommitRecord
 from cutlayer.commit.messages import Heartbeat
-from cutlayer.commit.slowness import Slowness
 
 HEARTBEAT_SECONDS = 0.1
 SWAP_RETRY_SECONDS = 0.02
@@ -38,11 +37,7 @@ class Election:
         self._next_swap_at: float | None = 0.0
         self._vacancy: tuple[int, float] | None = None
         self._connected: dict[int, Heartbeat] = {}
-        self._handover = Handover(context)
-
-    @property
-    def slow_servers(self) -> dict[int, Slowness]:
-        return self._handover.slow_servers
+        self.handover = Handover(context)
 
     @property
     def connected(self) -> dict[int, Heartbeat]:
@@ -75,7 +70,7 @@ class Election:
 
     def compare_servers(self, own_heartbeat: Heartbeat) -> None:
         heartbeats = self._connected | {self._context.index: own_heartbeat}
-        self._handover.compare_servers(heartbeats, self.coordinator)
+        self.handover.compare_servers(heartbeats, self.coordinator)
 
     def discount_stall(self, seconds: float) -> None:
         """Exclude from the peers' silence the `seconds` in which this process did not run.
@@ -103,7 +98,7 @@ class Election:
         if not self.is_voting:
             self._start_voting(may_swap and is_log_ready)
             return
-        is_successor = is_eligible and self._handover.should_replace(record.coordinator)
+        is_successor = is_eligible and self.handover.should_replace(record.coordinator)
         if (self._should_campaign() or is_successor) and self.may_lead and may_swap:
             self._swap(replace(record, epoch=record.epoch + 1, coordinator=self._context.index))
 

@@ -23,23 +23,24 @@ class Handover:
         self.slow_servers: dict[int, Slowness] = {}
         self._context = context
         self._coordinator: int | None = None
-        self._successor: int | None = None
+        self.successor: int | None = None
         self._delay_seconds = MIN_DELAY_SECONDS
         self._slow_seconds = 0.0
         self._compared_at = self._last_slow_at = context.now
 
     def should_replace(self, coordinator: int) -> bool:
-        return coordinator == self._coordinator and self._successor == self._context.index
+        is_due = coordinator == self._coordinator and self._slow_seconds >= self._delay_seconds
+        return is_due and self.successor == self._context.index
 
     def compare_servers(self, heartbeats: Mapping[int, Heartbeat], coordinator: int | None) -> None:
         """`heartbeats` are those of the connected peers and of this node."""
         times = collect_server_times(heartbeats, self._context.majority)
         self.slow_servers = find_slow_servers(times)
         self._update_slow_seconds(coordinator)
-        self._successor = None
-        if coordinator in self.slow_servers and self._slow_seconds >= self._delay_seconds:
+        self.successor = None
+        if coordinator in self.slow_servers:
             eligible = (each for each in rank_servers(times) if self._is_eligible(each, heartbeats))
-            self._successor = next(eligible, None)
+            self.successor = next(eligible, None)
 
     def _update_slow_seconds(self, coordinator: int | None) -> None:
         now = self._context.now

@@ -182,7 +182,8 @@ class CommitMachine:
             heartbeats=self.election.heartbeats | {self.context.index: self.create_heartbeat()},
             live_peers=self.election.list_heard(),
             connected_peers=tuple(self.election.connected),
-            slow_servers=self.election.slow_servers,
+            slow_servers=self.election.handover.slow_servers,
+            successor=self.election.handover.successor,
         )
 
     def take_actions(self) -> list[Action]:

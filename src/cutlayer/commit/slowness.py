@@ -9,9 +9,11 @@ from collections.abc import Mapping
 from typing import NamedTuple
 
 from cutlayer.commit.actions import Context
+from cutlayer.commit.chain import MAX_PENDING_WRITES
 from cutlayer.commit.messages import Heartbeat, Latencies
 
 WINDOW_SECONDS = 2.0
+EXPIRY_SECONDS = 15.0
 MIN_SAMPLE_COUNT = 3
 SLOW_RATIO = 2.0
 ROUND_TRIP_MARGIN_SECONDS = 0.01
@@ -30,10 +32,10 @@ class _RecentDurations:
         self._samples.append((now, max(now - started_at, _CLOCK_RESOLUTION_SECONDS)))
 
     def get_median(self, now: float) -> float:
-        """Return 0 if the last WINDOW_SECONDS have fewer than MIN_SAMPLE_COUNT samples."""
-        while self._samples and self._samples[0][0] < now - WINDOW_SECONDS:
+        """Use the last WINDOW_SECONDS, but MIN_SAMPLE_COUNT samples at least. 0 is unknown."""
+        while len(self._samples) > MIN_SAMPLE_COUNT and self._samples[0][0] < now - WINDOW_SECONDS:
             self._samples.popleft()
-        if len(self._samples) < MIN_SAMPLE_COUNT:
+        if len(self._samples) < MIN_SAMPLE_COUNT or self._samples[0][0] < now - EXPIRY_SECONDS:
             return 0.0
         return statistics.median_low(seconds for _, seconds in self._samples)
 
@@ -46,7 +48,8 @@ class LatencyMeter:
         self._clock_offsets: dict[int, float] = {}
         self._round_trips: dict[int, _RecentDurations] = defaultdict(_RecentDurations)
         self._writes = _RecentDurations()
-        self._write_start_times: deque[float] = deque()
+        self._pending_write_count = 0
+        self._write_started_at = 0.0
 
     def accept_latencies(self, sender: int, latencies: Latencies) -> None:
         now = self._context.now
@@ -56,20 +59,24 @@ class LatencyMeter:
             self._round_trips[sender].add_sample(echo, now)
 
     def start_write(self) -> None:
-        self._write_start_times.append(self._context.now)
+        if not self._pending_write_count:
+            self._write_started_at = self._context.now
+        self._pending_write_count += 1
 
     def finish_write(self) -> None:
-        self._writes.add_sample(self._write_start_times.popleft(), self._context.now)
+        """The wait for earlier writes is excluded, so that one snapshot is one long sample."""
+        self._writes.add_sample(self._write_started_at, self._context.now)
+        self._write_started_at = self._context.now
+        self._pending_write_count -= 1
 
     def get_latencies(self) -> Latencies:
-        now, start_times = self._context.now, self._write_start_times
-        # The slowest disks complete too few writes for a median.
-        backlog_seconds = now - start_times[0] if len(start_times) >= MIN_SAMPLE_COUNT else 0.0
+        # A stuck disk completes no write, so it yields no sample.
+        now, is_queue_full = self._context.now, self._pending_write_count >= MAX_PENDING_WRITES
         return Latencies(
             sent_at=now,
             echoes={peer: now + offset for peer, offset in self._clock_offsets.items()},
             round_trips={peer: each.get_median(now) for peer, each in self._round_trips.items()},
-            write=self._writes.get_median(now) or backlog_seconds,
+            write=max(self._writes.get_median(now), is_queue_full * (now - self._write_started_at)),
         )
 
 
@@ -87,6 +94,7 @@ class Slowness(NamedTuple):
 
     reason: str
     link_delay: float
+    has_slow_disk: bool
 
 
 def collect_server_times(
@@ -108,12 +116,8 @@ def collect_server_times(
 def find_slow_servers(times: Mapping[int, ServerTimes]) -> dict[int, Slowness]:
     """Return the servers that take over SLOW_RATIO times the median."""
     median = _get_median_times(times)
-    reasons = {index: _describe_slowness(each, median) for index, each in times.items()}
-    return {
-        index: Slowness(reason, max(0.0, times[index].round_trip - median.round_trip))
-        for index, reason in reasons.items()
-        if reason
-    }
+    verdicts = {index: _find_slowness(each, median) for index, each in times.items()}
+    return {index: slowness for index, slowness in verdicts.items() if slowness}
 
 
 def rank_servers(times: Mapping[int, ServerTimes]) -> list[int]:
@@ -134,8 +138,9 @@ def _get_median_times(times: Mapping[int, ServerTimes]) -> ServerTimes:
     return ServerTimes(*(statistics.median_low([*filter(None, each)] or [0.0]) for each in columns))
 
 
-def _describe_slowness(server: ServerTimes, median: ServerTimes) -> str:
-    if server.write > SLOW_RATIO * median.write + WRITE_MARGIN_SECONDS:
+def _find_slowness(server: ServerTimes, median: ServerTimes) -> Slowness | None:
+    has_slow_disk = server.write > SLOW_RATIO * median.write + WRITE_MARGIN_SECONDS
+    if has_slow_disk:
         subject, seconds, typical = "a write to its disk", server.write, median.write
     # Small batches alone raise the time of a row, and large ones that of a step.
     elif (
@@ -146,5 +151,6 @@ def _describe_slowness(server: ServerTimes, median: ServerTimes) -> str:
     elif server.round_trip > SLOW_RATIO * median.round_trip + ROUND_TRIP_MARGIN_SECONDS:
         subject, seconds, typical = "a round trip to it", server.round_trip, median.round_trip
     else:
-        return ""
-    return f"{subject} takes {1000 * seconds:.0f} ms; the median is {1000 * typical:.0f} ms"
+        return None
+    reason = f"{subject} takes {1000 * seconds:.0f} ms; the median is {1000 * typical:.0f} ms"
+    return Slowness(reason, max(0.0, server.round_trip - median.round_trip), has_slow_disk)

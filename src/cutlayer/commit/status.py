@@ -18,6 +18,7 @@ class CommitStatus:
         live_peers: the peers whose heartbeats arrive.
         connected_peers: the live peers that also receive this node's heartbeats.
         slow_servers: the connected nodes, this one included, that are much slower than the others.
+        successor: while the coordinator is slow, the node that would replace it.
     """
 
     unavailable_reason: str
@@ -27,3 +28,4 @@ class CommitStatus:
     live_peers: tuple[int, ...]
     connected_peers: tuple[int, ...]
     slow_servers: Mapping[int, Slowness]
+    successor: int | None

@@ -250,13 +250,16 @@ class Node:
     async def _keep_etcd_leadership(self, member: EtcdMember, log: EtcdLog) -> None:
         """A swap takes one round trip fewer when the coordinator's member leads etcd.
 
-        A new coordinator asks at once, because the leader may be on its slow predecessor.
+        Every swap waits for the leader's disk, that of a handover too. So the successor of a
+        coordinator with a slow disk takes the leadership first.
         """
         while True:
             await asyncio.sleep(GAUGE_SECONDS)
             status = self.driver.get_status()
-            is_slow = member.has_slow_disk or self.index in status.slow_servers
-            if status.coordinator == self.index and not is_slow:
+            leader = status.coordinator
+            if leader is not None and leader in status.slow_servers:
+                leader = status.successor if status.slow_servers[leader].has_slow_disk else None
+            if leader == self.index and not member.has_slow_disk:
                 await log.prefer_local_leader()
                 await asyncio.sleep(LEADER_CHECK_SECONDS)
 
