@@ -1,7 +1,6 @@
 """Starts and stops a node with all its features."""
 
 import asyncio
-import gc
 import ipaddress
 import logging
 import resource
@@ -23,7 +22,7 @@ from cutlayer.server.enrollment import Enrollment
 from cutlayer.server.inspection import Inspection
 from cutlayer.server.logs import configure_logging
 from cutlayer.server.node import Node
-from cutlayer.server.processes import disable_core_dumps, watch_stop_signals
+from cutlayer.server.processes import disable_core_dumps, finish_start_up, watch_stop_signals
 from cutlayer.server.worker_process import WorkerProcess, fork_workers
 
 logger = logging.getLogger(__name__)
@@ -47,7 +46,7 @@ def run_node(
 
     configure_logging(f"server-{config.index}")
     # In the heap, freed copies of a large tail would stay resident.
-    tune_process(max_heap_buffer_bytes=32 << 20)
+    tune_process(max_heap_buffer_bytes=16 << 20)
     # The merge and disk threads would otherwise wait 5 ms for the GIL after each library call.
     sys.setswitchinterval(0.0005)
     data_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
@@ -92,7 +91,7 @@ async def _serve(
     cache = CacheSupervisor(node)
     Inspection(node, lambda: cache.health)
     ErasureApi(node.api, cache)
-    gc.freeze()
+    finish_start_up()
     logger.info("serving %s with %d workers", node.servers[node.index], len(workers))
     async with asyncio.TaskGroup() as tasks:
         running = [

@@ -224,17 +224,19 @@ class PeerNetwork:
         with contextlib.suppress(OSError):
             while not writer.is_closing():
                 if outbox.frames:
-                    frame = outbox.sending = outbox.frames.popleft()
-                    self.sent_bytes += sum(map(len, frame))
-                    async for chunk in split_chunks(frame):
-                        if writer.is_closing():
-                            return
-                        writer.write(chunk)
-                        await writer.drain()
+                    outbox.sending = outbox.frames.popleft()
+                    await self._write_frame(outbox.sending, writer)
                     outbox.sending = None
                 else:
                     outbox.has_frames.clear()
                     await outbox.has_frames.wait()
+
+    async def _write_frame(self, frame: list[Buffer], writer: asyncio.StreamWriter) -> None:
+        self.sent_bytes += sum(map(len, frame))
+        async for chunk in split_chunks(frame):
+            if not writer.is_closing():
+                writer.write(chunk)
+                await writer.drain()
 
     def _accept(self, streams: Streams) -> None:
         self._tasks.create_task(self._receive(Channel(*streams, _Frame)))
@@ -246,6 +248,7 @@ class PeerNetwork:
                 if isinstance(hello, Hello) and self._register_inbound(hello, channel):
                     while frame := await channel.receive():
                         self._dispatch(hello.sender, frame)
+                        del frame  # An idle connection must not keep a snapshot in memory.
             except msgspec.DecodeError as error:
                 logger.error("closed a peer connection after a malformed message: %s", error)
 

@@ -4,7 +4,9 @@ import asyncio
 import contextlib
 import ctypes
 import functools
+import gc
 import os
+import platform
 import signal
 import sys
 import traceback
@@ -98,3 +100,13 @@ def _set_parent_death_signal(parent_pid: int) -> None:
         _LIBC.prctl(_PR_SET_PDEATHSIG, ctypes.c_ulong(signal.SIGKILL))
     if os.getppid() != parent_pid:
         os._exit(1)
+
+
+def finish_start_up() -> None:
+    """Return the memory that building the tail has freed, and exempt the rest from collections.
+
+    A full collection of torch's objects would pause every request for tens of milliseconds.
+    """
+    gc.freeze()
+    if platform.libc_ver()[0] == "glibc":
+        ctypes.CDLL(None).malloc_trim(0)

@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import gc
 import logging
 import math
 import os
@@ -29,6 +28,7 @@ from cutlayer.server.http_api import HttpApi
 from cutlayer.server.http_server import HttpServer
 from cutlayer.server.logs import configure_logging
 from cutlayer.server.node_link import NodeLink
+from cutlayer.server.processes import finish_start_up
 from cutlayer.server.shared_memory import WeightsRing, map_arrays
 from cutlayer.server.task_code import check_code_copy
 from cutlayer.server.worker_messages import Alive, TaskUpdate, ToWorker, WorkerOptions
@@ -175,8 +175,7 @@ async def _create_worker(options: WorkerOptions, runner: ComputeRunner) -> Worke
             *(options.device, error),
         )
         os._exit(1)
-    # A full collection of torch's objects would pause every request for tens of milliseconds.
-    gc.freeze()
+    finish_start_up()
     return worker
 
 

@@ -106,6 +106,7 @@ class CacheSupervisor:
             self._send_update(
                 ChangedClients([*version.ledger], [*version.cache], [*version.clients])
             )
+            del version  # Its tensors would live as long as the process.
             cleanup.callback(tasks.create_task(self._monitor_process(process)).cancel)
             cleanup.callback(tasks.create_task(self._retire_process(process, channel)).cancel)
             while message := await channel.receive():
