@@ -30,7 +30,7 @@ def test_steps_that_a_reset_refuses_during_their_encoding_are_never_sent():
     contributor = Contributor(context, 0)
     contributor.add_steps({5: None}, create_slot("a", 1), 0)
     contributor.flush_if_due(0)
-    encoding = context.actions.pop()
+    (_, encoding), context.actions = context.actions, []
     assert contributor.has_work
     contributor.reset(SimpleNamespace(number=1, cursors={}), "no majority")
     encoding.on_result(encoding.compute())

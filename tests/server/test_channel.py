@@ -4,10 +4,10 @@ import time
 from unittest.mock import Mock
 
 from cutlayer.server import worker_pool
-from cutlayer.server.channel import STREAM_BUFFER_BYTES, Channel, encode_frame
+from cutlayer.server.channel import MAX_SMALL_FRAME_BYTES, Channel, encode_frame
 from cutlayer.server.worker_messages import ControlReply
 
-MESSAGE = ControlReply(1, "", random.Random(0).randbytes(STREAM_BUFFER_BYTES + 1))
+MESSAGE = ControlReply(1, "", random.Random(0).randbytes(MAX_SMALL_FRAME_BYTES + 1))
 
 
 async def test_large_message_arrives_whole_or_not_at_all():

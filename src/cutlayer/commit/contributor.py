@@ -10,7 +10,7 @@ from numpy.typing import NDArray
 
 from cutlayer.commit.actions import Context, Refuse
 from cutlayer.commit.ledger import Step
-from cutlayer.commit.messages import Command, Contribution
+from cutlayer.commit.messages import Command, Contribution, FlushNotice
 from cutlayer.commit.schedule import MAX_SUBMITTED_COUNT as MAX_SUBMITTED_COUNT
 from cutlayer.commit.schedule import is_flush_due
 from cutlayer.commit.version import Cursor, Delta, Version
@@ -149,6 +149,8 @@ class Contributor:
     def _flush_contribution(self) -> None:
         flushed = self._encoding = self._open
         self._open = _Open()
+        if not self._context.is_state_small and self._coordinator != self._context.index:
+            self._context.send(FlushNotice(self._sequence + 1), self._coordinator)
         if flushed.slots:
             encode = partial(self._context.merge_rule.encode_sum, *flushed.slots)
             self._context.run_computation(encode, partial(self._submit_contribution, flushed))

@@ -69,8 +69,12 @@ class Coordinator:
         """Whether a round may start now."""
         if self._round is not None or not self._chain.is_current:
             return False
-        contributed_nodes = [node for node, queue in self._queues.items() if queue]
-        return self._schedule.is_due(self._context.now, contributed_nodes)
+        sequences = {node: max(queue) for node, queue in self._queues.items() if queue}
+        return self._schedule.is_due(self._context.now, sequences)
+
+    def expect_contribution(self, node: int, sequence: int) -> None:
+        deadline = self._context.now + self._context.timeouts.transit
+        self._schedule = self._schedule.add_announcement(node, sequence, deadline)
 
     def accept_contribution(self, node: int, contribution: Contribution) -> None:
         if self._observe_incarnation(node, contribution.incarnation):

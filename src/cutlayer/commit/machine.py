@@ -118,6 +118,8 @@ class CommitMachine:
                 self._is_admission_stale = True
             case messages.Contribution() if self._coordinator:
                 self._coordinator.accept_contribution(sender, message)
+            case messages.FlushNotice() if self._coordinator:
+                self._coordinator.expect_contribution(sender, message.sequence)
             case messages.Synced() if self._coordinator:
                 self._coordinator.accept_synced(sender, message.digest)
             case messages.ClaimRequest() | messages.ClaimRelease() if self._coordinator:

@@ -75,6 +75,12 @@ class FlushRequest(_Message, frozen=True):
     number: int
 
 
+class FlushNotice(_Message, frozen=True):
+    """The sender has begun to encode its large contribution `sequence`."""
+
+    sequence: int
+
+
 class Synced(_Message, frozen=True):
     """The sender has fsynced a candidate and its ancestors. The digest covers the epoch."""
 
@@ -134,6 +140,7 @@ Message = (
     | Heartbeat
     | Rejection
     | FlushRequest
+    | FlushNotice
     | Synced
     | Committed
     | Fetch

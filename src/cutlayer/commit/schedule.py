@@ -1,7 +1,7 @@
 """When the next round starts, and when each node flushes its contribution to it. Pure functions."""
 
-from collections.abc import Container, Iterable
-from dataclasses import dataclass, replace
+from collections.abc import Iterable, Mapping
+from dataclasses import dataclass, field, replace
 
 WRITE_BURST_SECONDS = 1.0
 GATHER_TO_MERGE_RATIO = 2.0
@@ -17,16 +17,32 @@ class RoundSchedule:
     """A round starts from `start_at`, once `expected_nodes` have contributed or at `gather_until`.
 
     Large contributions are still in transit when the previous round commits, and waiting for them
-    is faster than merging them a round later.
+    is faster than merging them a round later. So the round also waits for the sequence numbers in
+    `announced`, by node, until `announced_until`.
     """
 
     start_at: float = 0.0
     gather_until: float = 0.0
     expected_nodes: frozenset[int] = frozenset()
+    announced: Mapping[int, int] = field(default_factory=dict)
+    announced_until: float = 0.0
 
-    def is_due(self, now: float, contributed_nodes: Container[int]) -> bool:
-        is_gathered = all(node in contributed_nodes for node in self.expected_nodes)
+    def is_due(self, now: float, sequences: Mapping[int, int]) -> bool:
+        """`sequences` has the last queued contribution of each node that has any."""
+        if now < self.announced_until and any(
+            sequences.get(node, 0) < sequence for node, sequence in self.announced.items()
+        ):
+            return False
+        is_gathered = all(node in sequences for node in self.expected_nodes)
         return now >= self.start_at and (is_gathered or now >= self.gather_until)
+
+    def add_announcement(self, node: int, sequence: int, deadline: float) -> "RoundSchedule":
+        """The round's first `deadline` holds, so that later announcements cannot postpone it."""
+        return replace(
+            self,
+            announced={**self.announced, node: sequence},
+            announced_until=self.announced_until or deadline,
+        )
 
     def get_flush_delay(self, now: float) -> float:
         """Half of the time until the start is left for the contributions' transit."""

@@ -21,6 +21,7 @@ class CommitTimeouts:
         resend: when a contribution, a proposal or a fetch is sent again.
         fetch_delay: how long a committed delta may be in transit before it is fetched.
         gather: the longest wait for the previous round's contributors.
+        transit: the longest wait for the large contributions that nodes have announced.
         lag: how long a node admits requests while it lacks a committed version.
         computation: duration of a merge or an apply after which its node stops coordinating.
         read, admission, commit: when a waiting request of each kind fails.
@@ -36,6 +37,7 @@ class CommitTimeouts:
     resend: float
     fetch_delay: float
     gather: float
+    transit: float
     lag: float
     computation: float
     read: float
@@ -48,21 +50,24 @@ def create_timeouts(
 ) -> CommitTimeouts:
     """Sending, writing and applying a version take time in proportion to `state_byte_count`.
 
-    None of that work delays a heartbeat. But etcd's fsync can wait behind a version's.
+    The event loop handles only bounded chunks of that work, so `failure` at most doubles. But
+    etcd's fsync can wait behind a whole version's.
     """
     size_factor = max(1.0, state_byte_count / _BYTES_PER_SIZE_FACTOR)
     unit = max(size_factor, failure_seconds / DEFAULT_FAILURE_SECONDS)
+    failure = max(failure_seconds, DEFAULT_FAILURE_SECONDS * min(size_factor, 2))
     return CommitTimeouts(
-        failure=failure_seconds,
-        campaign_stagger=0.25 * failure_seconds,
-        exclusion=0.5 * failure_seconds,
-        failover=2.5 * failure_seconds,
+        failure=failure,
+        campaign_stagger=0.25 * failure,
+        exclusion=0.5 * failure,
+        failover=2.5 * failure,
         swap=2.5 * failure_seconds * size_factor,
         claim_retry=0.25 * unit,
         recall=5 * unit,
         resend=unit,
         fetch_delay=0.25 * unit,
         gather=0.2 * unit,
+        transit=0.25 * unit,
         lag=3 * unit,
         computation=1.5 * unit,
         read=2 * unit,

@@ -13,7 +13,9 @@ import msgspec
 
 from cutlayer.protocol.buffers import Buffer, allocate_buffer, encode_parts
 
-STREAM_BUFFER_BYTES = 4 << 20
+# One iteration of the event loop reads up to twice this from each connection.
+STREAM_BUFFER_BYTES = 1 << 20
+MAX_SMALL_FRAME_BYTES = 4 << 20
 LISTEN_BACKLOG = 4096
 _LENGTH = struct.Struct(">Q")
 
@@ -90,7 +92,7 @@ class Channel(Generic[MessageT]):
         """Return the next message, or None once the connection has ended."""
         try:
             (length,) = _LENGTH.unpack(await self._reader.readexactly(_LENGTH.size))
-            if length <= STREAM_BUFFER_BYTES:
+            if length <= MAX_SMALL_FRAME_BYTES:
                 return self._decoder.decode(await self._reader.readexactly(length))
             # Decoding a snapshot verifies its checksum.
             return await asyncio.to_thread(self._decoder.decode, await self._read_chunks(length))

@@ -15,7 +15,7 @@ from cutlayer.tail.model import FlatArray
 MAX_RING_VERSION_COUNT = 4
 RING_BYTES = 192 << 20
 POLL_SECONDS = 0.001
-SLOT_BYTES_PER_WORKER = 256 << 20
+SLOT_BYTES_PER_WORKER = 512 << 20
 
 _COUNTER_SIZE = len(encode_checked(bytes(8), 1))
 _RESERVED_OFFSET, _WRITTEN_OFFSET = 0, _COUNTER_SIZE
