@@ -87,6 +87,8 @@ class Contributor:
 
     def accept_flush_request(self, number: int) -> None:
         """The request can arrive before the proposal of version `number`."""
+        if not self._context.is_state_small:
+            return  # The contribution is in transit, and a second would double the link's load.
         self._requested_number = number
         self._flush_at = self._context.now
         self._has_new_proposal = True
