@@ -188,6 +188,7 @@ def list_violations(bug: Bug, max_pending_steps: int) -> list[Violation]:
             *(sys.executable, "-m", "cutlayer", "bench", "--json", "--duration", str(bug.seconds)),
             *("--workers", "1", "--clients", "12", "--processes", "1", "--warmup", "0"),
             *(f"--max-pending-steps={max_pending_steps}", f"--history={history_file}"),
+            f"--load={'default' if max_pending_steps else 'dense'}",
             *(f"--fault={fault}" for fault in bug.faults),
         ]
         environment = os.environ | {"PYTHONPATH": directory}
