@@ -148,7 +148,7 @@ ranges overlap. A slow server can hold a round until the deadline.
 
 ### Sharding over nodes
 
-Not built. It would divide the merge's 210 ms and the 68 MB that the coordinator receives. But a
+Not built at this point; large-tails.md has the later attempt. It would divide the merge's 210 ms and the 68 MB that the coordinator receives. But a
 round cannot be shorter than 0.51 s under the default bound on disk writes (32 MiB/s, 2.9 TB a day),
 and it is now about 0.6 s. Every round would also need all shard owners, instead of a majority.
 
