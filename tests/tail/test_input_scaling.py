@@ -55,8 +55,10 @@ def build_dense():
 class Network(Harness):
     """With `trained_scale`, the statistics come from batches, as in 0.3.0 or a pretrained tail."""
 
-    def __init__(self, build_tail, trained_scale=None):
-        settings = TaskSettings(f"{__name__}:{build_tail.__name__}", ACTIVATION_SHAPE, CLASS_COUNT)
+    def __init__(self, build_tail, trained_scale=None, loss="cross_entropy"):
+        settings = TaskSettings(
+            f"{__name__}:{build_tail.__name__}", ACTIVATION_SHAPE, CLASS_COUNT, loss
+        )
         super().__init__(Task(settings, merge=MergeSettings(learning_rate=3e-3)))
         self.scalings = {}
         optimizer = torch.optim.SGD(self.module.parameters(), 0.01)
@@ -202,10 +204,14 @@ def test_scaling_ignores_outliers_and_follows_a_lasting_change():
     assert gains == [1] * 9 + [1 / 2] * 3 + [1 / 1024] * 3 + [1]
 
 
-@pytest.mark.parametrize(("trained_scale", "learning_rate"), [(None, 0.1), (1, 0.01)])
-def test_local_step_is_smaller_with_trained_statistics(trained_scale, learning_rate):
-    network = Network(build_convolutional, trained_scale)
-    batch = create_batch(32, labels=torch.zeros(32, dtype=torch.int64))
+@pytest.mark.parametrize(
+    ("trained_scale", "loss", "learning_rate"),
+    [(None, "cross_entropy", 0.1), (1, "cross_entropy", 0.01), (1, "multilabel", 0.03)],
+)
+def test_local_step_is_smaller_with_trained_statistics(trained_scale, loss, learning_rate):
+    network = Network(build_convolutional, trained_scale, loss)
+    labels = torch.ones(32, CLASS_COUNT) if loss == "multilabel" else torch.zeros(32).long()
+    batch = create_batch(32, labels=labels)
     _, slot = network.train(batch)
     weights = network.rule.get_weights(network.state) - learning_rate * slot
     network.replica.load_committed(weights)

@@ -28,6 +28,8 @@ def measure_steps(rule, merged_sample_count=0, **settings):
         ({"warmup_samples": 640}, 256, 0.5),
         ({"warmup_samples": 640}, 1000, 1),
         ({"decay_start_samples": 100}, 200, 0.5),
+        ({"max_learning_rate": 2e-3}, 0, 1),
+        ({"max_learning_rate": 1e-3, "decay_start_samples": 100}, 200, 0.5 / 2**0.5),
         ({"decay_start_samples": 100, "decay_end_samples": 300}, 200, 0.65),
     ],
 )

@@ -1,6 +1,7 @@
 """The task file: what is trained, and the settings of merging and replay."""
 
 import importlib
+import math
 import operator
 import sys
 from collections.abc import Callable
@@ -101,6 +102,7 @@ class MergeSettings(Settings, frozen=True):
     weight_decay: Tunable[NonNegativeFloat] = 0.01
     max_write_mib_per_second: Tunable[Limit] = 32.0
     learning_rate_scales: Tunable[dict[str, NonNegativeFloat]] = msgspec.field(default_factory=dict)
+    max_learning_rate: Tunable[Limit] = math.inf
     warmup_samples: Tunable[NonNegativeInt] = 0
     decay_end_samples: Tunable[NonNegativeInt] = 0
 
@@ -110,8 +112,13 @@ class MergeSettings(Settings, frozen=True):
                 f"decay_end_samples is {self.decay_end_samples}; it must be 0 or exceed "
                 f"decay_start_samples, which is {self.decay_start_samples}"
             )
-        for key in ("learning_rate_scales", "warmup_samples", "decay_end_samples"):
-            if getattr(self, key) and not self.is_adaptive:
+        for key in (
+            "learning_rate_scales",
+            "max_learning_rate",
+            "warmup_samples",
+            "decay_end_samples",
+        ):
+            if getattr(self, key) not in ({}, math.inf, 0) and not self.is_adaptive:
                 raise ValueError(f'{key} is set, but rule is "{self.rule}"; use "muon" or "adamw"')
 
     @property

@@ -91,7 +91,10 @@ class Replica:
         decay_factor = schedule.get_decay_factor(settings, merged_sample_count)
         self._local.load(training_weights)
         if settings.is_adaptive and self._local.input_scaler.has_trained_statistics():
-            decay_factor *= TRAINED_STATISTICS_LOCAL_FACTOR
+            # The mean over findings already divides the gradient (journal/fine-tuning.md).
+            task = self._task.task
+            finding_count = task.class_count if task.loss == "multilabel" else 1
+            decay_factor *= min(1.0, TRAINED_STATISTICS_LOCAL_FACTOR * finding_count)
         self._optimizer.learning_rate = settings.local_learning_rate * decay_factor
         for slot in unmerged_slots:
             self._optimizer.repeat_steps(slot)

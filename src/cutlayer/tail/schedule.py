@@ -31,7 +31,7 @@ def get_merge_learning_rate(
     settings: MergeSettings, merged_sample_count: int, batch_weight: float
 ) -> float:
     """Return the learning rate of a round whose batches have the total weight `batch_weight`."""
-    rate = settings.learning_rate * math.sqrt(batch_weight)
+    rate = min(settings.learning_rate * math.sqrt(batch_weight), settings.max_learning_rate)
     if settings.warmup_samples:
         # The round's own samples count, so that the first round's rate is not zero.
         sample_count = merged_sample_count + batch_weight * REFERENCE_BATCH_SIZE
