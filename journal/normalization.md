@@ -166,7 +166,7 @@ Frozen statistics first seemed to cost the pretrained tail 2 points. More seeds 
 |---|---|---|---|
 | 0.3.0 | 73.2 | 71.7 | 74.8 |
 | Frozen, local learning rate 0.1 | 60.2 | 71.4 | 73.4 |
-| **Frozen, local learning rate 0.01** | 75.9 | 76.4 | |
+| **Frozen, local learning rate 0.01** | 75.9 | 76.4 | 79.2 |
 
 Adaptive rules therefore use a tenth of the rate when the statistics come from data. No other factor
 was tried, and rounds held four batches.

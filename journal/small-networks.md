@@ -36,3 +36,16 @@ the decay would reach anyway. It costs no worker any time, and changes nothing w
 train, above 64 clients, or after the decay. Starting the decay earlier would slow every small network.
 The cost is that a young network whose clients train one after another takes smaller steps; that was
 not measured.
+
+## Results
+
+`python -m benchmarks.learning forgetting small_batch_norm-synthetic-replay` on a running server, with
+seeds 1 and 2. `--scale 0.5` gives the shorter runs. Cells give the points lost at the end.
+
+| Steps before the departure | Mean, before | Mean, after | Worst client, before | Worst client, after |
+|---|---|---|---|---|
+| 400 | 0.8, 1.0 | -0.3, 0.0 | 1.7, 1.8 | 0.0, 0.8 |
+| 200 | 2.7 (seed 1) | 0.4, -0.8 | 4.2 (seed 1) | 1.1, 0.3 |
+
+The other variants are in [docs/learning.md](../docs/learning.md#five-clients). In the stored BatchNorm
+results, `norm` wrongly includes the batch counters.
