@@ -34,6 +34,8 @@ from cutlayer.server.task_code import check_code_copy
 from cutlayer.server.worker_messages import Alive, TaskUpdate, ToWorker, WorkerOptions
 from cutlayer.tail.replica import Replica
 
+NICENESS = 5
+"""Every step waits for the node and etcd, so they get a busy core first."""
 ALIVE_SECONDS = 0.2
 MIN_DRAIN_SECONDS = 2.0
 MAX_COMPUTE_SECONDS = 300.0
@@ -182,6 +184,7 @@ async def _create_worker(options: WorkerOptions, runner: ComputeRunner) -> Worke
 def run_worker(options: WorkerOptions) -> None:
     configure_logging(f"worker-{os.getpid()}")
     tune_process(uses_one_arena=True)
+    os.nice(NICENESS)
     runner = ComputeRunner()
     # The tail's code is imported in the main thread, where it may install signal handlers.
     worker = runner.loop.run_until_complete(_create_worker(options, runner))
