@@ -1,6 +1,7 @@
 """The accuracy of heads whose gradients come one update late, as Trainer's do on a slow link."""
 
 import asyncio
+import math
 from collections import deque
 from statistics import fmean
 
@@ -12,27 +13,39 @@ from benchmarks.learning.results import Result, create_command
 from benchmarks.learning.sequential import SequentialTail
 from cutlayer.client.classifier import run_head
 from cutlayer.client.head_rules import step_head_optimizer
+from cutlayer.client.step_pipeline import WeightPredictor
 
 FOUNDER_COUNT, JOINER_COUNT = 4, 2
 STAGE_STEP_COUNT = 150
 TEST_COUNT = 1000
 
+_FIRST_LATE_STEPS = {
+    "prompt": math.inf,
+    "late": 0,
+    "predicted": 0,
+    "after_20": 20,
+    "after_100": 100,
+}
+
 
 class DelayedLearner(Learner):
-    """It applies each gradient `delay` updates late."""
+    """From `first_late_step` on, it applies each gradient one update late."""
 
-    delay = 0
+    first_late_step = 0.0
+    predicts_weights = False
 
     async def train(self, connection: TailConnection, step_count: int) -> None:
         generator = np.random.default_rng([self.seed, self.step_count])
-        unapplied = deque()
+        unapplied, predictor = deque(), WeightPredictor(self.head)
         self.head.train()
         for remaining_count in reversed(range(step_count)):
             indices = generator.choice(self.data.indices, self.batch_size, replace=False)
             images, labels = self.data.source.generate_samples(indices)
-            activations = run_head(self.head, images, copies_weights=True)
+            if not self.predicts_weights:
+                predictor = WeightPredictor(self.head)  # Its first prediction is a plain copy.
+            activations = run_head(self.head, images, predictor.predict_weights())
             unapplied.append((activations, await connection.train_step(activations, labels)))
-            while len(unapplied) > min(self.delay, remaining_count):
+            while len(unapplied) > min(self.step_count >= self.first_late_step, remaining_count):
                 activations, reply = unapplied.popleft()
                 activations.backward(reply.gradient)
                 self.step_count += 1
@@ -51,7 +64,8 @@ def run_experiment(variant: str, seed: int, scale: float, settings: Overrides) -
         for each in create_learners(dataset, seed, range(FOUNDER_COUNT + JOINER_COUNT))
     ]
     for learner in learners:
-        learner.delay = int(timing == "late")
+        learner.first_late_step = _FIRST_LATE_STEPS[timing]
+        learner.predicts_weights = timing != "late"
     step_count = max(1, round(scale * STAGE_STEP_COUNT))
     tail = SequentialTail(seed, 1e-3, step_count * (FOUNDER_COUNT + len(learners)))
     tail.train(learners[:FOUNDER_COUNT], step_count)
@@ -63,7 +77,7 @@ def run_experiment(variant: str, seed: int, scale: float, settings: Overrides) -
 
 command = create_command(
     "late-gradients",
-    [f"{name}-{timing}" for name in ("synthetic", "fashion") for timing in ("prompt", "late")],
+    [f"{name}-{timing}" for name in ("synthetic", "fashion") for timing in _FIRST_LATE_STEPS],
     run_experiment,
 )
 

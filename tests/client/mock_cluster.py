@@ -221,7 +221,7 @@ class MockCluster:
             state="active",
             last_step_id=len(self.ledger),
             label_counts=(),
-            sample_count=0,
+            sample_count=len(self.ledger),  # As if each batch had one row.
             version=self.version,
             receipt=f"receipt-{self.version}",
             routes=tuple(map(api.Route, self.addresses, self.weights)),

@@ -11,13 +11,16 @@ import types
 import msgspec
 import pytest
 import torch
+from torch.utils.data import TensorDataset
 
 from cutlayer import (
     AuthenticationError,
+    Client,
     ConfigurationError,
     InvalidBatchError,
     OutcomeUnknownError,
     StepConflictError,
+    Trainer,
     UnavailableError,
 )
 from cutlayer.client import async_client, step_file, step_window
@@ -301,6 +304,35 @@ async def test_abandoned_steps_do_not_replace_a_cancellation(mock, batches, monk
             await client.submit_step(*batches[0])
             raise asyncio.CancelledError
     assert "step 1, the first pending step" in caplog.text
+
+
+async def test_trainer_runs_ahead_of_the_commits_and_returns_after_them(mock, batches):
+    def train_head():
+        with Client(mock.directory / "state", wire_format="float32") as client:
+            trainer = Trainer(client, torch.nn.GroupNorm(1, 64))
+            return trainer.train(TensorDataset(*batches[0]), 1, batch_size=1)
+
+    await mock.join()
+    training = asyncio.create_task(asyncio.to_thread(train_head))
+    try:
+        await wait_until(lambda: any(each.received_ids == [1, 2, 3, 4] for each in mock.streams))
+        assert not training.done()
+    finally:
+        mock.may_commit.set()
+    assert (await training).trained_steps == len(mock.ledger) == 4
+
+
+async def test_certificate_is_renewed_while_steps_are_pending(mock, batches):
+    client = await mock.join()
+    await submit_steps(client, batches[:3])
+    old_identity = client.state.identity_file.read_bytes()
+    client._channel.router.rejecting_index = client.server_index
+    mock.streams[0].disconnect()
+    await wait_until(lambda: len(mock.streams) == 2)
+    mock.may_commit.set()
+    await client.flush()
+    assert mock.ledger == list_digests(batches[:3])
+    assert client.state.identity_file.read_bytes() != old_identity
 
 
 PROGRAM = """

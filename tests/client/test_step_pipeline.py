@@ -52,6 +52,11 @@ def test_each_gradient_uses_the_weights_of_its_forward_pass(overlap_steps, expec
         for batch in BATCHES:
             events.append("head")
             snapshots.append(copy.deepcopy(head))
+            if overlap_steps and len(snapshots) == 3:
+                for weight, previous in zip(
+                    snapshots[2].parameters(), snapshots[1].parameters(), strict=True
+                ):
+                    weight.data += 0.9 * (weight.data - previous.data)
             yield batch
 
     pipeline = StepPipeline(EchoClient(events), head, ClinicSettings(overlap_steps=overlap_steps))
@@ -84,12 +89,12 @@ class CustomLayer(nn.Linear):
 
 @pytest.mark.parametrize(
     ("layer_type", "threshold", "expected_ids"),
-    [(nn.Linear, 0.2, [7, 8]), (nn.Linear, math.inf, []), (CustomLayer, 0.2, [])],
+    [(nn.Linear, 0.2, [21, 22, 23, 27, 28]), (nn.Linear, math.inf, []), (CustomLayer, 0.2, [])],
 )
 def test_overlap_lasts_while_gradients_are_slow(layer_type, threshold, expected_ids):
-    client = EchoClient([], latencies=dict.fromkeys([1, 2, 4, 5, 6, 7], 0.3))
+    client = EchoClient([], latencies=dict.fromkeys([*range(1, 23), 24, 25, 26, 27], 0.3))
     settings = ClinicSettings(overlap_above_seconds=threshold)
-    steps = StepPipeline(client, layer_type(2, 2), settings).run_steps(4 * BATCHES, 1)
+    steps = StepPipeline(client, layer_type(2, 2), settings).run_steps(11 * BATCHES, 1)
     late_ids = [step.step_id for *_, step in steps if len(client.futures) > step.step_id]
     assert late_ids == expected_ids
 

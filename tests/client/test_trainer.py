@@ -17,6 +17,7 @@ from cutlayer import PendingStep, StepGapError, Trainer
 from cutlayer.client import tensor_file, trainer
 from cutlayer.client.batch_sender import SendMode
 from cutlayer.client.checkpoint import Checkpoint, CheckpointStore
+from cutlayer.client.schedule import compute_sample_ids
 from cutlayer.protocol.errors import ConfigurationError, FormatVersionError, StepConflictError
 from cutlayer.protocol.task import ClinicSettings, TaskSettings
 
@@ -208,6 +209,16 @@ def test_restored_state_directory_trains_no_sample_twice(ledger, tmp_path, is_ba
     train(ledger, batch_size=3)
     assert_each_epoch_has_each_sample_once(ledger)
     assert "applied step 9" in caplog.text
+
+
+def test_schedule_of_release_0_3_0_keeps_its_order(ledger):
+    ids = compute_sample_ids(f"scan-{sample}" for sample in range(30))
+    header = {"sample_ids": ids[1:], "leading_ids": ids[5:9], "uncertain_ids": ids[:1]}
+    (directory := ledger.state_directory / "training").mkdir()
+    tensor_file.write_tensor_file(directory / "schedule.safetensors", header, {})
+    ledger.batches.append([5, 6, 7, 8])
+    train(ledger, epochs=1)
+    assert sorted(ledger.list_samples()) == list(range(1, 30))
 
 
 def test_steps_that_a_restored_cluster_lost_are_trained_again(ledger):

@@ -116,14 +116,13 @@ class Classifier:
             )
 
 
-def run_head(head: nn.Module, images: Tensor, *, copies_weights: bool = False) -> Tensor:
+def run_head(head: nn.Module, images: Tensor, weights: dict[str, Tensor] | None = None) -> Tensor:
     """Run `head` on the device that holds it, and return the activations on the CPU.
 
-    With `copies_weights`, the backward pass stays valid after an update of the head.
+    `weights` replace the head's parameters for this pass.
     """
     images = images.to(next(head.parameters()).device)
-    if copies_weights:
-        weights = {name: parameter.clone() for name, parameter in head.named_parameters()}
+    if weights:
         activations: Tensor = functional_call(head, weights, images)
     else:
         activations = head(images)

@@ -19,16 +19,39 @@ from cutlayer.protocol.errors import StepConflictError, StepExpiredError
 from cutlayer.protocol.task import ClinicSettings
 
 _LATENCY_SAMPLE_COUNT = 3
+_MOMENTUM = 0.9
+_WARMUP_STEP_COUNT = 20
 _STANDARD_LAYER_PACKAGES = ("torch.nn.modules.", "torchvision.models.", "cutlayer.")
 
 _Submission = tuple[Tensor, Tensor, Future[AsyncPendingStep]]
 _Steps = Generator[tuple[Tensor, Tensor, AsyncPendingStep]]
 
 
+class WeightPredictor:
+    """Most of Adam's next update is its momentum, and so a repetition of the last update."""
+
+    def __init__(self, head: nn.Module) -> None:
+        self._head = head
+        self._previous_weights: dict[str, Tensor] = {}
+
+    def predict_weights(self) -> dict[str, Tensor]:
+        """Return the weights expected after the next update. Call it once per update.
+
+        They are copies, so a backward pass through them stays valid after that update.
+        """
+        weights = {}
+        for name, parameter in self._head.named_parameters():
+            current = parameter.detach().clone()
+            last_update = current - self._previous_weights.get(name, current)
+            weights[name] = parameter + _MOMENTUM * last_update
+            self._previous_weights[name] = current
+        return weights
+
+
 class StepPipeline:
     """With overlap, batch k+1 is computed and sent before gradient k is applied.
 
-    Each gradient then reaches the head one update late. Overlap is on with `overlap_steps`, and
+    It then uses a prediction of the head's next weights. Overlap is on with `overlap_steps`, and
     while gradients keep taking longer than `overlap_above_seconds` (journal/pending-client.md).
     """
 
@@ -59,12 +82,15 @@ class StepPipeline:
         self.wait_seconds, self.first_failed_id = 0.0, sys.maxsize
         self._next_step_id = first_step_id
         submissions: deque[_Submission] = deque()
+        predictor = WeightPredictor(self._head)
         try:
             for step_id, (images, labels) in enumerate(batches, first_step_id):
                 overlaps = self._should_overlap()
                 if not overlaps:
                     yield from self._receive_gradients(submissions, 0)
-                activations = run_head(self._head, images, copies_weights=overlaps)
+                    predictor = WeightPredictor(self._head)
+                weights = predictor.predict_weights() if overlaps else None
+                activations = run_head(self._head, images, weights)
                 mode = SendMode.PENDING if step_id == first_step_id else SendMode.PIPELINED
                 future = self._client.start_submission(
                     activations, labels, step_id, mode, record_digest
@@ -82,7 +108,9 @@ class StepPipeline:
 
     def _should_overlap(self) -> bool:
         is_slow = min(self._latencies) > self._settings.overlap_above_seconds
-        return self._settings.overlap_steps or (is_slow and self._has_standard_layers)
+        # A new head's first updates are large and unpredictable.
+        is_safe = self._has_standard_layers and self._next_step_id > _WARMUP_STEP_COUNT
+        return self._settings.overlap_steps or (is_slow and is_safe)
 
     def _receive_gradients(self, submissions: deque[_Submission], remaining_count: int) -> _Steps:
         while len(submissions) > remaining_count:
