@@ -50,6 +50,36 @@ def build_partly_frozen():
     )
 
 
+def build_normalizing():
+    return nn.Sequential(
+        *(nn.GroupNorm(2, 4), nn.Conv2d(4, 6, 3), nn.GroupNorm(2, 6), nn.ReLU()),
+        *(nn.Flatten(), nn.Linear(96, 3)),
+    )
+
+
+def build_with_weight_hooks():
+    tail = build_normalizing()
+    for layer in (tail[1], tail[5]):
+        layer.weight.register_hook(torch.neg)
+    return tail
+
+
+def build_with_backward_hook():
+    tail = build_normalizing()
+    tail[3].register_full_backward_hook(lambda layer, gradients, _: (-gradients[0],))
+    return tail
+
+
+def build_with_backward_pre_hook():
+    tail = build_normalizing()
+    tail[2].register_full_backward_pre_hook(lambda layer, gradients: (-gradients[0],))
+    return tail
+
+
+HOOKED_TAILS = [
+    f"{__name__}:build_with_{name}"
+    for name in ("weight_hooks", "backward_hook", "backward_pre_hook")
+]
 TAILS = [
     *(f"{__name__}:{name}" for name in ("ViewingTail", "WeightReadingTail", "build_partly_frozen")),
     *(f"sample_tails:{name}" for name in ("build_plain", "build_spectral_norm", "IrregularTail")),
@@ -93,7 +123,7 @@ def test_layers_match_pytorch(build_layers, row_count, monkeypatch):
     layers.pack_weights()
     inputs = (2 * torch.randn(row_count, 18, 7, 5) + 1).bfloat16().float().requires_grad_()
     with torch.autocast("cpu"):
-        outputs = module(inputs).float()
+        outputs = module(inputs.bfloat16()).float()
     expected_outputs = plain(inputs)
     assert_near(outputs, expected_outputs, 0.01)
     direction = torch.randn_like(expected_outputs) + 0.5
@@ -107,7 +137,7 @@ def test_layers_match_pytorch(build_layers, row_count, monkeypatch):
         assert_near(actual.mT.reshape(expected.shape) if is_packed else actual, expected, 0.01)
 
 
-@pytest.mark.parametrize("tail", TAILS)
+@pytest.mark.parametrize("tail", [*TAILS, *HOOKED_TAILS])
 def test_local_steps_follow_those_in_float32(tail):
     harness, exact_harness = create_harness(tail), create_harness(tail, "float32")
     batch, replay = create_batch(32), create_replay_batch()
@@ -131,9 +161,18 @@ def test_packed_weights_after_local_steps_equal_those_after_a_rebase(tail):
     assert not torch.equal(harness.replica.predict(batch.activations), outputs)
 
 
-def test_only_a_tail_that_accepts_channels_last_inputs_gets_them():
+def test_leading_normalization_gets_unrounded_activations():
+    activations = create_batch(32).activations + 1000
+    outputs, expected = (
+        create_harness(f"{__name__}:build_normalizing", precision).replica.predict(activations)
+        for precision in ("bfloat16", "float32")
+    )
+    assert_near(outputs, expected, 0.02)
+
+
+def test_only_a_leading_matrix_layer_gets_bfloat16_inputs():
     assert [create_harness(tail).replica.input_dtype for tail in TAILS] == [
-        *[torch.float32, torch.bfloat16, torch.bfloat16],
+        *[torch.float32, torch.float32, torch.bfloat16],
         *[torch.bfloat16, torch.float32, torch.float32],
     ]
 

@@ -61,7 +61,7 @@ class BoundModule:
                 parameter.register_hook(torch.zeros_like)  # type: ignore[no-untyped-call]
         self._is_training: bool | None = None
         self.parameters = [self.module.get_parameter(entry.names[0]) for entry in layout.parameters]
-        self._may_change_inputs = _may_change_inputs(self.module)
+        self._may_change_inputs = not _starts_with_matrix_layer(self.module)
         self._uses_bfloat16 = uses_bfloat16(task.task, device)
         self.buffers = self.flat[layout.buffer_span]
         self._buffer_views: list[tuple[nn.Module, str, Tensor]] = []
@@ -143,7 +143,9 @@ class BoundModule:
     def _choose_memory_format(self, layers: Bfloat16Layers, shape: tuple[int, ...]) -> None:
         """Use channels-last tensors, unless the tail fails on them, as a call of `view` does."""
         if len(shape) == 3:
-            self.input_dtype, self._input_format = torch.bfloat16, torch.channels_last
+            self._input_format = torch.channels_last
+            if _starts_with_matrix_layer(self.module):
+                self.input_dtype = torch.bfloat16
         activations = torch.zeros(2, *shape, requires_grad=True)
         try:
             with self.preserve_buffers(), torch.random.fork_rng(devices=[]):
@@ -199,8 +201,8 @@ def _concatenate_outputs(outputs: object, row_count: int) -> Tensor:
     return torch.cat(columns, dim=1)
 
 
-def _may_change_inputs(module: nn.Module) -> bool:
-    """Return False only if the first layer is known to leave its input alone."""
+def _starts_with_matrix_layer(module: nn.Module) -> bool:
+    """Such a layer leaves its input unchanged, and autocast rounds that input anyway."""
     while type(module) is nn.Sequential and len(module):
         module = module[0]
-    return type(module) not in MATRIX_LAYERS
+    return type(module) in MATRIX_LAYERS

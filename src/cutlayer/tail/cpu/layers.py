@@ -89,8 +89,9 @@ class Bfloat16Layers:
     def _run_group_norm(
         self, layer: nn.GroupNorm, input: Tensor, is_rectified: bool = False
     ) -> Tensor:
-        if not self._is_supported_image(input, layer.num_channels):
-            outputs = nn.GroupNorm.forward(layer, input)
+        if input.dtype != torch.bfloat16 or not self._is_supported_image(input, layer.num_channels):
+            # Both rounding and PyTorch's channels-last kernel lose a signal on a large offset.
+            outputs = nn.GroupNorm.forward(layer, input.contiguous())
             return outputs.relu() if is_rectified else outputs
         bound = 0.0 if is_rectified else -math.inf
         return _apply_function(GroupNormalization, input, layer.weight, layer.bias, layer, bound)
@@ -116,7 +117,18 @@ def _apply_function(function: Any, inputs: Tensor, *arguments: object) -> Tensor
 
 def _has_plain_parameter(layer: nn.Module, name: str) -> bool:
     parameter = dict(layer.named_parameters(recurse=False)).get(name)
-    return parameter is not None and parameter.dtype == torch.float32 and parameter.numel() > 0
+    return (
+        parameter is not None
+        and parameter.dtype == torch.float32
+        and parameter.numel() > 0
+        and not parameter._backward_hooks
+    )
+
+
+def _is_customized(layer: nn.Module) -> bool:
+    forward_hooks = layer._forward_hooks or layer._forward_pre_hooks
+    backward_hooks = layer._backward_hooks or layer._backward_pre_hooks
+    return bool(forward_hooks or backward_hooks) or "forward" in vars(layer)
 
 
 def _is_dense_convolution(layer: nn.Module) -> bool:
@@ -145,8 +157,5 @@ def _find_rectified_norms(layers: nn.Sequential) -> set[int]:
         for index in range(len(layers) - 1)
         if _is_affine_group_norm(layers[index])
         and type(layers[index + 1]) is nn.ReLU
-        and not any(
-            layer._forward_hooks or layer._forward_pre_hooks or "forward" in vars(layer)
-            for layer in (layers[index], layers[index + 1])
-        )
+        and not (_is_customized(layers[index]) or _is_customized(layers[index + 1]))
     }
