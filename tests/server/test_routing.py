@@ -2,7 +2,7 @@
 
 import pytest
 
-from benchmarks.routing_model import WORKERS, Model, NoMoves, Scenario
+from benchmarks.routing_model import FAULT_AT, WORKERS, Model, NoMoves, Scenario
 from cutlayer.commit.slowness import ROW_SECONDS_GAUGE, STEP_SECONDS_GAUGE
 from cutlayer.server.compute_speed import EXPIRY_SECONDS, SAMPLE_COUNT, ComputeSpeed
 from cutlayer.server.routing import Router
@@ -25,6 +25,38 @@ def test_slow_server_does_not_set_the_p99(fault, row_bytes):
     options = {"fault": fault, "row_bytes": row_bytes, "start": 30, "end": 40}
     assert run_model(20_000, **options)[1] < 1.3 * normal_p99
     assert run_model(20_000, NoMoves, **options)[1] > 1.5 * normal_p99
+
+
+class RecoveringModel(Model):
+    """Server 2 is 20 times as slow for `fault_seconds`. `step_count` counts its measured steps."""
+
+    def __init__(self, fault_seconds, start):
+        super().__init__(Router, Scenario(20_000, start=start, end=start + 5), seed=0)
+        self.step_count = 0
+        self._fault_seconds = fault_seconds
+
+    def _inject_fault(self):
+        yield FAULT_AT
+        self._servers[2].row_seconds *= 20
+        yield FAULT_AT + self._fault_seconds
+        self._servers[2].row_seconds /= 20
+
+    def _run_step(self, name, index, worker, row_count):
+        self.step_count += index == 2 and self._now >= self._scenario.start
+        return super()._run_step(name, index, worker, row_count)
+
+
+def count_steps(fault_seconds, start):
+    model = RecoveringModel(fault_seconds, start)
+    model.run()
+    return model.step_count
+
+
+def test_server_regains_clients_after_a_slow_period_and_keeps_some_after_a_pause():
+    normal_count = count_steps(fault_seconds=0, start=25)
+    assert count_steps(fault_seconds=10, start=25) < 0.05 * normal_count
+    assert count_steps(fault_seconds=10, start=85) > 0.5 * normal_count
+    assert count_steps(fault_seconds=0.3, start=22) > 0.5 * normal_count
 
 
 def test_noisy_loads_move_few_clients():
