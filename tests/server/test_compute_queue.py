@@ -148,7 +148,10 @@ async def test_replay_gradient_is_submitted_once_with_the_next_valid_step(runner
     for value in (300, 4000):
         await worker.train(value)
         worker.link.on_step_end(value)
-    assert worker.sums == [1, 320, 4000]
+    await worker.replay(20)
+    worker.queue.discard_replay()
+    await worker.train(50000)
+    assert worker.sums == [1, 320, 4000, 50000]
 
 
 @use_runner

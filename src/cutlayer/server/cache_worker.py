@@ -149,10 +149,13 @@ class WorkerCache:
         instruction = _INSTRUCTION_DECODER.decode(payload)
         if isinstance(instruction, CacheUpdate):
             self._quota, self._queued_byte_count = instruction.quota, instruction.queued_byte_count
-            self._clients |= instruction.clients
             self._has_update.set()
             for client, cache in instruction.clients.items():
-                self._sampler.set_blocks(client, cache.readable_blocks if cache else ())
+                previous, self._clients[client] = self._clients.get(client), cache
+                blocks = cache.readable_blocks if cache else ()
+                self._sampler.set_blocks(client, blocks)
+                if previous and previous.readable_blocks and not blocks:
+                    self._queue.discard_replay()  # The client has left or is suspended.
                 self._update_stale_blocks(client)
                 if cache is None:
                     self._collector.discard_client(client)

@@ -150,6 +150,11 @@ class ComputeQueue:
                 finally:
                     self._slots.has_replay &= accumulate or is_written
 
+    def discard_replay(self) -> None:
+        """Drop a replay gradient that waits for the next step, or is being computed."""
+        if self._slots.has_replay:
+            self._slots.has_replay, self._base = False, None
+
     async def run_committed(
         self, row_count: int, compute: Callable[[Replica], ResultT], *, is_retryable: bool = False
     ) -> tuple[ResultT, NewVersion]:
