@@ -82,6 +82,7 @@ def test_round_trip_follows_the_specification(shape, exponent, threshold, wire_f
     assert batch.digest == compute_batch_digest(request)
     assert batch.digest == independent_codec.compute_digest(request)
 
+    assert decoded.is_contiguous()
     is_zero = activations == 0
     assert not batch.activations[is_zero].any()
     if is_masked:

@@ -103,7 +103,7 @@ def encode_gradient(gradient: Tensor, mask: Array | None, seed: bytes) -> dict[s
 
 
 def decode_gradient(tensors: Fields, shape: tuple[int, ...], mask: Array | None) -> Tensor:
-    """Return the channels-last float32 gradient. Raises InvalidBatchError."""
+    """Return the float32 gradient. Raises InvalidBatchError."""
     mask = np.ones(math.prod(shape), np.uint8) if mask is None else mask.reshape(math.prod(shape))
     [scale] = get_vector(tensors, "gradient_scale", "F32", 1)
     codes = _decompress_codes(tensors, "gradient_codes", int(np.count_nonzero(mask)))
@@ -113,7 +113,7 @@ def decode_gradient(tensors: Fields, shape: tuple[int, ...], mask: Array | None)
     levels[indices] = get_vector(tensors, "gradient_outliers", "I16", len(indices))
     gradient = _create_channels_last_tensor(shape, torch.float32)
     kernels.dequantize_gradient(levels, mask, scale, _get_channels_last_array(gradient).reshape(-1))
-    return gradient
+    return gradient.contiguous()  # A head's backward pass may call `view`.
 
 
 def _choose_scales(variances: Array, ranges: Array, size_factor: float) -> Array:
