@@ -54,7 +54,9 @@ class Variant:
 VARIANTS = {
     "adamw-short": Variant(0, 128, {"learning_rate": 3e-2}),
     "adamw": Variant(0, 400, {"learning_rate": 1e-2}),
-    "8-short": Variant(8, 128, {"merge.decay_end_samples": 4096}),
+    "8-short": Variant(
+        8, 128, {"merge.decay_start_samples": 2048, "merge.decay_end_samples": 4096}
+    ),
     "8": Variant(8, 400, has_joiners=True),
     "8-no-replay": Variant(8, 400, {"replay.ratio": 0}, has_joiners=True),
     "100": Variant(100, 400),
@@ -100,7 +102,7 @@ def train_clinics(
 def measure_forgetting(
     cluster: LocalCluster, tail: nn.Module, joiner_films: Films, test_sets: list[Films]
 ) -> list[list[float]]:
-    """Train joiners alone. Return each test set's lost AUROC points at each snapshot."""
+    """Train joiners alone, and update `tail`. Return each test set's lost AUROC points over time."""
     joiners = {
         f"joiner-{index}": indices
         for index, indices in enumerate(joiner_films.split_clinics(JOINER_COUNT))
@@ -139,9 +141,11 @@ def run_variant(
         result["merge_count"] = merge_count
         if variant.has_joiners:
             test_sets = [held_out_films, *map(training_films.select_rows, rows)]
+            joiner_films, joiner_test_films = joiner_films.split_fold(0)
             result["held_out_loss"], *result["clinic_losses"] = measure_forgetting(
                 cluster, tail, joiner_films, test_sets
             )
+            result["joiner_auroc"] = round(compute_mean_auroc(tail, joiner_test_films), 4)
     return result
 
 
