@@ -19,7 +19,7 @@ from cutlayer import Client
 from cutlayer.bench.cluster import LocalCluster, wait_until
 from cutlayer.cli.main import main
 from cutlayer.client.checkpoint import Checkpoint, CheckpointStore, load_initial_head
-from cutlayer.client.task_description import TaskDescription
+from cutlayer.client.task_download import fetch_description
 from cutlayer.protocol.errors import ConfigurationError
 from cutlayer.reference.model import build_tail
 from tests.scan_files import write_report, write_scans
@@ -103,7 +103,7 @@ def test_subset_excuses_only_missing_files(dataset, state_directory):
 
 
 def test_new_head_starts_from_the_checkpoint_of_another_cluster(tmp_path, client):
-    description = TaskDescription.from_session(client.get_session())
+    description = fetch_description(client, client.get_session())
     store = CheckpointStore(tmp_path)
     head = store.build_head(description, None)
     path, optimizer = tmp_path / "training/head.safetensors", torch.optim.Adam(head.parameters())

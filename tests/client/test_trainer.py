@@ -19,6 +19,7 @@ from cutlayer.client.batch_sender import SendMode
 from cutlayer.client.checkpoint import Checkpoint, CheckpointStore
 from cutlayer.client.schedule import compute_sample_ids
 from cutlayer.protocol.errors import ConfigurationError, FormatVersionError, StepConflictError
+from cutlayer.protocol.public_files import PublicFiles
 from cutlayer.protocol.task import ClinicSettings, TaskSettings
 
 TASK = TaskSettings("unused:tail", (2,), class_count=1000, max_batch_size=16)
@@ -48,6 +49,7 @@ class LedgerClient:
         return types.SimpleNamespace(
             task=TASK,
             clinic=self.clinic,
+            public_files=PublicFiles(),
             last_step_id=len(self.batches),
             label_counts=tuple(np.bincount(self.list_samples(), minlength=1000).tolist()),
             sample_count=sum(map(len, self.batches)),

@@ -13,16 +13,17 @@ from cutlayer.protocol.task import load_task
 def write_task_variant(
     task_file: Path, directory: Path, changes: Mapping[str, Mapping[str, object]]
 ) -> Path:
-    """Copy `task_file` and the modules beside it to `directory`, with `changes` by table."""
-    initial_weights = load_task(task_file).task.initial_weights
+    """Copy `task_file` with its modules and descriptions to `directory`, and apply `changes`."""
+    load_task(task_file)
     tables = tomllib.loads(task_file.read_text(encoding="utf-8-sig"))
-    if initial_weights:
-        tables["task"]["initial_weights"] = str(task_file.parent.resolve() / initial_weights)
+    for name, key in (("task", "initial_weights"), ("clinic", "head_weights")):
+        if key in tables.get(name, {}):
+            tables[name][key] = str(task_file.parent.resolve() / tables[name][key])
     for name, settings in changes.items():
         tables.setdefault(name, {}).update(settings)
     directory.mkdir(parents=True, exist_ok=True)
-    for module in task_file.parent.glob("*.py"):
-        shutil.copy(module, directory)
+    for path in (*task_file.parent.glob("*.py"), *task_file.parent.glob("*.json")):
+        shutil.copy(path, directory)
     variant = directory / "task.toml"
     variant.write_text(tomli_w.dumps(tables), encoding="utf-8")
     return variant

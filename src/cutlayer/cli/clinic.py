@@ -25,6 +25,7 @@ from cutlayer.client.scans.samples import split_by_patient
 from cutlayer.client.scans.training_record import TrainingRecord
 from cutlayer.client.schedule import compute_sample_ids
 from cutlayer.client.task_description import TaskDescription
+from cutlayer.client.task_download import fetch_description, load_public_weights
 from cutlayer.client.tensor_file import read_safetensors
 from cutlayer.client.trainer import Trainer
 from cutlayer.protocol.files import write_atomically
@@ -76,7 +77,17 @@ def _unwind_on_sigterm() -> Iterator[None]:
     help="The encoding of activations and gradients.  [default: the task's]",
 )
 @clinic_input.head_option
-@click.option("--head-weights", type=EXISTING_FILE, help="A new head's weights, as safetensors.")
+@click.option(
+    "--head-weights",
+    type=EXISTING_FILE,
+    help="A new head's weights, as safetensors.  [default: the task's]",
+)
+@click.option(
+    "--augment/--no-augment",
+    default=None,
+    help="Vary each image's position and exposure.  [default: the task's]",
+)
+@clinic_input.device_option
 @click.option("--check", is_flag=True, help="Train nothing: count the samples, write a preview.")
 @json_option
 @proxy_option
@@ -92,6 +103,8 @@ def train_command(
     wire_format: WireFormat | None,
     head: str | None,
     head_weights: Path | None,
+    augment: bool | None,
+    device: torch.device,
     check: bool,
     as_json: bool,
     proxy: str | None,
@@ -109,15 +122,23 @@ def train_command(
     if wire_format:
         options["wire_format"] = wire_format
     with clinic_input.connect(state, **options) as (client, session):
-        description = TaskDescription.from_session(session)
+        description = fetch_description(client, session)
         head_module = store.build_head(description, head)
         if checkpoint := store.read_checkpoint():
             unused = ", not from --head-weights" if head_weights else ""
             click.echo(f"The head continues from step {checkpoint.step_id}{unused}", err=True)
         elif head_weights:
             head_module = load_initial_head(head_weights, description, head)
+        elif not (head or session.public_files.head_weights):
+            click.echo(
+                "The head starts from random weights; the task has no head_weights", err=True
+            )
+        if augment is None:
+            augment = description.clinic.augment
         _tune_process_for(head_module)
-        trainer = Trainer(client, head_module, timeout=math.inf)
+        trainer = Trainer(
+            client, head_module.to(device), timeout=math.inf, keep_weights=bool(head_weights)
+        )
         with source.open(state, description) as (inventory, cache):
             source.require_samples(inventory, description)
             # Not earlier, and in no other command: an unmounted share would empty the cache.
@@ -126,7 +147,7 @@ def train_command(
             click.echo(f"{len(samples)} training images, {len(held_out)} held out", err=True)
             TrainingRecord(state).add_samples(samples)
             summary = trainer.train(
-                ScanDataset(samples, cache, description.clinic),
+                ScanDataset(samples, cache, description.clinic, augment=augment),
                 epochs,
                 batch_size=batch_size,
                 sample_keys=[sample.key for sample in samples],
@@ -152,6 +173,7 @@ def train_command(
 @clinic_input.holdout_option
 @clinic_input.head_option
 @clinic_input.tail_option
+@clinic_input.device_option
 @proxy_option
 @clinic_input.show_log()
 def finetune_command(
@@ -163,6 +185,7 @@ def finetune_command(
     holdout: float,
     head: str | None,
     tail: str | None,
+    device: torch.device,
     proxy: str | None,
 ) -> None:
     """Fit a copy of the head to an exported tail, and save both for offline use."""
@@ -176,6 +199,11 @@ def finetune_command(
         raise click.UsageError(
             f"--state {state} has no trained head; run `cutlayer train`, or raise --epochs"
         )
+    if description.clinic.head_weights and not checkpoint.update_count:
+        with clinic_input.connect(state, proxy=proxy) as (client, session):
+            if digest := session.public_files.head_weights:
+                load_public_weights(client, digest, head_module, math.inf)
+    head_module.to(device)
     with source.open(state, description) as (inventory, cache):
         source.require_samples(inventory, description)
         samples, _ = split_by_patient(inventory.samples, holdout)
@@ -216,8 +244,8 @@ def _load_description(state: Path, proxy: str | None) -> TaskDescription:
     """Return the task as the checkpoint has it; only a clinic that never trained needs a server."""
     if checkpoint := CheckpointStore(state).read_checkpoint():
         return checkpoint.description
-    with clinic_input.connect(state, proxy=proxy) as (_, session):
-        return TaskDescription.from_session(session)
+    with clinic_input.connect(state, proxy=proxy) as (client, session):
+        return fetch_description(client, session)
 
 
 def _check_dataset(

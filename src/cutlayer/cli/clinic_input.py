@@ -14,6 +14,7 @@ from typing import Any, Unpack
 
 import click
 import msgspec
+import torch
 from tqdm.contrib.logging import logging_redirect_tqdm
 
 from cutlayer.client.async_client import ClientOptions
@@ -60,6 +61,22 @@ def _parse_aliases(_: click.Context, __: click.Parameter, pairs: tuple[str, ...]
     return dict(pair.rsplit("=", 1) for pair in pairs)
 
 
+def _parse_device(_: click.Context, __: click.Parameter, name: str) -> torch.device:
+    try:
+        torch.zeros(1, device=name).cpu()
+    except (RuntimeError, AssertionError, ImportError) as error:
+        reason = str(error).partition("\n")[0]
+        raise click.BadParameter(f"{name!r} is unusable ({reason:.200}); use cpu") from error
+    return torch.device(name)
+
+
+device_option = click.option(
+    "--device",
+    default="cpu",
+    callback=_parse_device,
+    show_default=True,
+    help="Where the head runs, such as cuda or mps.",
+)
 output_option = functools.partial(
     click.option, type=click.Path(dir_okay=False, path_type=Path), callback=_check_output_file
 )
@@ -70,7 +87,7 @@ images_option = click.option(
     "--images", type=EXISTING_DIRECTORY, required=True, help="DICOM, PNG or JPEG files."
 )
 head_option = click.option(
-    "--head", metavar="FILE.py:FUNCTION", help="Your own head, instead of the task's built-in one."
+    "--head", metavar="FILE.py:FUNCTION", help="Your own head, instead of the task's."
 )
 tail_option = click.option(
     "--tail", metavar="FILE.py:FUNCTION", help="Builds the tail, if it is not a built-in one."

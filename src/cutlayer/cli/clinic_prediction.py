@@ -23,6 +23,7 @@ from cutlayer.client.scans.image_directory import ImageDirectory
 from cutlayer.client.scans.images import DecodeFailure
 from cutlayer.client.scans.training_record import TrainingRecord
 from cutlayer.client.task_description import TaskDescription
+from cutlayer.client.task_download import fetch_description
 
 model_option = click.option(
     "--model", type=EXISTING_FILE, help="Work offline, with the file from `finetune`."
@@ -37,6 +38,7 @@ model_option = click.option(
 @model_option
 @clinic_input.head_option
 @clinic_input.tail_option
+@clinic_input.device_option
 @json_option
 @proxy_option
 @clinic_input.show_log()
@@ -48,13 +50,14 @@ def evaluate_command(
     model: Path | None,
     head: str | None,
     tail: str | None,
+    device: torch.device,
     as_json: bool,
     proxy: str | None,
 ) -> None:
     """Print accuracy, or AUROC per finding, on the patients that were never trained on."""
     clinic_input.refuse_overwrite(output, is_prediction_file, source.labels)
     with (
-        _open_classifier(state, model, head, tail, proxy) as (classifier, trained_ids),
+        _open_classifier(state, model, head, tail, device, proxy) as (classifier, trained_ids),
         source.open(state, classifier.description) as (inventory, cache),
     ):
         source.require_samples(inventory, classifier.description)
@@ -82,6 +85,7 @@ def evaluate_command(
 @model_option
 @clinic_input.head_option
 @clinic_input.tail_option
+@clinic_input.device_option
 @json_option
 @proxy_option
 @clinic_input.show_log()
@@ -92,6 +96,7 @@ def predict_command(
     model: Path | None,
     head: str | None,
     tail: str | None,
+    device: torch.device,
     as_json: bool,
     proxy: str | None,
 ) -> None:
@@ -120,7 +125,7 @@ def predict_command(
                 names.append(name)
                 yield preprocess_pixels(result.pixels, description.clinic)
 
-    with _open_classifier(state, model, head, tail, proxy) as (classifier, _):
+    with _open_classifier(state, model, head, tail, device, proxy) as (classifier, _):
         inputs = generate_inputs(classifier.description)
         probabilities = []
         while batch := list(itertools.islice(inputs, classifier.description.default_batch_size)):
@@ -134,11 +139,17 @@ def predict_command(
 
 @contextlib.contextmanager
 def _open_classifier(
-    state: Path | None, model: Path | None, head: str | None, tail: str | None, proxy: str | None
+    state: Path | None,
+    model: Path | None,
+    head: str | None,
+    tail: str | None,
+    device: torch.device,
+    proxy: str | None,
 ) -> Iterator[tuple[Classifier, frozenset[int]]]:
     """Yield the offline or the online classifier, and the IDs of the samples it was trained on."""
     if model:
         offline_model = OfflineModel.load(model, head, tail)
+        offline_model.head.to(device)
         yield offline_model.create_classifier(), offline_model.header.trained_ids
         return
     if state is None:
@@ -147,8 +158,8 @@ def _open_classifier(
     if store.read_checkpoint() is None:
         raise click.ClickException(f"--state {state} has no trained head; run `cutlayer train`")
     with clinic_input.connect(state, proxy=proxy) as (client, session):
-        description = TaskDescription.from_session(session)
+        description = fetch_description(client, session)
         head_module = store.build_head(description, head)
-        store.load_head(head_module)
+        store.load_head(head_module.to(device))
         classifier = Classifier(description, head_module, client.predict, session.label_counts)
         yield classifier, store.read_trained_ids()

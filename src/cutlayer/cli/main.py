@@ -9,6 +9,7 @@ import click
 from cutlayer.protocol.errors import CutlayerError
 
 _COMMANDS_BY_MODULE = {
+    "split": ("split",),
     "cluster": ("init", "server", "up"),
     "trust_disk": ("trust-disk",),
     "admin": ("invite", "status", "export"),

@@ -172,6 +172,10 @@ class AsyncClient:
         async with limit_call("the session request", timeout) as call, self._channel.lock:
             return await self._session.refresh(call)
 
+    async def download_file(self, digest: str, *, timeout: float | None = None) -> bytes:
+        """Return the verified content of one of a session's `public_files`."""
+        return await self._channel.download_file(digest, timeout)
+
     async def train_step(
         self,
         activations: torch.Tensor,

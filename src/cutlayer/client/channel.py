@@ -29,6 +29,7 @@ from cutlayer.protocol.api import DEFAULT_FAILURE_SECONDS
 from cutlayer.protocol.buffers import has_buffer
 from cutlayer.protocol.certificates import create_tls_context
 from cutlayer.protocol.errors import CutlayerError, OutcomeUnknownError, UnavailableError
+from cutlayer.protocol.public_files import FILES_PATH, compute_file_digest
 
 _MAX_UNUSABLE_REPLIES_PER_SERVER = 3
 _MAX_SILENCE_SECONDS = 20.0
@@ -161,6 +162,20 @@ class Channel:
         )
         async with limit_call(f"{method} {path}", timeout) as call, self.lock:
             return await self.send(request, parse_reply, call, is_read_only=method == "GET")
+
+    async def download_file(self, digest: str, timeout: float | None) -> bytes:
+        """Return the task's public file with `digest`. A damaged copy causes a failover."""
+
+        def verify_reply(reply: Reply) -> bytes:
+            if compute_file_digest(reply.body) != digest:
+                raise BadReplyError(
+                    f"public-files/{digest} is damaged; the operator must replace it"
+                )
+            return reply.body
+
+        request = Request("GET", f"{FILES_PATH}/{digest}", b"", {}, 1 << 32)
+        async with limit_call(f"GET {request.path}", timeout) as call, self.lock:
+            return await self.send(request, verify_reply, call, is_read_only=True)
 
     async def send(
         self,

@@ -158,6 +158,10 @@ class Client(BlockingWrapper[AsyncClient]):
         """Return the task and this client's ledger entry, as of now."""
         return run_blocking(self._get_instance().get_session(timeout=timeout))
 
+    def download_file(self, digest: str, *, timeout: float | None = None) -> bytes:
+        """Return the verified content of one of a session's `public_files`."""
+        return run_blocking(self._get_instance().download_file(digest, timeout=timeout))
+
     def call(
         self,
         method: str,

@@ -1,7 +1,7 @@
 """Building heads and tails at a clinic.
 
-A name from the servers only selects among the built-in models. Any other code comes from a
-function that the clinic itself names.
+A name from the servers only selects among the built-in models, and a network description among
+fixed layers and operators. Any other code comes from a function that the clinic itself names.
 """
 
 import secrets
@@ -15,11 +15,12 @@ from cutlayer.client.task_description import TaskDescription
 from cutlayer.protocol.errors import ConfigurationError
 from cutlayer.protocol.task import import_function
 from cutlayer.reference import model, resnet
+from cutlayer.reference.heads import BUILT_IN_HEADS
+from cutlayer.tail.graph import build_graph_module
 from cutlayer.tail.input_folding import load_folded_state
 
 _Builders = Mapping[str, Callable[[], nn.Module]]
 
-_BUILT_IN_HEADS: _Builders = {"reference": model.build_head, "resnet18": resnet.build_head}
 _BUILT_IN_TAILS: _Builders = {"cutlayer.reference.model:build_tail": model.build_tail}
 
 
@@ -39,7 +40,10 @@ def build_head(
     """
     with torch.random.fork_rng(devices=[]):
         torch.default_generator.manual_seed(secrets.randbits(63))
-        head = _build_module("head", description.clinic.head, _BUILT_IN_HEADS, own_function)
+        if description.head_graph and own_function is None:
+            head = resnet.convert_to_channels_last(build_graph_module(description.head_graph))
+        else:
+            head = _build_module("head", description.clinic.head, BUILT_IN_HEADS, own_function)
         if own_function is None and trained_layer_types not in ((), list_layer_types(head)):
             raise ConfigurationError(
                 f"the head was trained with layers {list(trained_layer_types[:12])}, which are not "
@@ -65,8 +69,11 @@ def build_head(
 
 
 def build_tail(description: TaskDescription, own_function: str | None = None) -> nn.Module:
-    """Build the task's tail if it is built in, or call `own_function`. The tail is frozen."""
-    tail = _build_module("tail", description.task.tail, _BUILT_IN_TAILS, own_function)
+    """Build the task's tail if it is data or built in, or call `own_function`. It is frozen."""
+    if description.tail_graph and own_function is None:
+        tail: nn.Module = build_graph_module(description.tail_graph)
+    else:
+        tail = _build_module("tail", description.task.tail, _BUILT_IN_TAILS, own_function)
     return tail.eval().requires_grad_(False)
 
 

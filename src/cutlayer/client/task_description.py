@@ -2,21 +2,18 @@
 
 import msgspec
 
-from cutlayer.protocol.api import SessionReply
 from cutlayer.protocol.errors import ConfigurationError
 from cutlayer.protocol.task import ClinicSettings, TaskSettings
 from cutlayer.tail.losses import BuiltinLoss, create_builtin_loss
 
 
 class TaskDescription(msgspec.Struct, frozen=True):
-    """The `[task]` and `[clinic]` tables of the task file."""
+    """The `[task]` and `[clinic]` tables of the task file, and its network descriptions."""
 
     task: TaskSettings
     clinic: ClinicSettings
-
-    @classmethod
-    def from_session(cls, session: SessionReply) -> "TaskDescription":
-        return cls(session.task, session.clinic)
+    head_graph: str | None = None
+    tail_graph: str | None = None
 
     @property
     def class_names(self) -> tuple[str, ...]:

@@ -21,7 +21,7 @@ from cutlayer.client.head_rules import create_head_optimizer, step_head_optimize
 from cutlayer.client.models import list_layer_types
 from cutlayer.client.schedule import Fence, Schedule, compute_sample_ids, split_into_batches
 from cutlayer.client.step_pipeline import StepPipeline
-from cutlayer.client.task_description import TaskDescription
+from cutlayer.client.task_download import fetch_description, load_public_weights
 from cutlayer.protocol.errors import ConfigurationError
 
 MIN_CHECKPOINT_INTERVAL_SECONDS = 2.0
@@ -50,24 +50,34 @@ class _Plan(msgspec.Struct, frozen=True):
 
 
 class Trainer:
-    """Trains `head` (default: the task's built-in head) through `client`.
+    """Trains `head` (default: the task's head) through `client`.
 
-    If the client's state directory has a checkpoint, it replaces the weights of `head`.
-    `timeout` limits the constructor's wait for a server, as in `Client.get_session`.
+    If the client's state directory has a checkpoint, it replaces the weights of `head`. Otherwise
+    the task's `head_weights` do, if it has any and `keep_weights` is false.
+    `timeout` limits each of the constructor's waits for a server, as in `Client.get_session`.
     """
 
     def __init__(
-        self, client: Client, head: nn.Module | None = None, *, timeout: float | None = None
+        self,
+        client: Client,
+        head: nn.Module | None = None,
+        *,
+        timeout: float | None = None,
+        keep_weights: bool = False,
     ) -> None:
         self._client = client
         self._store = CheckpointStore(client.state_directory)
-        self._description = TaskDescription.from_session(client.get_session(timeout=timeout))
+        session = client.get_session(timeout=timeout)
+        self._description = fetch_description(client, session, timeout)
         self.head = self._store.build_head(self._description, None) if head is None else head
         self._optimizer = create_head_optimizer(self.head)
         self._checkpoint = Checkpoint(self._description, step_id=0, update_count=0)
         self._label_counts: tuple[int, ...] = ()
         self._next_save_at = 0.0
         self._load_checkpoint()
+        digest = session.public_files.head_weights
+        if digest and not (keep_weights or self._checkpoint.update_count):
+            load_public_weights(client, digest, self.head, timeout)
 
     def train(
         self,
@@ -179,18 +189,21 @@ class Trainer:
         summary: TrainingSummary,
     ) -> None:
         """Train `loader`'s batches, up to a conflict. `summary` counts the acknowledged ones."""
-        self.head.train().zero_grad()
+        is_trainable = not self._description.clinic.freeze_head
+        self.head.train(is_trainable).zero_grad()
         first_step_id, started_at = summary.last_step_id + 1, time.monotonic()
         # Entry n has the row count and the loss sum of the first n steps.
         totals = [(0, 0.0)]
         record_digest = functools.partial(self._save_fence, plan) if plan.fence else None
         with (
+            torch.set_grad_enabled(is_trainable),
             tqdm(loader, f"epoch {title}", unit="batch", disable=None) as progress,
             contextlib.closing(pipeline.run_steps(progress, first_step_id, record_digest)) as steps,
         ):
             for activations, labels, step in steps:
                 self._count_labels(labels)
-                torch.autograd.backward(activations, step.gradient)
+                if is_trainable:
+                    torch.autograd.backward(activations, step.gradient)
                 self._update_head(step.step_id)
                 row_count = totals[-1][0] + len(activations)
                 loss_sum = totals[-1][1] + len(activations) * step.loss

@@ -8,6 +8,7 @@ from typing import Annotated
 import msgspec
 
 from cutlayer.protocol.cache_records import CacheHealth
+from cutlayer.protocol.public_files import PublicFiles
 from cutlayer.protocol.records import ClientName, ClientState, ServerAddress
 from cutlayer.protocol.task import ClinicSettings, TaskSettings
 
@@ -114,6 +115,7 @@ class SessionReply(msgspec.Struct, frozen=True):
     clinic: ClinicSettings
     recent_digests: str = ""
     failure_timeout_seconds: float = DEFAULT_FAILURE_SECONDS
+    public_files: PublicFiles = PublicFiles()
 
 
 class HealthReply(msgspec.Struct, frozen=True):

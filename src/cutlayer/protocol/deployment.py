@@ -124,6 +124,7 @@ class CredentialDirectory:
         self.task_directory = self.path / "task"
         self.task_file = self.task_directory / "task.toml"
         self.initial_weights_file = self.path / "initial-weights.safetensors"
+        self.public_directory = self.path / "public-files"
         self.receipt_key_file = self.path / "receipt-key"
 
     def read_expiry_time(self) -> float:

@@ -20,7 +20,7 @@ TUNABLE_KEYS = tuple(
     for field in fields(table.type)
     if TUNABLE_MARKER in getattr(field.type, "__metadata__", ())
 )
-_INIT_ONLY_KEYS = ("task.initial_weights",)
+_INIT_ONLY_KEYS = ("task.initial_weights", "clinic.head_weights")
 _SERVER_ONLY_NAMES = ("precision",)
 _REQUIRED_SESSION_NAMES = (
     *("tail", "activation_shape", "class_count", "loss", "initial_weights", "max_batch_size"),

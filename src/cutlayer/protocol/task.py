@@ -12,6 +12,7 @@ import msgspec
 from msgspec import Meta
 
 from cutlayer.protocol.errors import ConfigurationError
+from cutlayer.protocol.public_files import is_graph_file
 
 PositiveInt = Annotated[int, Meta(gt=0)]
 NonNegativeInt = Annotated[int, Meta(ge=0)]
@@ -57,6 +58,8 @@ class TaskSettings(Settings, frozen=True):
             raise ValueError(
                 f'loss is {self.loss!r}; use "cross_entropy", "multilabel" or "module:function"'
             )
+        if is_graph_file(self.tail) and self.initial_weights is None:
+            raise ValueError(f"tail is {self.tail!r}, which holds no weights; set initial_weights")
         if self.class_weights and ":" in self.loss:
             raise ValueError(
                 f"class_weights is set, but loss is {self.loss!r}; apply them in that function"
@@ -88,6 +91,17 @@ class ClinicSettings(Settings, frozen=True):
     overlap_above_seconds: Tunable[Limit] = 0.2  # Slower gradients turn `overlap_steps` on.
     wire_format: Tunable[WireFormat] = "int4"  # For Trainer, unless its Client names one.
     views: Tunable[tuple[str, ...]] = ()  # Such as ("PA", "AP"). Empty means every view.
+    head_weights: str | None = None
+    # Saves a clinic the backward pass and the gradient's download. It is off because a head that
+    # trains adapts to its clinic; turn it on for slow clinics (journal/pretrained-heads.md).
+    freeze_head: bool = False
+    augment: Tunable[bool] = True
+
+    def __post_init__(self) -> None:
+        if self.head_weights is None and is_graph_file(self.head):
+            raise ValueError(f"head is {self.head!r}, which holds no weights; set head_weights")
+        if self.head_weights is None and self.freeze_head:
+            raise ValueError("freeze_head is true, so the head would stay random; set head_weights")
 
 
 class MergeSettings(Settings, frozen=True):

@@ -39,6 +39,7 @@ _COMPACT_NAMES = {
     "int4": {"activations_shape", "activations_codes", "activations_scale", "activations_offset"},
 }
 _MAX_FLOAT = torch.finfo(torch.bfloat16).max
+_NO_GRADIENT_BODY = b"".join(serialize_tensors({"no_gradient": np.empty(0, np.float32)}))
 
 
 @dataclass(frozen=True)
@@ -135,11 +136,13 @@ def decode_batch(
     return Batch(activations, labels, wire_format, digest, mask, decoded_size)
 
 
-def encode_gradient(gradient: Tensor, batch: Batch) -> list[memoryview]:
+def encode_gradient(gradient: Tensor | None, batch: Batch) -> list[memoryview]:
     """Return the parts of the reply to `batch`. They may share memory with `gradient`.
 
-    `gradient` is finite, float32 or bfloat16, and has any strides.
+    `gradient` is finite, float32 or bfloat16, and has any strides. None is for a frozen head.
     """
+    if gradient is None:
+        return [memoryview(_NO_GRADIENT_BODY)]
     if batch.wire_format == "int4":
         from cutlayer.protocol.formats import int4
 
@@ -157,8 +160,10 @@ def encode_gradient(gradient: Tensor, batch: Batch) -> list[memoryview]:
 def decode_gradient(reply_body: bytes | bytearray, request_body: bytes) -> Tensor:
     """Return the float32 gradient in the reply to `request_body`, a result of `encode_batch`.
 
-    Raises InvalidBatchError if the reply is malformed.
+    A frozen head gets zeros. Raises InvalidBatchError if the reply is malformed.
     """
+    if reply_body == _NO_GRADIENT_BODY:
+        return torch.zeros(_get_activation_shape(parse_tensors(request_body)))
     if "activations" in parse_tensors(request_body):
         return decode_tensor("gradient", reply_body)
     request, reply = parse_tensors(request_body), parse_tensors(reply_body)

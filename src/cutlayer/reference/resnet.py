@@ -48,6 +48,11 @@ def build_head() -> nn.Module:
             layer3=build_stage(128, 256),
         )
     )
+    return convert_to_channels_last(head)
+
+
+def convert_to_channels_last(head: nn.Module) -> nn.Module:
+    """Change the memory format of the convolutions' weights in place, and return `head`."""
     for parameter in head.parameters():
         if parameter.ndim == 4:  # A quarter faster on a CPU (journal/clinic-input.md).
             parameter.data = parameter.data.to(memory_format=torch.channels_last)

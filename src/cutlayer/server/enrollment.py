@@ -116,6 +116,7 @@ class Enrollment:
             task=node.task.task,
             clinic=node.task.clinic,
             failure_timeout_seconds=node.directory.config.failure_timeout_seconds,
+            public_files=node.local_task.code.get_public_files(),
         )
         tables = {"task": describe_table(reply.task), "clinic": describe_table(reply.clinic)}
         return asdict(reply) | tables

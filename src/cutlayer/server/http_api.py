@@ -10,6 +10,7 @@ from aiohttp import web
 from cutlayer.protocol import api, errors
 from cutlayer.protocol.buffers import allocate_buffer, split_chunks
 from cutlayer.protocol.deployment import ServerDirectory
+from cutlayer.protocol.public_files import DIGEST_PATTERN, FILES_PATH
 from cutlayer.protocol.records import Identity
 from cutlayer.server import worker_messages as messages
 from cutlayer.server.batch_reply import PlainReply, StreamReply, create_error_response
@@ -23,6 +24,7 @@ MAX_CONTROL_BODY_BYTES = 16 << 10
 MAX_ADMIN_BODY_BYTES = 4 << 30
 
 _STEP_PATH = re.compile(rf"{api.API_PREFIX}/steps/(.*)", re.DOTALL)
+_FILE_PATH = re.compile(f"{api.API_PREFIX}{FILES_PATH}/({DIGEST_PATTERN})")
 _PREDICTION_PATH = f"{api.API_PREFIX}/predictions"
 _STREAM_PATH = f"{api.API_PREFIX}/step-stream"
 
@@ -38,6 +40,9 @@ class HttpApi:
         step_match = _STEP_PATH.fullmatch(request.path)
         is_batch = step_match or request.path in (_PREDICTION_PATH, _STREAM_PATH)
         try:
+            if request.method == "GET" and (file_match := _FILE_PATH.fullmatch(request.path)):
+                require_role(identity, "client")
+                return self._create_file_response(file_match[1])
             if request.method != "POST" or not is_batch:
                 return await self._forward(request, identity)
             require_role(identity, "client")
@@ -50,6 +55,14 @@ class HttpApi:
             return await self._handle_batch(request, caller, step_id)
         except errors.CutlayerError as error:
             return create_error_response(request, error)
+
+    def _create_file_response(self, digest: str) -> web.StreamResponse:
+        path = self._directory.public_directory / digest
+        if not path.is_file():
+            raise errors.CutlayerError(
+                f"public-files/{digest} is missing; the operator can copy it from another server"
+            )
+        return web.FileResponse(path)
 
     async def _handle_batch(
         self, request: web.BaseRequest, caller: Caller, step_id: int

@@ -24,8 +24,10 @@ from cutlayer.protocol.deployment import (
 )
 from cutlayer.protocol.errors import ConfigurationError
 from cutlayer.protocol.files import sync_directory, write_atomically
+from cutlayer.protocol.public_files import MANIFEST_NAME, PublicFiles, compute_file_digest
 from cutlayer.protocol.records import ServerAddress
 from cutlayer.protocol.task import REFERENCE_TASK_FILE, Task, load_task
+from cutlayer.server.clinic_files import read_public_files
 from cutlayer.tail.model import Layout, build_tail
 from cutlayer.tail.normalization import calibrate_statistics
 from cutlayer.tail.schedule import find_scale_problem
@@ -53,6 +55,12 @@ def create_cluster_directory(
         )
     task_file = (task_file or REFERENCE_TASK_FILE).absolute()
     task, task_files = load_task(task_file), _read_task_files(task_file)
+    public_files = read_public_files(task, task_file.parent)
+    digests = {key: compute_file_digest(content) for key, content in public_files.items()}
+    if public_files:
+        task_files[Path(MANIFEST_NAME)] = msgspec.json.encode(msgspec.convert(digests, PublicFiles))
+    if "tail" in public_files:
+        task_files[Path(task.task.tail)] = public_files["tail"]
     with _copy_task_files(task_files) as task_directory:
         initial_weights = _build_initial_weights(task, task_directory, task_file.parent)
     with stage_cluster_directory(directory) as staging_directory:
@@ -61,6 +69,9 @@ def create_cluster_directory(
         write_atomically(admin.receipt_key_file, secrets.token_bytes(32))
         write_atomically(admin.initial_weights_file, initial_weights)
         _write_files(admin.task_directory, task_files)
+        _write_files(
+            admin.public_directory, {Path(digests[key]): public_files[key] for key in digests}
+        )
         for index in range(len(addresses)):
             write_server_directory(staging_directory / f"server-{index}", admin, index)
 
@@ -86,6 +97,7 @@ def copy_shared_files(admin: AdminDirectory, paths: Iterable[Path], directory: P
         admin.receipt_key_file,
         admin.initial_weights_file,
         *filter(Path.is_file, admin.task_directory.rglob("*")),
+        *admin.public_directory.glob("*"),
     )
     files = {path.relative_to(admin.path): path.read_bytes() for path in paths}
     directory.mkdir(mode=0o700)

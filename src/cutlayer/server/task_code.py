@@ -7,6 +7,7 @@ import msgspec
 from blake3 import blake3
 
 from cutlayer.protocol.errors import ConfigurationError
+from cutlayer.protocol.public_files import MANIFEST_NAME, PublicFiles
 from cutlayer.protocol.task import Task
 
 # Their code changes with each upgrade, so a function in them is identified by its name alone.
@@ -21,6 +22,9 @@ class TaskCode:
         self.directory = data_directory / _COPY_NAME
         self._files = read_task_files(task_directory)
         self.digest = compute_code_digest(task, self._files)
+
+    def get_public_files(self) -> PublicFiles:
+        return msgspec.json.decode(self._files.get(MANIFEST_NAME, b"{}"), type=PublicFiles)
 
     def write_copy(self) -> None:
         """Make `directory` hold exactly the files. Those that are intact may be in use."""

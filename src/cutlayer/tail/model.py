@@ -11,7 +11,9 @@ from numpy.typing import NDArray
 from torch import Tensor, nn
 
 from cutlayer.protocol.errors import ConfigurationError
+from cutlayer.protocol.public_files import is_graph_file
 from cutlayer.protocol.task import Task, import_function
+from cutlayer.tail.graph import build_graph_module
 
 FlatArray = NDArray[np.float32]
 
@@ -19,7 +21,9 @@ MATRIX_LAYERS = (nn.Linear, nn.Conv1d, nn.Conv2d, nn.Conv3d)
 
 
 def build_tail(task: Task, task_directory: Path) -> nn.Module:
-    """Call the task's `tail` function. Raises ConfigurationError."""
+    """Call the task's `tail` function, or build its description. Raises ConfigurationError."""
+    if is_graph_file(task.task.tail):
+        return build_graph_module((task_directory / task.task.tail).read_bytes())
     build_module = import_function("tail", task.task.tail, task_directory)
     try:
         module = build_module()

@@ -41,9 +41,12 @@ logger = logging.getLogger(__name__)
 
 @dataclass(frozen=True)
 class StepOutput:
-    """`gradient` is that of the activations, never clipped. `label_counts` include the batch."""
+    """`gradient` is that of the activations, never clipped, or None with `clinic.freeze_head`.
 
-    gradient: Tensor
+    `label_counts` include the batch.
+    """
+
+    gradient: Tensor | None
     loss: float
     clipped: bool
     label_counts: LabelCounts
@@ -201,13 +204,14 @@ class Replica:
         label_counts: LabelCounts,
         scaling: InputScaling | None,
         is_counted: bool = False,
-    ) -> tuple[Tensor, float, LabelCounts, Sequence[Tensor]]:
+    ) -> tuple[Tensor | None, float, LabelCounts, Sequence[Tensor]]:
         """Return the activations' gradient, the loss, new label counts and parameter gradients."""
         if batch.labels is None:
             raise InvalidBatchError("labels is missing; a training step needs labels")
         if not is_counted:
             label_counts = self._loss.add_label_counts(label_counts, batch.labels)
-        activations = batch.activations.detach().requires_grad_()
+        activations = batch.activations.detach()
+        inputs = [] if self._task.clinic.freeze_head else [activations.requires_grad_()]
         with _reject_batch_on_error():
             loss = self._loss.compute(
                 model.forward(scale_activations(activations, scaling), training=True),
@@ -215,13 +219,13 @@ class Replica:
                 torch.tensor(label_counts, dtype=torch.float32, device=self._device),
             )
             loss_value = loss.item()
-            gradient, *parameter_gradients = model.differentiate(
-                loss, [activations], with_parameters=model is self._local
-            )
+            gradients = model.differentiate(loss, inputs, with_parameters=model is self._local)
         if not math.isfinite(loss_value):
             raise _create_overflow_error("the loss")
-        _check_finite("the activations' gradient", gradient)
-        return gradient, loss_value, label_counts, parameter_gradients
+        gradient = gradients.pop(0) if inputs else None
+        if gradient is not None:
+            _check_finite("the activations' gradient", gradient)
+        return gradient, loss_value, label_counts, gradients
 
     def _take_step(self, step: Gradient, factor: float, slot: FlatArray, accumulate: bool) -> None:
         if len(slot) < self.layout.slot_size:

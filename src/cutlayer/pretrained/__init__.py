@@ -1,0 +1,1 @@
+"""Turns a pretrained model into a task. Only `cutlayer split` imports this package."""

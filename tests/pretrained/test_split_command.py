@@ -1,0 +1,79 @@
+"""`cutlayer split`, and a clinic's commands on its task."""
+
+import csv
+import json
+
+import pytest
+import torch
+import transformers
+from click.testing import CliRunner
+from safetensors.torch import load_file
+
+from cutlayer.bench.cluster import LocalCluster
+from cutlayer.cli.main import main
+from tests.examples.test_resnet18 import run
+from tests.pretrained.test_cutting import VIT_SIZES
+from tests.scan_files import write_scans
+
+
+def predict_images(images, *options):
+    output = images.with_name("predictions.csv")
+    run("predict", "--images", images, "--output", output, *options)
+    return [float(row["left"]) for row in csv.DictReader(output.read_text().splitlines())]
+
+
+def test_split_transformer_trains_and_works_offline_with_no_file_of_code(tmp_path):
+    torch.manual_seed(0)
+    source, task, tail, model = (tmp_path / name for name in ("source", "task", "tail", "model"))
+    transformers.Dinov2Model(transformers.Dinov2Config(**VIT_SIZES)).save_pretrained(source)
+    options = ["--layer", "encoder.layer.1", "--classes", "left,right", "--image-size", 32]
+    run("split", source, task, *options)
+    images, labels = write_scans(tmp_path, 40, ("left", "right"))
+    dataset = ["--images", images, "--labels", labels]
+    finetune = ["finetune", *dataset, "--tail-weights", tail, "--output", model]
+
+    with LocalCluster(tmp_path / "cluster", task_file=task / "task.toml") as cluster:
+        state, untrained_state = cluster.join_clients(["trained", "untrained"])
+        for epochs in (1, 2):
+            summary = run("train", *dataset, "--state", state, "--epochs", epochs, "--json")
+            assert json.loads(summary)["trained_samples"] == 34
+        online = predict_images(images, "--state", state, "--device", "cpu")
+        run("export", tail, "--admin", cluster.admin_directory)
+        run(*finetune, "--state", untrained_state, "--epochs", 1)
+
+    trained, initial = load_file(tail), load_file(task / "tail.safetensors")
+    assert not any(
+        torch.equal(trained[name], initial[name]) for name in initial if "weight" in name
+    )
+    name = "embeddings.patch_embeddings.projection.weight"
+    public_weight = load_file(task / "head.safetensors")[name]
+    for path in (state / "training" / "head.safetensors", model):
+        assert (
+            0 < (load_file(path)[f"head/{name}"] - public_weight).norm() < public_weight.norm() / 2
+        )
+    run(*finetune, "--state", state, "--epochs", 0)
+    assert predict_images(images, "--model", model) == pytest.approx(online, abs=2e-3)
+    result = CliRunner().invoke(main, list(map(str, ["split", source, task, *options])))
+    assert "exists; choose another DIRECTORY" in result.output
+
+
+@pytest.mark.parametrize("device", ["gpu", "cuda:99", "meta"])
+def test_unusable_device_is_refused(device):
+    assert (
+        f"'{device}' is unusable" in CliRunner().invoke(main, ["train", "--device", device]).output
+    )
+
+
+@pytest.mark.parametrize(
+    ("options", "message"),
+    [
+        ([], "either --classes or --findings"),
+        (["--classes", "a"], "2 or more distinct names"),
+        (["--findings", "a,A"], "distinct names"),
+        (["--findings", "a"], "cannot be loaded as an image classifier"),
+    ],
+)
+def test_bad_arguments_write_nothing(tmp_path, options, message):
+    result = CliRunner().invoke(main, ["split", str(tmp_path), str(tmp_path / "task"), *options])
+    assert result.exit_code and message in result.output
+    assert not (tmp_path / "task").exists()
