@@ -3,13 +3,15 @@
 import shutil
 import subprocess
 import sys
-from concurrent.futures import ThreadPoolExecutor
+import threading
+from concurrent.futures import CancelledError, Future, ThreadPoolExecutor
 
 import pytest
 import safetensors.torch
 import torch
 
 from cutlayer import Client, StepConflictError
+from cutlayer.client import blocking
 from cutlayer.reference.model import build_tail
 
 
@@ -70,6 +72,42 @@ def test_threads_share_one_client(client, make_batch):
         results = list(executor.map(lambda batch: client.train_step(*batch), batches))
     assert sorted(result.step_id for result in results) == list(range(1, 9))
     assert [len(result.gradient) for result in results] == list(range(1, 9))
+
+
+@pytest.mark.parametrize("method", ["train_step", "submit_step"])
+@pytest.mark.parametrize("sends_another_batch", [False, True])
+def test_step_that_is_interrupted_as_it_completes_trains_once(
+    client, make_batch, monkeypatch, method, sends_another_batch
+):
+    def interrupt_after_completion(future):
+        future.result()
+        raise KeyboardInterrupt
+
+    send_step, batch = getattr(client, method), make_batch()
+    with monkeypatch.context() as patch, pytest.raises(KeyboardInterrupt):
+        patch.setattr(blocking, "wait_for_result", interrupt_after_completion)
+        send_step(*batch)
+    if sends_another_batch:
+        send_step(*make_batch())
+    assert send_step(*batch).step_id == 1
+    assert client.get_session().last_step_id == 1 + sends_another_batch
+    assert send_step(*batch).step_id == 2 + sends_another_batch
+
+
+def test_step_that_is_cancelled_as_it_completes_trains_once(client, make_batch, monkeypatch):
+    batch = make_batch()
+    with monkeypatch.context() as patch, pytest.raises(CancelledError):
+        set_running = Future.set_running_or_notify_cancel
+
+        def cancel_before_delivery(future):
+            if threading.current_thread().name == "cutlayer-client":
+                future.cancel()
+            return set_running(future)
+
+        patch.setattr(Future, "set_running_or_notify_cancel", cancel_before_delivery)
+        client.start_step(*batch).result()
+    result = client.train_step(*batch)
+    assert (result.step_id, result.duplicate) == (1, True)
 
 
 async def test_client_works_inside_a_running_event_loop(client, make_batch):

@@ -24,6 +24,7 @@ from cutlayer.client.pending_step import AsyncPendingStep, PendingStep
 from cutlayer.client.pending_step import StepResult as StepResult
 from cutlayer.client.session import Session
 from cutlayer.client.state import StateDirectory
+from cutlayer.client.step_file import StepKey
 from cutlayer.client.step_window import StepWindow
 from cutlayer.client.unresolved_steps import UnresolvedSteps
 from cutlayer.protocol import errors
@@ -32,7 +33,7 @@ from cutlayer.protocol.cache_records import ErasureReport
 from cutlayer.protocol.deployment import parse_address
 from cutlayer.protocol.invitation import Invitation
 from cutlayer.protocol.records import ServerAddress
-from cutlayer.protocol.tensors import WireFormat, encode_batch
+from cutlayer.protocol.tensors import WireFormat, compute_batch_digest, encode_batch
 
 DEFAULT_MAX_PENDING_STEPS = 32
 DEFAULT_MAX_PENDING_BYTES = 128 << 20
@@ -263,6 +264,10 @@ class AsyncClient:
         return PendingStep(
             step.step_id, step.gradient, step.loss, functools.partial(_get_result, step)
         )
+
+    def discard_result(self, batch: EncodedBatch, step: AsyncPendingStep | StepResult) -> None:
+        """Record that `step` did not reach the program, so that a later `batch` repeats it."""
+        self._window.discard_result(StepKey(step.step_id, compute_batch_digest(batch.body)))
 
 
 async def _get_result(result: StepResult, timeout: float | None) -> StepResult:

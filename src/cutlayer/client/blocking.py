@@ -68,6 +68,47 @@ def wait_for_result(future: Future[ResultT]) -> ResultT:
         future.cancel()
 
 
+class InterruptibleCall(Generic[ResultT]):
+    """If `coroutine` succeeds but its caller is interrupted, the event loop calls `on_discard`."""
+
+    def __init__(
+        self, coroutine: Coroutine[Any, Any, ResultT], on_discard: Callable[[ResultT], None]
+    ) -> None:
+        self._on_discard = on_discard
+        self._results: list[ResultT] = []
+        self._is_abandoned = False
+        self._coroutine = coroutine
+
+    def start_call(self) -> Future[ResultT]:
+        """Cancelling the future discards the result."""
+        future = start_coroutine(self._run_coroutine())
+        future.add_done_callback(self._handle_completion)
+        return future
+
+    def run_call(self) -> ResultT:
+        """KeyboardInterrupt discards the result."""
+        try:
+            return wait_for_result(self.start_call())
+        except BaseException:
+            _get_loop().call_soon_threadsafe(self._discard_result)
+            raise
+
+    async def _run_coroutine(self) -> ResultT:
+        self._results.append(result := await self._coroutine)
+        if self._is_abandoned:
+            self._discard_result()
+        return result
+
+    def _handle_completion(self, future: Future[ResultT]) -> None:
+        if future.cancelled():
+            _get_loop().call_soon_threadsafe(self._discard_result)
+
+    def _discard_result(self) -> None:
+        self._is_abandoned = True
+        if self._results:
+            self._on_discard(self._results.pop())
+
+
 def preserve_interrupt() -> contextlib.AbstractContextManager[None]:
     """Keep the error of a `close`, which is logged too, from replacing Ctrl-C or a cancellation."""
     is_interrupted = not isinstance(sys.exception(), Exception | SystemExit | None)

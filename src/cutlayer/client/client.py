@@ -15,10 +15,10 @@ from cutlayer.client.async_client import AsyncClient, ClientOptions
 from cutlayer.client.batch_sender import SendMode
 from cutlayer.client.blocking import (
     BlockingWrapper,
+    InterruptibleCall,
     run_blocking,
     run_close,
     start_coroutine,
-    wait_for_result,
 )
 from cutlayer.client.pending_step import AsyncPendingStep, PendingStep, StepResult
 from cutlayer.protocol.api import SessionReply
@@ -87,8 +87,7 @@ class Client(BlockingWrapper[AsyncClient]):
         timeout: float | None = None,
     ) -> StepResult:
         """Train the tail on one batch at most once. See AsyncClient.train_step for the errors."""
-        future = self.start_step(activations, labels, step_id=step_id, timeout=timeout)
-        return wait_for_result(future)
+        return self._create_step_call(activations, labels, step_id, timeout).run_call()
 
     def start_step(
         self,
@@ -99,10 +98,20 @@ class Client(BlockingWrapper[AsyncClient]):
         timeout: float | None = None,
     ) -> Future[StepResult]:
         """Start `train_step` without waiting. A cancelled step may still be applied."""
+        return self._create_step_call(activations, labels, step_id, timeout).start_call()
+
+    def _create_step_call(
+        self,
+        activations: torch.Tensor,
+        labels: torch.Tensor,
+        step_id: int | None,
+        timeout: float | None,
+    ) -> InterruptibleCall[StepResult]:
         client = self._get_instance()
         # Encoded in the calling thread, whose accelerator stream produced the tensors.
         batch = client.encode_step(activations, labels)
-        return start_coroutine(client.send_step(batch, step_id=step_id, timeout=timeout))
+        coroutine = client.send_step(batch, step_id=step_id, timeout=timeout)
+        return InterruptibleCall(coroutine, functools.partial(client.discard_result, batch))
 
     def submit_step(
         self,
@@ -115,7 +124,9 @@ class Client(BlockingWrapper[AsyncClient]):
         """Like `train_step`, but return with the gradient. See AsyncClient.submit_step."""
         client = self._get_instance()
         batch = client.encode_step(activations, labels)
-        step = run_blocking(client.submit_batch(batch, step_id=step_id, timeout=timeout))
+        coroutine = client.submit_batch(batch, step_id=step_id, timeout=timeout)
+        call = InterruptibleCall(coroutine, functools.partial(client.discard_result, batch))
+        step = call.run_call()
         return PendingStep(
             step.step_id, step.gradient, step.loss, lambda timeout: run_blocking(step.wait(timeout))
         )

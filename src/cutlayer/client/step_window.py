@@ -44,13 +44,17 @@ class PendingStepsError(Exception):
 
 @dataclass(eq=False)
 class _Step:
-    """`gradient` is set from its first arrival until `submit` returns it."""
+    """`gradient` is set from its first arrival until `submit` returns it.
+
+    A returned step `is_discarded` if an interrupt kept it from reaching the program.
+    """
 
     key: StepKey
     batch: EncodedBatch
     is_repeat: bool
     may_be_applied: bool
     is_returned: bool = False
+    is_discarded: bool = False
     gradient: torch.Tensor | None = None
     loss: float = 0.0
     submitted_at: float = field(default_factory=time.monotonic)
@@ -97,7 +101,13 @@ class StepWindow:
         return (self._steps[-1].key.step_id if self._steps else self._session.last_step_id) + 1
 
     def __contains__(self, key: StepKey) -> bool:
-        return any(step.key == key for step in self._steps)
+        return any(step.key == key and not step.is_discarded for step in self._steps)
+
+    def discard_result(self, key: StepKey) -> None:
+        """Let a later call repeat `key`, whether it is pending or acknowledged."""
+        for step in self._steps:
+            step.is_discarded |= step.key == key
+        self._records.record_failure(key, may_be_applied=True)
 
     async def wait_for_capacity(self, step_id: int, byte_count: int, call: Call) -> None:
         """Wait until `submit` can take that step."""
@@ -309,6 +319,8 @@ class StepWindow:
         self._session.observe_result(replace(result, move_to=None))
         if step.is_returned:
             self._records.record_acknowledgement(step.key, is_duplicate=result.duplicate)
+        if step.is_discarded:
+            self.discard_result(step.key)
         step.outcome.set_result(result)
         step.is_answered.set()
 
