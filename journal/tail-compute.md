@@ -3,6 +3,7 @@
 **Result: the forward and backward pass is still PyTorch's own, and no faster than at `baseline`.**
 No arrangement of library calls beat it. Kernels of our own did, and were rejected. The merge
 arithmetic takes half the time (see `merge-rule.md`), and bfloat16 is a switch.
+[bfloat16-layers.md](bfloat16-layers.md) has the later work on that precision.
 
 Times are CPU milliseconds for 32 rows of the reference tail, on PyTorch 2.13 and two 32-vCPU VMs:
 
