@@ -46,8 +46,8 @@ class TaskSettings(Settings, frozen=True):
     max_activation: Tunable[Limit] = 1e6
     max_label_values: Tunable[PositiveInt] = 4096
     balance_labels: bool = True
-    # "auto" is bfloat16 on each server that computes it natively, which saves a third of a small
-    # tail's compute and over half of a large one's. It is off because a task's default must not
+    # "auto" is bfloat16 on each server that computes it natively, which saves a sixth of a small
+    # tail's CPU time and about half of a large one's. It is off because a task's default must not
     # change; turn it on in new tasks (journal/bfloat16-layers.md).
     precision: Tunable[Literal["float32", "bfloat16", "auto"]] = "float32"
     class_names: tuple[str, ...] = ()
