@@ -1,13 +1,11 @@
 """The ResNet-18 example, trained through Trainer on enlarged synthetic scans."""
 
-import copy
 import tempfile
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from pathlib import Path
 from statistics import fmean
 
-from safetensors.torch import load_file
 from torch.nn import functional
 from torch.utils.data import TensorDataset
 
@@ -18,7 +16,6 @@ from cutlayer.bench.cluster import LocalCluster
 from cutlayer.protocol.task import load_task
 from cutlayer.protocol.tensors import UNKNOWN_LABEL
 from cutlayer.reference.images import Samples, SyntheticClinic
-from cutlayer.reference.resnet import build_head
 
 TASK_FILE = Path(__file__).parents[2] / "examples" / "resnet18" / "task.toml"
 CLINIC_COUNT = 2
@@ -27,9 +24,7 @@ TEST_COUNT = 1000
 
 
 def run_experiment(variant: str, seed: int, scale: float, settings: Overrides) -> Result:
-    """Train 2 clinics for 100 steps each. Run the example's split_weights.py first."""
-    head = build_head()
-    head.load_state_dict(load_file(TASK_FILE.with_name("head.safetensors")))
+    """Train 2 clinics for 100 steps each. First write the task, as the example's README says."""
     clinics = [
         SyntheticClinic(100 * seed + index, multilabel=True) for index in range(CLINIC_COUNT)
     ]
@@ -44,7 +39,7 @@ def run_experiment(variant: str, seed: int, scale: float, settings: Overrides) -
         if settings:
             cluster.admin.configure(settings)
         trainers = [
-            Trainer(stack.enter_context(Client(state_directory)), copy.deepcopy(head))
+            Trainer(stack.enter_context(Client(state_directory)))
             for state_directory in cluster.join_clients(map(str, range(CLINIC_COUNT)))
         ]
         with ThreadPoolExecutor() as executor:

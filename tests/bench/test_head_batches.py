@@ -7,7 +7,7 @@ from cutlayer.bench.head_batches import HEAD_COUNT, HeadBatchSource
 from cutlayer.protocol.task import REFERENCE_TASK_FILE, load_task
 from cutlayer.protocol.tensors import decode_batch, encode_batch
 
-RESNET_TASK_FILE = Path(__file__).parents[2] / "examples" / "resnet18" / "task.toml"
+RESNET_TASK_FILE = Path(__file__).parents[1] / "examples" / "release_0_3_0" / "task.toml"
 
 
 @pytest.mark.parametrize("task_file", [REFERENCE_TASK_FILE, RESNET_TASK_FILE])

@@ -11,7 +11,7 @@ from safetensors.torch import load_file
 
 from cutlayer.bench.cluster import LocalCluster
 from cutlayer.cli.main import main
-from tests.examples.test_resnet18 import run
+from tests.examples.test_released_example import run
 from tests.pretrained.test_cutting import VIT_SIZES
 from tests.scan_files import write_scans
 

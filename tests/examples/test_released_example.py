@@ -1,4 +1,4 @@
-"""The ResNet-18 example, from a weights file to an offline model, on small images."""
+"""The ResNet-18 example of release 0.3.0, from a weights file to an offline model."""
 
 import json
 import shutil
@@ -15,7 +15,7 @@ from cutlayer.cli.main import main
 from cutlayer.reference import resnet
 from tests.scan_files import write_scans
 
-EXAMPLE = Path(__file__).parents[2] / "examples" / "resnet18"
+EXAMPLE = Path(__file__).with_name("release_0_3_0")
 
 
 def run(*arguments):
