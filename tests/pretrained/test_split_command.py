@@ -11,6 +11,7 @@ from safetensors.torch import load_file
 
 from cutlayer.bench.cluster import LocalCluster
 from cutlayer.cli.main import main
+from cutlayer.protocol.task import load_task
 from tests.examples.test_released_example import run
 from tests.pretrained.test_cutting import VIT_SIZES
 from tests.scan_files import write_scans
@@ -27,7 +28,10 @@ def test_split_transformer_trains_and_works_offline_with_no_file_of_code(tmp_pat
     source, task, tail, model = (tmp_path / name for name in ("source", "task", "tail", "model"))
     transformers.Dinov2Model(transformers.Dinov2Config(**VIT_SIZES)).save_pretrained(source)
     options = ["--layer", "encoder.layer.1", "--classes", "left,right", "--image-size", 32]
-    run("split", source, task, *options)
+    run("split", source, task, *options, "--samples", 10_000)
+    merge = load_task(task / "task.toml").merge
+    # The weights have an RMS of 0.02, a tenth of that for which the rate is 0.5 / sqrt(samples).
+    assert (merge.learning_rate, merge.decay_end_samples) == (pytest.approx(5e-4, rel=0.1), 10_000)
     images, labels = write_scans(tmp_path, 40, ("left", "right"))
     dataset = ["--images", images, "--labels", labels]
     finetune = ["finetune", *dataset, "--tail-weights", tail, "--output", model]

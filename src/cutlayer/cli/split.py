@@ -16,6 +16,14 @@ from cutlayer.pretrained.task_files import FILE_NAMES, write_task
 @click.option("--classes", metavar="A,B,...", help="Each image has exactly one of these.")
 @click.option("--findings", metavar="A,B,...", help="Each image has any number of these.")
 @click.option("--image-size", type=click.IntRange(1, 2048), default=224, show_default=True)
+@click.option(
+    "--samples",
+    "sample_count",
+    type=click.IntRange(1000, 10**12),
+    default=320_000,
+    show_default=True,
+    help="All clinics' images times their epochs. It sets the learning rate's schedule.",
+)
 @click.option("--freeze-head", is_flag=True, help="Train only the tail, and send no gradients.")
 def split_command(
     model_name: str,
@@ -24,6 +32,7 @@ def split_command(
     classes: str | None,
     findings: str | None,
     image_size: int,
+    sample_count: int,
     freeze_head: bool,
 ) -> None:
     """Cut a Hugging Face or timm MODEL at a layer, and write its task to DIRECTORY."""
@@ -41,6 +50,7 @@ def split_command(
         is_multilabel=classes is None,
         image_size=image_size,
         freeze_head=freeze_head,
+        sample_count=sample_count,
         comment=f"{model_name!r}, cut before {layer} by `cutlayer split`.",
     )
     for role, part in (("head", model.head), ("tail", model.tail)):

@@ -30,6 +30,7 @@ def write_task(
     is_multilabel: bool,
     image_size: int,
     freeze_head: bool,
+    sample_count: int,
     comment: str,
 ) -> None:
     """Write FILE_NAMES. The tail gets a new classifier."""
@@ -52,7 +53,7 @@ def write_task(
             "image_size": image_size,
             "head_learning_rate_scale": 0.01,
         },
-        "merge": _choose_merge_settings(model.tail, is_multilabel),
+        "merge": _choose_merge_settings(model.tail, is_multilabel, sample_count),
     }
     directory.mkdir(parents=True, exist_ok=True)
     for role, part in (("head", model.head), ("tail", model.tail)):
@@ -61,7 +62,7 @@ def write_task(
     write_atomically(directory / "task.toml", f"# {comment}\n\n{tomli_w.dumps(tables)}".encode())
 
 
-def _choose_merge_settings(tail: Part, is_multilabel: bool) -> dict[str, Any]:
+def _choose_merge_settings(tail: Part, is_multilabel: bool, sample_count: int) -> dict[str, Any]:
     """Scale the settings of journal/fine-tuning.md to the size of the tail's weights.
 
     That size differs twelvefold among common models (journal/model-splitting.md).
@@ -74,15 +75,15 @@ def _choose_merge_settings(tail: Part, is_multilabel: bool) -> dict[str, Any]:
     scales = {f"{name}.*": 0.1 for name in names if name not in matrix_names}
     scales[f"{classifier_name}.*"] = 0.4
     return {
-        "learning_rate": _round_setting(1.6e-3 * factor),
+        "learning_rate": _round_setting(0.5 / math.sqrt(sample_count) * factor),
         "max_learning_rate": _round_setting(0.025 * factor),
         "local_learning_rate": _round_setting(
             (0.4 if is_multilabel else 0.1) * min(factor, 1) ** 2
         ),
         "max_gradient_norm": 0.5,
-        "warmup_samples": 1000,
-        "decay_start_samples": 160_000,
-        "decay_end_samples": 320_000,
+        "warmup_samples": min(1000, sample_count // 10),
+        "decay_start_samples": sample_count // 2,
+        "decay_end_samples": sample_count,
         "min_decay_factor": 0.1,
         "learning_rate_scales": {key: _round_setting(scales[key] / factor) for key in scales},
     }
