@@ -1,0 +1,78 @@
+# An independent check of pending steps, wire formats and bfloat16
+
+A reviewer who wrote none of this code read it, and checked its promises with a separate recorder and
+counting tail. The clusters ran on loopback, on a shared and overloaded 32-core machine.
+[An earlier check](independent-check.md) covers the fixes before it.
+
+## Method
+
+A batch is one counter and 32 random signs. Its gradient returns the signs and every counter of the
+replica, so it shows which batch it belongs to and which steps its weights hold. The export shows how
+often each batch trained.
+
+Seventeen client processes use only the public interface. For 100 s, three servers are killed singly
+and together, wiped, paused, partitioned and deprived of their majority. Workers are killed and paused,
+and the coordinator is slowed until its role moves. There are three runs: a small tail, the same with
+slow rounds, and a tail of 3 million parameters.
+
+| Promise | Client programs and checks |
+|---|---|
+| A batch trains at most once (P1), and equal payloads are separate steps. | Repeats after timeouts, cancellations, Ctrl-C and SIGKILL, with and without `step_id`; threads; a fork; a copied state directory. |
+| What `wait`, `flush` or `close` reports is durable (P2). | Each such counter is 1, also after all servers are killed. |
+| A gradient belongs to its batch (P3). | The signs match in all five formats, with a strided buffer that is overwritten after each call. |
+| An early gradient is no older than any acknowledgement (P4). | It holds every step that its client knew to be acknowledged. |
+| No replica holds a step twice, and steps commit in order (P9). | No counter in a gradient exceeds 1. Versions rise with step IDs, without gaps. |
+| Errors are true, and a minority gives no gradient (P8). | `UnavailableError` and `unapplied_step_ids` mean a counter of 0. Every program ends. |
+| `predict`, `leave` and a normal exit wait for pending steps. | The prediction or the export holds them. |
+| `Trainer` sends each image of an epoch once. | Every counter is 2 after two epochs with SIGKILLs and changing batch sizes. |
+
+## Faults found
+
+| Fault | How it showed | Fix |
+|---|---|---|
+| Ctrl-C could train a batch twice. The coroutine had finished, so its step counted as returned, but the caller never got the result. | 9 of 264 interrupts that were followed by the documented repeat. | The blocking client reports a discarded result, which makes its step repeatable. |
+| The bfloat16 layers skipped a weight's gradient hooks, and the backward hooks of a GroupNorm and its ReLU. | Relative gradient errors of 0.7 to 2.0, where autocast had at most 0.08. | Such layers take PyTorch's path. |
+| Inputs were rounded to bfloat16 before a leading normalization. | Activations of 300 ± 1 gave logits 55% off, where autocast had 0.4%. | Inputs are rounded only for an `nn.Sequential` that starts with a matrix layer. Other tails pay for a cast, which was not measured. |
+
+## Results after the fixes (d21be03)
+
+- The three runs had 48 server faults, 15,304 gradients, 13,749 acknowledgements, 507 interrupts and no
+  violation. A client with a window of 64 had 2 to 4 steps pending on average, and at most 14.
+- A planted bug, which acknowledges resent steps without consulting the ledger, caused over 1,500
+  violations in each of two runs. It survived a run of 30 s whose four faults all hit the coordinator.
+  The run with slow rounds was added for that reason.
+- 25 tails matched PyTorch in outputs and both gradients over three local steps, in float32 and
+  bfloat16. They have grouped, dilated and Winograd convolutions, shared and transposed weights, hooks,
+  in-place layers, slices, attention and checkpointing.
+- 20 heads matched in all five formats, with a relative error of about 0.1 at most in `int4`. Their
+  outputs include zeros, negative, subnormal and huge values. Every format refused NaN and infinity.
+- Muon's threaded merge ran with replay, bfloat16 and three faults of the coordinator. Clients at scales
+  from 0.003 to 10,000 all reached 99%, their gradients included their gains, and all servers predicted
+  the same bits after a restart with a wipe.
+
+Not covered: power loss, GPUs, more than three servers, peak load, erasure, model splitting and
+`freeze_head`.
+
+## Limits that remain
+
+Both are errors, not wrong results.
+
+- An `int4` gradient is channels-last, so `view` fails on it, also in a head's custom backward function.
+- Under bfloat16, a tail that calls `view` only in a branch that the start-up probe misses rejects the
+  batches that take this branch.
+
+## Changed tests
+
+| Test | Verdict |
+|---|---|
+| `test_etcd_damage.py` | As strict. The offline check would remove the damage before the online comparison, which these tests cover, could meet it. Three new tests run with that check. |
+| `test_routing.py` | It had lost two cases: a recovered server regains clients, and a short pause costs few. Both are back, in the queue model. A 0.3 s stall costs a server 45% of its steps over the following seconds, so the pause's bound is half, where the old router's was 5% of its capacity. |
+| Its control of 1.5 instead of 2 | Adequate. It measures 1.94, and only has to exceed the router's own bound of 1.3. |
+| `test_local_steps_and_merge_match_sequential_sgd` | As strict. The frozen bias is documented, and is still compared with the export. |
+| The checker's `sample_count` of a leaver | Necessary, as a leave erases it. The last step ID and the counters are still checked. |
+| `test_memory_erasure.py` | Stricter, but it now runs only as root. |
+| `test_node_faults.py`, `test_worker_pool.py` | As strict. They select processes by role, and allow exactly one more shared socket. |
+| `test_cache_node.py` | As strict together with `test_memory_erasure.py`, which replaces its assertion on a mock. Without root, that assertion has no successor. |
+| The broken LUTs | As strict. Three files that were skipped must now decode to the right pixels, and other tests still cover the skip. |
+| `test_only_positive_is_unreadable` | As strict. A run-length mask is now valid and has its own test, so this one uses other text. |
+| `test_prediction_uses_the_exported_tail` | It failed on CPUs with bfloat16. It keeps its tolerance on a float32 cluster. |
