@@ -68,6 +68,20 @@ def combine_positions(
                 sums[channel] = 0
 
 
+@compile_kernel(f"void(u2[:, ::1], {_VECTOR})")
+def add_rows(matrix: Array, sums: Array) -> None:
+    for row in range(len(matrix)):
+        for column in range(len(sums)):
+            sums[column] += convert_to_float(matrix[row, column])
+
+
+@compile_kernel("void(u2[::1], u2[::1], u2[::1])")
+def mask_values(values: Array, inputs: Array, masked: Array) -> None:
+    """Copy `values`, with zeros where a ReLU clamps `inputs`. It does not clamp NaN."""
+    for index in range(len(masked)):
+        masked[index] = values[index] * (not convert_to_float(inputs[index]) <= 0)
+
+
 @compile_kernel(f"void({_VECTOR}, i8, i8)")
 def _average_groups(sums: Array, group_size: int, position_count: int) -> None:
     """Replace each channel's sum over its positions with the mean of its group."""

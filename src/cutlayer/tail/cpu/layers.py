@@ -5,7 +5,7 @@ tail, and any input that a kernel does not support, takes PyTorch's own path.
 """
 
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from functools import partial
 from typing import Any
 
@@ -15,8 +15,20 @@ from torch.nn import functional
 
 from cutlayer.protocol.bfloat16 import view_as_array
 from cutlayer.tail.cpu import kernels
-from cutlayer.tail.cpu.functions import Convolution, GroupNormalization, convert_to_channels_last
-from cutlayer.tail.cpu.winograd import WinogradConvolution, is_winograd_faster
+from cutlayer.tail.cpu.functions import OperationChain, convert_to_channels_last
+from cutlayer.tail.cpu.operations import (
+    Convolution,
+    Flattening,
+    GroupNormalization,
+    LinearMap,
+    Operation,
+    Rectification,
+)
+from cutlayer.tail.cpu.winograd import (
+    WinogradConvolution,
+    is_winograd_candidate,
+    is_winograd_faster,
+)
 
 
 class Bfloat16Layers:
@@ -28,6 +40,7 @@ class Bfloat16Layers:
 
     def __init__(self, module: nn.Module) -> None:
         self.packed_weights: dict[Tensor, Tensor] = {}
+        self._replaced_layers: set[nn.Module] = set()
         self.is_channels_last = any(map(_is_dense_convolution, module.modules()))
         for layer in module.modules():
             if "forward" in vars(layer):
@@ -38,8 +51,8 @@ class Bfloat16Layers:
                 self._replace_forward(layer, self._run_convolution)
             elif _is_affine_group_norm(layer):
                 self._replace_forward(layer, self._run_group_norm)
-            elif type(layer) is nn.Sequential and (indexes := _find_rectified_norms(layer)):
-                self._replace_forward(layer, partial(self._run_sequence, indexes))
+            elif type(layer) is nn.Sequential and self.is_channels_last:
+                self._replace_forward(layer, self._run_sequence)
 
     def pack_weights(self) -> None:
         """Bring every copy up to date with its parameter."""
@@ -53,6 +66,7 @@ class Bfloat16Layers:
 
     def _replace_forward(self, layer: nn.Module, forward: Callable[[Any, Tensor], Tensor]) -> None:
         vars(layer)["forward"] = partial(forward, layer)
+        self._replaced_layers.add(layer)
         if isinstance(layer, nn.Linear | nn.Conv2d):
             output_count, input_count, *kernel_size = layer.weight.shape
             self.packed_weights[layer.weight] = torch.empty(
@@ -83,31 +97,77 @@ class Bfloat16Layers:
         packed = self.packed_weights.get(layer.weight)
         if packed is None or not self._is_supported_image(input, packed.shape[2]):
             return nn.Conv2d.forward(layer, input)
-        function = WinogradConvolution if is_winograd_faster(layer, input) else Convolution
-        return _apply_function(function, input, packed, layer.bias, layer)
+        if is_winograd_faster(layer, input):
+            return _apply_function(WinogradConvolution, input, packed, layer.bias)
+        return _run_operations([Convolution(layer, packed)], input)
 
-    def _run_group_norm(
-        self, layer: nn.GroupNorm, input: Tensor, is_rectified: bool = False
-    ) -> Tensor:
+    def _run_group_norm(self, layer: nn.GroupNorm, input: Tensor) -> Tensor:
         if input.dtype != torch.bfloat16 or not self._is_supported_image(input, layer.num_channels):
             # Both rounding and PyTorch's channels-last kernel lose a signal on a large offset.
-            outputs = nn.GroupNorm.forward(layer, input.contiguous())
-            return outputs.relu() if is_rectified else outputs
-        bound = 0.0 if is_rectified else -math.inf
-        return _apply_function(GroupNormalization, input, layer.weight, layer.bias, layer, bound)
+            return nn.GroupNorm.forward(layer, input.contiguous())
+        return _run_operations([GroupNormalization(layer)], input)
 
-    def _run_sequence(self, norm_indexes: set[int], layers: nn.Sequential, input: Tensor) -> Tensor:
-        for index, layer in enumerate(layers):
-            if index in norm_indexes and isinstance(layer, nn.GroupNorm):
-                input = self._run_group_norm(layer, input, is_rectified=True)
-            elif index - 1 not in norm_indexes:
-                input = layer(input)
+    def _run_sequence(self, sequence: nn.Sequential, input: Tensor) -> Tensor:
+        layers = list(sequence)
+        while layers:
+            operations = self._take_operations(layers, input)
+            input = _run_operations(operations, input) if operations else layers.pop(0)(input)
         return input
+
+    def _take_operations(self, layers: list[nn.Module], inputs: object) -> list[Operation]:
+        """Remove the leading `layers` that can run as one chain, and return their operations."""
+        operations: list[Operation] = []
+        if not (isinstance(inputs, Tensor) and inputs.ndim == 4):
+            return operations
+        if not self._is_supported_image(inputs, inputs.shape[1]):
+            return operations
+        if inputs.dtype != torch.bfloat16 and type(layers[0]) is not nn.Conv2d:
+            return operations
+        channel_count: int | None = inputs.shape[1]
+        while layers and (operation := self._create_operation(layers[0], channel_count)):
+            previous = operations[-1] if operations else None
+            if previous is None and not operation.parameters:
+                break  # The tail may rely on an in-place ReLU or a view of `inputs`.
+            layer = layers.pop(0)
+            if isinstance(layer, nn.Conv2d | nn.Flatten):
+                channel_count = len(layer.weight) if isinstance(layer, nn.Conv2d) else None
+            if isinstance(layer, nn.ReLU) and isinstance(previous, GroupNormalization):
+                previous.include_relu()
+            else:
+                operations.append(operation)
+        return operations
+
+    def _create_operation(self, layer: nn.Module, channel_count: int | None) -> Operation | None:
+        """Return None if no chain can include `layer`. Vectors have a `channel_count` of None."""
+        is_image = channel_count is not None
+        if _has_hooks(layer):
+            return None
+        if "forward" not in vars(layer):
+            if type(layer) is nn.Flatten and (layer.start_dim, layer.end_dim) == (1, -1):
+                return Flattening() if is_image else None
+            return Rectification() if type(layer) is nn.ReLU else None
+        if layer not in self._replaced_layers:
+            return None
+        if isinstance(layer, nn.GroupNorm):
+            return GroupNormalization(layer) if layer.num_channels == channel_count else None
+        if not isinstance(layer, nn.Linear | nn.Conv2d):
+            return None
+        if (packed := self.packed_weights.get(layer.weight)) is None:
+            return None
+        if isinstance(layer, nn.Linear):
+            return None if is_image else LinearMap(layer, packed)
+        is_supported = packed.shape[2] == channel_count and not is_winograd_candidate(layer)
+        return Convolution(layer, packed) if is_supported else None
 
 
 def pack_weight(parameter: Tensor, packed: Tensor) -> None:
     weights = parameter.detach().reshape(packed.mT.shape).contiguous()
     kernels.pack_weights(weights.numpy(), view_as_array(packed))
+
+
+def _run_operations(operations: Sequence[Operation], inputs: Tensor) -> Tensor:
+    parameters = [parameter for operation in operations for parameter in operation.parameters]
+    return _apply_function(OperationChain, inputs, operations, *parameters)
 
 
 def _apply_function(function: Any, inputs: Tensor, *arguments: object) -> Tensor:
@@ -125,10 +185,10 @@ def _has_plain_parameter(layer: nn.Module, name: str) -> bool:
     )
 
 
-def _is_customized(layer: nn.Module) -> bool:
+def _has_hooks(layer: nn.Module) -> bool:
     forward_hooks = layer._forward_hooks or layer._forward_pre_hooks
     backward_hooks = layer._backward_hooks or layer._backward_pre_hooks
-    return bool(forward_hooks or backward_hooks) or "forward" in vars(layer)
+    return bool(forward_hooks or backward_hooks)
 
 
 def _is_dense_convolution(layer: nn.Module) -> bool:
@@ -148,14 +208,3 @@ def _is_affine_group_norm(layer: nn.Module) -> bool:
         and layer.weight.shape == layer.bias.shape == (layer.num_channels,)
         and layer.num_channels % layer.num_groups == 0
     )
-
-
-def _find_rectified_norms(layers: nn.Sequential) -> set[int]:
-    """Return the index of each GroupNorm that a ReLU follows, unless either is customized."""
-    return {
-        index
-        for index in range(len(layers) - 1)
-        if _is_affine_group_norm(layers[index])
-        and type(layers[index + 1]) is nn.ReLU
-        and not (_is_customized(layers[index]) or _is_customized(layers[index + 1]))
-    }

@@ -64,12 +64,10 @@ class Transform:
 
 
 class WinogradConvolution(torch.autograd.Function):
-    """Takes the arguments of `functions.Convolution`."""
+    """Takes channels-last bfloat16 inputs and a packed weight."""
 
     @staticmethod
-    def forward(
-        context: Any, inputs: Tensor, weight: Tensor, bias: Tensor | None, _: nn.Conv2d
-    ) -> Tensor:
+    def forward(context: Any, inputs: Tensor, weight: Tensor, bias: Tensor | None) -> Tensor:
         of_inputs, of_weights, of_outputs = _build_transforms(*inputs.shape[2:])
         weight_tiles = of_weights.apply_map(view_as_array(weight))
         products = torch.bmm(of_inputs.apply_map(get_position_bits(inputs)), weight_tiles.mT)
@@ -82,7 +80,7 @@ class WinogradConvolution(torch.autograd.Function):
     @once_differentiable
     def backward(context: Any, gradient: Tensor) -> tuple[Tensor | None, ...]:
         inputs, weight, weight_tiles = context.saved_tensors
-        needs_input, needs_weight, needs_bias, _ = context.needs_input_grad
+        needs_input, needs_weight, needs_bias = context.needs_input_grad
         of_inputs, of_weights, of_outputs = _build_transforms(*inputs.shape[2:])
         tiles = of_outputs.apply_map(get_position_bits(convert_to_channels_last(gradient)))
         input_gradient = weight_gradient = None
@@ -95,15 +93,21 @@ class WinogradConvolution(torch.autograd.Function):
             products = torch.bmm(tiles.mT, of_inputs.apply_map(get_position_bits(inputs)))
             of_weights.apply_adjoint(products, view_as_array(weight_gradient))
         bias_gradient = gradient.sum((0, 2, 3)) if needs_bias else None
-        return input_gradient, weight_gradient, bias_gradient, None
+        return input_gradient, weight_gradient, bias_gradient
 
 
-def is_winograd_faster(layer: nn.Conv2d, inputs: Tensor) -> bool:
-    row_count, channel_count, height, width = inputs.shape
+def is_winograd_candidate(layer: nn.Conv2d) -> bool:
     return (
         layer.kernel_size == (3, 3)
         and layer.stride == layer.padding == layer.dilation == (1, 1)
-        and min(channel_count, layer.out_channels) >= MIN_CHANNEL_COUNT
+        and min(layer.in_channels, layer.out_channels) >= MIN_CHANNEL_COUNT
+    )
+
+
+def is_winograd_faster(layer: nn.Conv2d, inputs: Tensor) -> bool:
+    row_count, _, height, width = inputs.shape
+    return (
+        is_winograd_candidate(layer)
         and min(height, width) >= MIN_IMAGE_SIZE
         and row_count * height * width >= MIN_POSITION_COUNT
     )
