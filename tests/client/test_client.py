@@ -11,10 +11,7 @@ import safetensors.torch
 import torch
 
 from cutlayer import Client, StepConflictError
-from cutlayer.bench.cluster import LocalCluster
-from cutlayer.bench.task_variant import write_task_variant
 from cutlayer.client import blocking
-from cutlayer.protocol.task import REFERENCE_TASK_FILE
 from cutlayer.reference.model import build_tail
 
 
@@ -35,20 +32,12 @@ def test_steps_duplicates_and_conflicts(cluster, client, make_batch):
     assert client.get_session().sample_count == 7
 
 
-def test_prediction_uses_the_exported_tail(tmp_path, make_batch):
-    # The shared cluster's precision depends on the CPU.
-    changes = {"task": {"precision": "float32"}}
-    task_file = write_task_variant(REFERENCE_TASK_FILE, tmp_path / "task", changes)
-    with (
-        LocalCluster(tmp_path / "cluster", task_file=task_file) as cluster,
-        Client(*cluster.join_clients(["predicts"])) as client,
-    ):
-        client.train_step(*make_batch())
-        activations, tail = make_batch()[0], build_tail().eval()
-        tail.load_state_dict(safetensors.torch.load(cluster.admin.export()))
-        outputs = client.predict(activations)
-        torch.testing.assert_close(outputs, tail(activations), atol=1e-4, rtol=1e-4)
-        assert client.get_session().last_step_id == 1
+def test_prediction_uses_the_exported_tail(cluster, client, make_batch):
+    client.train_step(*make_batch())
+    activations, tail = make_batch()[0], build_tail().eval()
+    tail.load_state_dict(safetensors.torch.load(cluster.admin.export()))
+    torch.testing.assert_close(client.predict(activations), tail(activations), atol=1e-4, rtol=1e-4)
+    assert client.get_session().last_step_id == 1
 
 
 @pytest.mark.parametrize("wire_format", ["bfloat16", "int8"])

@@ -161,6 +161,18 @@ def test_packed_weights_after_local_steps_equal_those_after_a_rebase(tail):
     assert not torch.equal(harness.replica.predict(batch.activations), outputs)
 
 
+@pytest.mark.parametrize("tail", TAILS[:4])
+def test_auto_precision_predicts_and_recomputes_in_float32(tail, monkeypatch):
+    monkeypatch.setattr(torch.cpu, "get_capabilities", lambda: {"avx512_bf16": True})
+    replica, exact = (create_harness(tail, name).replica for name in ("auto", "float32"))
+    batch = create_batch(32)
+    expected = exact.predict(batch.activations)
+    assert torch.equal(replica.predict(batch.activations), expected)
+    assert torch.equal(replica.recompute(batch, ()).gradient, exact.recompute(batch, ()).gradient)
+    teacher_outputs = replica.predict(batch.activations, is_teacher=True)
+    assert 0 < (teacher_outputs - expected).norm() < 0.02 * expected.norm()
+
+
 def test_leading_normalization_gets_unrounded_activations():
     activations = create_batch(32).activations + 1000
     outputs, expected = (

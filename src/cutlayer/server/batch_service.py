@@ -113,7 +113,7 @@ class BatchService:
                 await read_body(content, job.body_size, job.upload.add_bytes),
                 self._settings,
                 labeled=job.step_id > 0,
-                dtype=self._queue.input_dtype,
+                dtype=self._queue.input_dtype if job.step_id else torch.float32,
             )
         job.upload.add_bytes(batch.decoded_size)
         job.upload.received_at = None

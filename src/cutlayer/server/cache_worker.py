@@ -237,7 +237,7 @@ class WorkerCache:
 
     def _add_views(self, rows: Rows, replica: Replica) -> None:
         def predict(activations: Array) -> Floats:
-            outputs = replica.predict(view_as_tensor(activations))
+            outputs = replica.predict(view_as_tensor(activations), is_teacher=True)
             if outputs.shape != rows["outputs"][:, 0].shape:
                 raise InvalidBatchError(f"the tail's outputs have shape {tuple(outputs.shape)}")
             return outputs.numpy()

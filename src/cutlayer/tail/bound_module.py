@@ -92,25 +92,30 @@ class BoundModule:
             for name in entry.names:
                 getattr(*find_owner(self.module, name)).data = entry.read(self.flat)
 
-    def forward(self, activations: Tensor, *, training: bool) -> Tensor:
+    def forward(self, activations: Tensor, *, training: bool, in_float32: bool = False) -> Tensor:
         """Run the tail. `activations` stay unchanged, even if its first layer works in place.
 
         In training, a tuple or dict of outputs is returned as it is, for a custom loss.
+        `in_float32` overrides the task's precision.
         """
         if self._is_training != training:
             self._is_training = training
             self.module.train(training)
             for module in self._frozen_modules:
                 module.training = False
-        if self._layers and self._needs_packing:
+        is_bfloat16 = self._uses_bfloat16 and not in_float32
+        if is_bfloat16 and self._layers and self._needs_packing:
             self._layers.pack_weights()
             self._needs_packing = False
-        inputs = activations.to(self.flat.device).to(self.input_dtype)
-        inputs = inputs.contiguous(memory_format=self._input_format)
-        with torch.autocast(inputs.device.type, torch.bfloat16, enabled=self._uses_bfloat16):
+        inputs = activations.to(self.flat.device)
+        if is_bfloat16:
+            inputs = inputs.to(self.input_dtype).contiguous(memory_format=self._input_format)
+        else:
+            inputs = inputs.float().contiguous()
+        with torch.autocast(inputs.device.type, torch.bfloat16, enabled=is_bfloat16):
             outputs: Tensor = self.module(inputs.clone() if self._may_change_inputs else inputs)
         self._rebind_buffers()
-        if self._uses_bfloat16:
+        if is_bfloat16:
             outputs = tree_map_only(Tensor, lambda tensor: tensor.float().contiguous(), outputs)
         return outputs if training else _concatenate_outputs(outputs, len(inputs))
 

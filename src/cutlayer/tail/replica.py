@@ -58,6 +58,8 @@ class Replica:
     To save memory, a large tail on a CPU `has_one_instance`. Then `rebase` and `load_committed`
     undo each other.
 
+    With `precision = "auto"`, predictions and duplicates use float32, so that all servers agree.
+
     Not thread-safe. All arguments and results are on the CPU, whatever `device` is. A lack of
     memory raises torch.OutOfMemoryError on every device.
     """
@@ -65,6 +67,7 @@ class Replica:
     def __init__(self, task: Task, task_directory: Path, device: str = "cpu") -> None:
         self._task = task
         self._device = _parse_device(device)
+        self._is_auto_precision = task.task.precision == "auto"
         self._loss = create_loss(task, task_directory)
         self._local = BoundModule(task, task_directory, self._device)
         flat = self._local.flat
@@ -183,16 +186,19 @@ class Replica:
         """
         with self._committed.preserve_buffers():
             gradient, loss, label_counts, _ = self._compute_gradients(
-                self._committed, batch, label_counts, scaling, is_counted=bool(label_counts)
+                self._committed, batch, label_counts, scaling, is_duplicate=True
             )
         return StepOutput(gradient, loss, False, label_counts)
 
     @convert_allocation_failure()
-    def predict(self, activations: Tensor, scaling: InputScaling | None = None) -> Tensor:
+    def predict(
+        self, activations: Tensor, scaling: InputScaling | None = None, *, is_teacher: bool = False
+    ) -> Tensor:
         """Return the committed tail's outputs in evaluation mode. Raises InvalidBatchError."""
         activations = scale_activations(activations, scaling)
+        in_float32 = self._is_auto_precision and not is_teacher
         with self._committed.preserve_buffers(), torch.no_grad(), _reject_batch_on_error():
-            outputs = self._committed.forward(activations, training=False)
+            outputs = self._committed.forward(activations, training=False, in_float32=in_float32)
             outputs = outputs.to("cpu", torch.float32, copy=True)
         _check_finite("the tail's output", outputs)
         return outputs
@@ -203,23 +209,26 @@ class Replica:
         batch: Batch,
         label_counts: LabelCounts,
         scaling: InputScaling | None,
-        is_counted: bool = False,
+        is_duplicate: bool = False,
     ) -> tuple[Tensor | None, float, LabelCounts, Sequence[Tensor]]:
         """Return the activations' gradient, the loss, new label counts and parameter gradients."""
         if batch.labels is None:
             raise InvalidBatchError("labels is missing; a training step needs labels")
-        if not is_counted:
+        if not (is_duplicate and label_counts):
             label_counts = self._loss.add_label_counts(label_counts, batch.labels)
-        activations = batch.activations.detach()
+        in_float32 = is_duplicate and self._is_auto_precision
+        activations = (batch.activations.float() if in_float32 else batch.activations).detach()
         inputs = [] if self._task.clinic.freeze_head else [activations.requires_grad_()]
         with _reject_batch_on_error():
             loss = self._loss.compute(
-                model.forward(scale_activations(activations, scaling), training=True),
+                model.forward(
+                    scale_activations(activations, scaling), training=True, in_float32=in_float32
+                ),
                 batch.labels.to(self._device),
                 torch.tensor(label_counts, dtype=torch.float32, device=self._device),
             )
             loss_value = loss.item()
-            gradients = model.differentiate(loss, inputs, with_parameters=model is self._local)
+            gradients = model.differentiate(loss, inputs, with_parameters=not is_duplicate)
         if not math.isfinite(loss_value):
             raise _create_overflow_error("the loss")
         gradient = gradients.pop(0) if inputs else None
