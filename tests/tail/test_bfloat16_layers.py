@@ -11,6 +11,7 @@ from torch.nn import functional
 
 from cutlayer.protocol.errors import InvalidBatchError
 from cutlayer.protocol.task import load_task
+from cutlayer.reference.model import ACTIVATION_SHAPE, build_tail
 from cutlayer.tail.bound_module import uses_bfloat16
 from cutlayer.tail.cpu import operations, winograd
 from cutlayer.tail.cpu.layers import Bfloat16Layers
@@ -107,6 +108,9 @@ def assert_near(actual, expected, tolerance):
         lambda: [nn.GroupNorm(3, 18), nn.Conv2d(18, 4, 1)],
         lambda: [nn.GroupNorm(6, 18, eps=0.5), nn.ReLU(), nn.Conv2d(18, 4, 1)],
         lambda: [nn.Linear(5, 9)],
+        lambda: [nn.Conv2d(18, 4, 3), nn.Linear(3, 9)],
+        lambda: [nn.Conv2d(18, 4, 3), nn.Flatten(2), nn.Linear(15, 6)],
+        lambda: [nn.Conv2d(18, 4, 3), nn.Flatten(), nn.Linear(60, 8), nn.Linear(8, 9, bias=False)],
     ],
 )
 @pytest.mark.parametrize("row_count", [1, 7])
@@ -135,6 +139,38 @@ def test_layers_match_pytorch(build_layers, row_count, monkeypatch):
     ):
         is_packed = actual.dtype == torch.bfloat16
         assert_near(actual.mT.reshape(expected.shape) if is_packed else actual, expected, 0.01)
+
+
+@pytest.mark.parametrize("layer_count", range(1, 11))
+@pytest.mark.parametrize("frozen_count", [0, 1, 4])
+def test_chain_matches_its_separate_layers(layer_count, frozen_count):
+    torch.manual_seed(0)
+    tail = nn.Sequential(*build_tail()[:layer_count], nn.PReLU().bfloat16())
+    tail[: min(frozen_count, layer_count)].requires_grad_(False)
+    layers = Bfloat16Layers(tail)
+    layers.pack_weights()
+    inputs = torch.randn(3, *ACTIVATION_SHAPE, requires_grad=not frozen_count)
+    with torch.autocast("cpu"):
+        outputs, expected_outputs = tail(inputs), nn.Sequential.forward(tail, inputs)
+    assert torch.equal(outputs, expected_outputs)
+    leaves = [layers.packed_weights.get(each, each) for each in (inputs, *tail.parameters())]
+    leaves, direction = [each for each in leaves if each.requires_grad], torch.randn_like(outputs)
+    for actual, expected in zip(
+        torch.autograd.grad(outputs, leaves, direction),
+        torch.autograd.grad(expected_outputs, leaves, direction),
+        strict=True,
+    ):
+        assert_near(actual, expected, 0.005)
+
+
+@pytest.mark.parametrize(
+    "last_layers", [[nn.Conv2d(8, 2, 1)], [nn.GroupNorm(2, 8)], [nn.Flatten(), nn.Linear(8, 2)]]
+)
+def test_chain_rejects_mismatched_sizes(last_layers):
+    tail = nn.Sequential(nn.Conv2d(2, 4, 1), *last_layers)
+    Bfloat16Layers(tail).pack_weights()
+    with torch.autocast("cpu"), pytest.raises(RuntimeError):
+        tail(torch.ones(2, 2, 2, 2))
 
 
 @pytest.mark.parametrize("tail", [*TAILS, *HOOKED_TAILS])

@@ -212,9 +212,9 @@ def _merge_positions(images: Array) -> Array:
 def _multiply_matrices(
     left: Array, right: Array, product: Array, bias: Tensor | None = None
 ) -> None:
-    """Write `left @ right + bias` to `product`. `right` determines the others' shapes."""
+    """Write `left @ right + bias` to `product`. Only `right` must have two axes."""
     result = view_as_tensor(product.reshape(-1, right.shape[1]))
-    factors = view_as_tensor(left.reshape(result.shape[0], len(right))), view_as_tensor(right)
+    factors = view_as_tensor(left.reshape(result.shape[0], -1)), view_as_tensor(right)
     if bias is None:
         torch.mm(*factors, out=result)
     else:
