@@ -55,7 +55,13 @@ VARIANTS = {
     "adamw-short": Variant(0, 128, {"learning_rate": 3e-2}),
     "adamw": Variant(0, 400, {"learning_rate": 1e-2}),
     "8-short": Variant(
-        8, 128, {"merge.decay_start_samples": 2048, "merge.decay_end_samples": 4096}
+        8,
+        128,
+        {
+            "merge.learning_rate": 8e-3,
+            "merge.decay_start_samples": 2048,
+            "merge.decay_end_samples": 4096,
+        },
     ),
     "8": Variant(8, 400, has_joiners=True),
     "8-no-replay": Variant(8, 400, {"replay.ratio": 0}, has_joiners=True),
