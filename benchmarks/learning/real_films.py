@@ -108,7 +108,7 @@ def train_clinics(
 def measure_forgetting(
     cluster: LocalCluster, tail: nn.Module, joiner_films: Films, test_sets: list[Films]
 ) -> list[list[float]]:
-    """Train joiners alone, and update `tail`. Return each test set's lost AUROC points over time."""
+    """Train joiners alone, and update `tail`. Return each test set's lost points over time."""
     joiners = {
         f"joiner-{index}": indices
         for index, indices in enumerate(joiner_films.split_clinics(JOINER_COUNT))

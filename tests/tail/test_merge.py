@@ -124,16 +124,17 @@ def test_muon_step_on_a_hidden_matrix_is_orthogonal_and_repeated_by_the_lookahea
     torch.testing.assert_close(lookahead["0.weight"], initial - 2 * step)
 
 
-def test_weight_decay_bounds_the_weights_under_a_constant_gradient():
+@pytest.mark.parametrize(("name", "step_rms"), [("4.weight", 0.2), ("4.bias", 1)])
+def test_weight_decay_bounds_the_weights_under_a_constant_gradient(name, step_rms):
     norms = []
     for weight_decay in (0.0, 0.5):
         harness = Harness(create_task(learning_rate=0.2, weight_decay=weight_decay))
         _, slot = harness.train(create_batch(32))
         for _ in range(100):
             harness.merge([slot])
-        norms.append(harness.export()["4.weight"].square().mean().sqrt())
+        norms.append(harness.export()[name].square().mean().sqrt())
     assert norms[0] > 2
-    assert norms[1] < 0.2 / 0.5 * 1.25
+    assert norms[1] < step_rms / 0.5 * 1.25
 
 
 @pytest.mark.parametrize("rule", RULES)

@@ -58,6 +58,8 @@ def test_conversion_from_format_1_keeps_the_optimizer_state(format_1):
     assert get_state_sizes(state) == get_state_sizes(stored["last"])
     error = rule.get_weights(state) - rule.get_weights(stored["last"])
     for entry in layout.parameters:
+        if len(entry.shape) == 1:  # Release 0.3.0 did not decay vectors in these two merges.
+            error[entry.span] += 2 * 1e-3 * 0.01 * rule.get_weights(state)[entry.span]
         relative = np.linalg.norm(error[entry.span]) / np.linalg.norm(expected_change[entry.span])
         assert relative < (0.12 if entry in layout.hidden_matrices else 0.01)
 

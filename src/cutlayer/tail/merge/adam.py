@@ -130,7 +130,7 @@ class AdamRule(MergeRule):
         if not is_bounded(gradient, MAX_GRADIENT):
             return False
         step = self._compute_direction(inputs.state, gradient, shard, output)
-        if len(entry.shape) > 1 and (gradient[0] or gradient.any()):
+        if gradient[0] or gradient.any():
             step += self._settings.weight_decay * self.get_weights(inputs.state)[span]
         step *= rates[entry.names]
         self._step_format.encode_span(flush_to_zero(step), span, output.step)
