@@ -13,6 +13,7 @@ from sklearn.metrics import roc_auc_score
 from torch import Tensor, nn
 
 from benchmarks.learning.datasets import ClientData, create_client_data
+from cutlayer import AsyncClient
 from cutlayer.client.head_rules import create_head_optimizer, step_head_optimizer
 from cutlayer.reference.model import build_head
 
@@ -56,17 +57,22 @@ class Learner:
             [generator.permutation(self.data.indices) for _ in range(0, row_count + 1, len(self))]
         )
         self.head.train()
+        send_step = connection.train_step
+        if isinstance(connection, AsyncClient):
+            send_step = connection.submit_step
         for indices in order[:row_count].reshape(-1, self.batch_size):
             start_time = time.monotonic()
             images, labels = self.data.source.generate_samples(indices)
             activations = self.head(images)
-            activations.backward((await connection.train_step(activations, labels)).gradient)
+            activations.backward((await send_step(activations, labels)).gradient)
             self.step_count += 1
             progress = self.step_count / (self.planned_step_count or math.inf)
             step_head_optimizer(
                 self.optimizer, self.step_count, math.cos(progress * math.pi / 2) ** 2
             )
             await asyncio.sleep((self.step_period - 1) * (time.monotonic() - start_time))
+        if isinstance(connection, AsyncClient):
+            await connection.flush()
 
     @torch.no_grad()
     def score_tails(self, tails: Sequence[nn.Module], test_count: int) -> list[float]:

@@ -97,6 +97,7 @@ class FakeNode:
         if not (self.is_connected and peer.is_connected and peer.answers_peers):
             raise UnavailableError("unreachable")
         self.cluster.call_count += 1
+        self.cluster.peer_requests.append(msgspec.msgpack.decode(payload))
         return await peer.cache.answer_peer(self.index, payload)
 
     def send_to_workers(self, payload, serial=None):
@@ -133,6 +134,7 @@ class FakeCluster:
         self.settings = settings
         self.policy = QuotaPolicy(settings)
         self.call_count = self.read_count = 0
+        self.peer_requests = []
         servers = tuple(ServerAddress("host", port) for port in range(server_count))
         clients = {name: ClientRecord("active", "", 0.0) for name in client_names}
         self.version = Version(0, b"", {}, servers, clients=clients)

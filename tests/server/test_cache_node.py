@@ -196,7 +196,11 @@ async def test_stale_server_sends_no_key_of_a_client_that_has_left(create_cluste
     node.add_block("a")
     node.add_block("b")
     await cluster.wait_until_readable("b")
-    assert cluster.call_count == 2  # The copies of b's block.
+    # A peer that sees b's listing before its copy may also request that block or its shares.
+    requests = cluster.peer_requests
+    assert [each["client"] for each in requests if each["type"] == "StoreBlock"] == ["b", "b"]
+    for request in requests:
+        assert {request.get("client"), *request.get("owners", {}).values()} - {None} == {"b"}
 
 
 async def test_blocks_beyond_the_queues_memory_wait_on_the_disk(create_cluster, monkeypatch):

@@ -84,13 +84,15 @@ def write_marked_scans(directory, recorder, seed):
     return ["--images", directory / TEXT_MARKER, "--labels", directory / "labels.csv"]
 
 
-@pytest.mark.parametrize("seed", [0, 1])
+@pytest.mark.parametrize(
+    ("seed", "wire_format", "row_size"), [(0, "float32", 2**16), (1, "int4", 2**11)]
+)
 def test_markers_reach_no_traffic_file_log_or_metric(
-    cluster, state_directory, client_name, recorder, tmp_path, seed
+    cluster, state_directory, client_name, recorder, tmp_path, seed, wire_format, row_size
 ):
     dataset = write_marked_scans(tmp_path, recorder, seed)
     for command in (
-        ["train", *dataset, "--epochs", "1"],
+        ["train", *dataset, "--epochs", "1", "--wire-format", wire_format],
         ["evaluate", *dataset],
         ["predict", *dataset[:2], "--output", tmp_path / "predictions.csv"],
         ["doctor"],
@@ -100,7 +102,7 @@ def test_markers_reach_no_traffic_file_log_or_metric(
     get_status = cluster.admin.get_status
     wait_until(lambda: any(c.cached_samples for c in get_status().clients if c.name == client_name))
 
-    assert b"POST /v1/steps/1 " in recorder.traffic and len(recorder.traffic) > 40 * 2**16
+    assert b"POST /v1/step-stream " in recorder.traffic and len(recorder.traffic) > 40 * row_size
     assert len(recorder.markers) > 120
     contents = read_disk(cluster.get_server_directory(0))
     contents |= {"traffic": recorder.traffic, "log": cluster.get_log_file(0).read_bytes()}
