@@ -1,6 +1,7 @@
 """MessagePack for values as large as a tail, without a copy that would hold the GIL.
 
 A field of type `Buffer` is decoded as a view of the message, and encoded as a part of its own.
+NumPy is imported on use, so that the admin's commands start without it.
 """
 
 import asyncio
@@ -11,10 +12,10 @@ from collections.abc import AsyncIterator, Sequence
 from typing import TYPE_CHECKING, Any, get_args
 
 import msgspec
-import numpy as np
-from numpy.typing import NDArray
 
 if TYPE_CHECKING:
+    from numpy.typing import NDArray
+
     Buffer = bytes | bytearray | memoryview
 else:
     Buffer = memoryview
@@ -24,12 +25,14 @@ _BIN_32 = b"\xc6"
 _PLACEHOLDER = secrets.token_bytes(16)
 
 
-def view_bytes(array: NDArray[Any]) -> memoryview:
-    return array.view(np.uint8).data.toreadonly()
+def view_bytes(array: "NDArray[Any]") -> memoryview:
+    return array.view("uint8").data.toreadonly()
 
 
 def allocate_buffer(byte_count: int) -> memoryview:
     """Return uninitialized memory. A bytearray would be zeroed with the GIL held."""
+    import numpy as np
+
     return np.empty(byte_count, np.uint8).data
 
 
@@ -45,6 +48,8 @@ def join_parts(parts: Sequence[Buffer]) -> Buffer:
     """Concatenate `parts` with the GIL released."""
     if len(parts) == 1:
         return parts[0]
+    import numpy as np
+
     return view_bytes(np.concatenate([np.frombuffer(part, np.uint8) for part in parts]))
 
 
