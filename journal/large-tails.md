@@ -106,6 +106,12 @@ On 9 separate servers, followers then still waited 1.6-2.4 s for a commit, with 
 In a scripted cluster with 0.3 s of transit and 0.3 s of fsync, a flush took 0.86 s to commit. The
 announcement alone gave 0.60 and 0.81 s in turn, and both changes under 0.65 s.
 
+On 9 separate servers that wait then stretched the rounds to 1.3-1.5 s, and the p99 step latency
+stayed at 3.1-4.1 s. About half of a round was the transit of 68 MB to the coordinator. Muon's
+contributions of a large tail are therefore int4. In the experiment above that gave .787, .770, .791
+on the films and .900, .897, .912 on synthetic images: 0.001 less. Adam's stay int8, because it would
+notice small gradients rounded to zero; that was not measured.
+
 A worker without a free slot holds its steps until the next commit, which comes after the node's
 flush. Slots now take up to 512 MiB a worker instead of 32, touched only when used. Above 128 MiB a
 tail still has three, and can lose a round that way.

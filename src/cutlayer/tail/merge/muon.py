@@ -22,6 +22,8 @@ from cutlayer.tail.quantization import VectorFormat, create_dither, split_span
 
 SHARD_ROW_COUNT = 128
 """Rows that are orthogonalized together. The cost of a parameter is proportional to it."""
+MIN_INT4_SUM_LENGTH = 1 << 21
+"""In int8, the transit of longer sums would be the longest part of a round."""
 
 
 class MuonRule(AdamRule):
@@ -36,6 +38,9 @@ class MuonRule(AdamRule):
 
     def __init__(self, settings: MergeSettings, layout: Layout) -> None:
         super().__init__(settings, layout, adam_start=layout.hidden_count)
+        if layout.hidden_count >= MIN_INT4_SUM_LENGTH:
+            spans = [shard.span for shard in self._split_entries(layout.hidden_matrices)]
+            self._sum_format = VectorFormat(spans, layout.parameter_count, 4)
         hidden_spans = split_span(slice(0, layout.hidden_count), layout.hidden_count)
         self._format_1 = VectorFormat(hidden_spans, layout.parameter_count)
 
