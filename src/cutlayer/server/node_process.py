@@ -21,7 +21,6 @@ from cutlayer.server.disk_identity import lock_data_directory
 from cutlayer.server.enrollment import Enrollment
 from cutlayer.server.inspection import Inspection
 from cutlayer.server.logs import configure_logging
-from cutlayer.server.merge_helpers import MergeHelpers
 from cutlayer.server.node import Node
 from cutlayer.server.processes import disable_core_dumps, finish_start_up, watch_stop_signals
 from cutlayer.server.worker_process import WorkerProcess, fork_workers
@@ -86,7 +85,6 @@ async def _serve(
     stop_requested = watch_stop_signals()
     node = Node(directory, data_directory, listen_host, device)
     node.pool.forked_processes += workers
-    MergeHelpers(node)
     Enrollment(node)
     Administration(node)
     configuration = Configuration(node)

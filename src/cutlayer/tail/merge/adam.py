@@ -54,7 +54,6 @@ class AdamRule(MergeRule):
     int8 in the first and int4 in the second, and the rest is bfloat16 (journal/large-tails.md).
     """
 
-    thread_count = THREAD_COUNT
     _step_name = "packed_step"
 
     def __init__(self, settings: MergeSettings, layout: Layout, adam_start: int = 0) -> None:
@@ -108,7 +107,7 @@ class AdamRule(MergeRule):
         if self._layout.parameter_count < MIN_THREADED_PARAMETER_COUNT:
             is_finite = all(map(compute_shard, self._shards))
         else:
-            with ThreadPoolExecutor(self.thread_count) as executor:
+            with ThreadPoolExecutor(THREAD_COUNT) as executor:
                 is_finite = all(executor.map(compute_shard, self._shards))
         if not is_finite:
             return None

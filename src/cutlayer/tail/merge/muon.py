@@ -41,7 +41,6 @@ class MuonRule(AdamRule):
         if layout.hidden_count >= MIN_INT4_SUM_LENGTH:
             spans = [shard.span for shard in self._split_entries(layout.hidden_matrices)]
             self._sum_format = VectorFormat(spans, layout.parameter_count, 4)
-        self.orthogonalize = orthogonalize
         hidden_spans = split_span(slice(0, layout.hidden_count), layout.hidden_count)
         self._format_1 = VectorFormat(hidden_spans, layout.parameter_count)
 
@@ -80,7 +79,7 @@ class MuonRule(AdamRule):
         # Nesterov's direction, up to a factor that orthogonalization removes.
         momentum *= MOMENTUM / (1 - MOMENTUM)
         momentum += gradient
-        return self.orthogonalize(momentum.reshape(-1, math.prod(entry.shape[1:]))).ravel()
+        return orthogonalize(momentum.reshape(-1, math.prod(entry.shape[1:]))).ravel()
 
     def _advance_optimizer(self, state: Tensors, update: Tensors) -> Tensors:
         if "step" in update:
