@@ -132,7 +132,7 @@ A follower's node took 0.21-0.28 cores in both: a round costs half, and there ar
 
 ## Sharding over the nodes
 
-Built in ``, and removed by the next commit. An idle peer got a shard's direction in int8 and
+Built in `4856d77`, and removed by the next commit. An idle peer got a shard's direction in int8 and
 returned it orthogonalized. The coordinator computed the other shards, and any that took over 0.25 s,
 so a round needed no helper. ResNet-18 on 9 servers with busy workers, on 10 cores for each variant:
 
@@ -142,6 +142,6 @@ so a round needed no helper. ResNet-18 on 9 servers with busy workers, on 10 cor
 | Sharded | 1.25, 1.16, 1.06 | 856, not recorded, 705 | 5.5, 1.5, 1.8 |
 
 After the shards of 128 rows only 100 ms of CPU are left to distribute, 5 ms a shard, and quantizing
-and sending a shard twice costs as much. Separate machines have more cores and slower links; they
+and sending a shard twice probably costs as much. Separate machines have more cores and slower links; they
 were not tried. Nor was sending each contribution's shards straight to their owners, which would
 unload the coordinator's link, but needs a second exchange to agree on the round's contributions.
