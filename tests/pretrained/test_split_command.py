@@ -61,6 +61,16 @@ def test_split_transformer_trains_and_works_offline_with_no_file_of_code(tmp_pat
     assert "exists; choose another DIRECTORY" in result.output
 
 
+def test_classifier_learns_more_slowly_from_larger_features(tmp_path):
+    source, scales = transformers.Dinov2Model(transformers.Dinov2Config(**VIT_SIZES)), []
+    for gain in (10, 100):
+        torch.nn.init.constant_(source.layernorm.weight, gain)
+        source.save_pretrained(directory := tmp_path / str(gain))
+        run("split", directory, directory, "--layer", "layernorm", "--findings", "a")
+        scales.append(load_task(directory / "task.toml").merge.learning_rate_scales["classifier.*"])
+    assert scales[0] == pytest.approx(10 * scales[1], rel=0.1)
+
+
 @pytest.mark.parametrize("device", ["gpu", "cuda:99", "meta"])
 def test_unusable_device_is_refused(device):
     assert (

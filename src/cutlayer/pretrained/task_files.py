@@ -17,7 +17,11 @@ from cutlayer.protocol.files import write_atomically
 
 FILE_NAMES = ("head.json", "head.safetensors", "tail.json", "tail.safetensors", "task.toml")
 
-_REFERENCE_WEIGHT_RMS = 0.205  # Of the last stage of timm/resnet18.a1_in1k.
+# Of the last stage of timm/resnet18.a1_in1k.
+_REFERENCE_WEIGHT_RMS = 0.205
+_REFERENCE_FEATURE_NORM = 75.0
+
+_MATRIX_TYPES = ("Conv2d", "Linear")
 _INITIAL_FINDING_PROBABILITY = 0.05
 _INITIAL_LOGIT_DEVIATION = 0.1
 
@@ -35,6 +39,9 @@ def write_task(
 ) -> None:
     """Write FILE_NAMES. The tail gets a new classifier."""
     _reset_classifier(model.tail, len(class_names), is_multilabel)
+    # A tail may be only a classifier.
+    sizes = _list_matrix_rms(model.tail)[:-1] or _list_matrix_rms(model.head)
+    weight_size = statistics.median(sizes) / _REFERENCE_WEIGHT_RMS
     tables: dict[str, Any] = {
         "task": {
             "tail": "tail.json",
@@ -51,9 +58,9 @@ def write_task(
             "head_weights": "head.safetensors",
             "freeze_head": freeze_head,
             "image_size": image_size,
-            "head_learning_rate_scale": 0.01,
+            "head_learning_rate_scale": _round_setting(0.01 * min(weight_size, 1)),
         },
-        "merge": _choose_merge_settings(model.tail, is_multilabel, sample_count),
+        "merge": _choose_merge_settings(model, weight_size, is_multilabel, sample_count),
     }
     directory.mkdir(parents=True, exist_ok=True)
     for role, part in (("head", model.head), ("tail", model.tail)):
@@ -62,31 +69,46 @@ def write_task(
     write_atomically(directory / "task.toml", f"# {comment}\n\n{tomli_w.dumps(tables)}".encode())
 
 
-def _choose_merge_settings(tail: Part, is_multilabel: bool, sample_count: int) -> dict[str, Any]:
-    """Scale the settings of journal/fine-tuning.md to the size of the tail's weights.
+def _choose_merge_settings(
+    model: SplitModel, weight_size: float, is_multilabel: bool, sample_count: int
+) -> dict[str, Any]:
+    """Scale the settings of journal/fine-tuning.md to the size of the weights and the features.
 
-    That size differs twelvefold among common models (journal/model-splitting.md).
+    Each differs more than tenfold among common models (journal/model-splitting.md).
     """
-    layers = tail.graph.layers
+    tail, layers = model.tail, model.tail.graph.layers
     *names, classifier_name = (name for name in layers if f"{name}.weight" in tail.weights)
-    matrix_names = [name for name in names if layers[name].type in ("Conv2d", "Linear")]
-    sizes = [tail.weights[f"{name}.weight"].square().mean().sqrt().item() for name in matrix_names]
-    factor = statistics.median(sizes) / _REFERENCE_WEIGHT_RMS if sizes else 1.0
-    scales = {f"{name}.*": 0.1 for name in names if name not in matrix_names}
-    scales[f"{classifier_name}.*"] = 0.4
+    scales = {f"{name}.*": 0.1 for name in names if layers[name].type not in _MATRIX_TYPES}
+    feature_norm = max(_measure_input_norm(model, classifier_name), _REFERENCE_FEATURE_NORM)
+    scales[f"{classifier_name}.*"] = 0.4 * _REFERENCE_FEATURE_NORM / feature_norm
     return {
-        "learning_rate": _round_setting(0.5 / math.sqrt(sample_count) * factor),
-        "max_learning_rate": _round_setting(0.025 * factor),
+        "learning_rate": _round_setting(0.5 / math.sqrt(sample_count) * weight_size),
+        "max_learning_rate": _round_setting(0.025 * weight_size),
         "local_learning_rate": _round_setting(
-            (0.4 if is_multilabel else 0.1) * min(factor, 1) ** 2
+            (0.4 if is_multilabel else 0.1) * min(weight_size, 1) ** 2
         ),
         "max_gradient_norm": 0.5,
         "warmup_samples": min(1000, sample_count // 10),
         "decay_start_samples": sample_count // 2,
         "decay_end_samples": sample_count,
         "min_decay_factor": 0.1,
-        "learning_rate_scales": {key: _round_setting(scales[key] / factor) for key in scales},
+        "learning_rate_scales": {key: _round_setting(scales[key] / weight_size) for key in scales},
     }
+
+
+def _list_matrix_rms(part: Part) -> list[float]:
+    names = (name for name, layer in part.graph.layers.items() if layer.type in _MATRIX_TYPES)
+    return [part.weights[f"{name}.weight"].square().mean().sqrt().item() for name in names]
+
+
+def _measure_input_norm(model: SplitModel, layer_name: str) -> float:
+    """Return the L1 norm of a row of the layer's input, which scales the effect of an Adam step."""
+    inputs: list[torch.Tensor] = []
+    tail = model.tail.build_module()
+    tail.get_submodule(layer_name).register_forward_pre_hook(lambda _, each: inputs.extend(each))
+    with torch.no_grad():
+        tail(model.activations)
+    return inputs[0].abs().sum().item() / len(model.activations)
 
 
 def _round_setting(value: float) -> float:
