@@ -155,6 +155,18 @@ async def test_replay_gradient_is_submitted_once_with_the_next_valid_step(runner
 
 
 @use_runner
+async def test_waiting_replay_gradient_outlasts_a_merge_but_not_a_restore(runner):
+    worker = SummingWorker(runner)
+    worker.link.version = Mock(restores=())
+    for restores in [(), ("first",), ("first",)]:
+        await worker.replay(20)
+        worker.link.version = Mock(restores=restores)
+        await worker.train(1)
+        worker.link.on_step_end(1)
+    assert worker.sums == [21, 1, 21]
+
+
+@use_runner
 async def test_replay_gradient_never_carries_a_failed_step_into_a_sum(runner):
     def fail_steps(row_count):
         for request_id in (50000, 4000):

@@ -14,7 +14,7 @@ import torch
 
 from cutlayer.commit.ledger import Step
 from cutlayer.protocol.errors import InvalidBatchError, UnavailableError
-from cutlayer.protocol.records import InputScaling
+from cutlayer.protocol.records import InputScaling, Restore
 from cutlayer.protocol.tensors import Batch
 from cutlayer.server.compute_runner import MAX_BLOCKING_SECONDS, ComputeRunner
 from cutlayer.server.node_link import NodeLink, PendingRequest
@@ -75,6 +75,7 @@ class ComputeQueue:
         self._weights = weights
         self._slots = SlotPool(slots, self._submit_slot)
         self._base: NewVersion | None = None
+        self._restores: tuple[Restore, ...] = ()
         self._committed: WeightsRef | None = None
         self._waiting: list[_Waiter] = []
         self._arrivals = itertools.count()
@@ -189,6 +190,9 @@ class ComputeQueue:
     async def _rebase(self, row_count: int) -> None:
         """Make the replica the latest version plus the local steps that are still unmerged."""
         while (version := self._link.version) is not self._base:
+            if version.restores != self._restores:
+                self._restores = version.restores
+                self.discard_replay()  # It was computed on weights that are now rolled back.
             rebase = partial(
                 self._replica.rebase,
                 unmerged_slots=self._slots.list_unmerged_slots(),
