@@ -1,6 +1,6 @@
 # An independent check of pending steps, wire formats and bfloat16
 
-A reviewer who wrote none of this code read it, and checked its promises with a separate recorder and
+A model that wrote none of this code read it, and checked its promises with a separate recorder and
 counting tail. The clusters ran on loopback, on a shared and overloaded 32-core machine.
 [An earlier check](independent-check.md) covers the fixes before it.
 
@@ -66,7 +66,7 @@ Both are errors, not wrong results.
 | Test | Verdict |
 |---|---|
 | `test_etcd_damage.py` | As strict. The offline check would remove the damage before the online comparison, which these tests cover, could meet it. Three new tests run with that check. |
-| `test_routing.py` | It had lost two cases: a recovered server regains clients, and a short pause costs few. Both are back, in the queue model. A 0.3 s stall costs a server 45% of its steps over the following seconds, so the pause's bound is half, where the old router's was 5% of its capacity. |
+| `test_routing.py` | It had lost two cases: a recovered server regains clients, and a short pause costs few. Both are back, in the queue model. A 0.3 s stall cost a server 45% of its steps over the following seconds. The router now [ignores outliers](load-balancing.md#a-short-stall), and the old bound of 5% is back. |
 | Its control of 1.5 instead of 2 | Adequate. It measures 1.94, and only has to exceed the router's own bound of 1.3. |
 | `test_local_steps_and_merge_match_sequential_sgd` | As strict. The frozen bias is documented, and is still compared with the export. |
 | The checker's `sample_count` of a leaver | Necessary, as a leave erases it. The last step ID and the counters are still checked. |

@@ -131,3 +131,23 @@ part by itself, on two other seeds:
 
 The model has no commits, so it cannot judge the factor of 3 on the coordinator's queues. That replaces
 a halved capacity, which left a real coordinator 25 to 40% idle beside saturated followers.
+
+## A short stall
+
+A server that was 20 times as slow for 0.3 s lost half of its steps from 2 to 7 s later: a few long
+steps dominated the decaying sums for seconds, and clients return only slowly. The router now keeps the
+longest computation or queue time of each of the last 21 intervals of 0.1 s that had a step, and treats
+a duration far above their median as an outlier.
+
+The share of steps is over 24 seeds. Each p99 is in ms, from 2 to 7 s after the fault, as a mean of 16
+seeds with a standard error of 1 to 4.
+
+| Outliers | Steps kept after the stall | 4 fail | 4 return | One CPU slows 4x |
+|---|---|---|---|---|
+| Counted in full | 50% | 100 | 107 | 136 |
+| Clipped at twice the median | 94% | 106 | 107 | 140 |
+| Over twice the median, replaced by it | 99% | 104 | 108 | 145 |
+| **Over three times the median, replaced by it** | 98% | 102 | 108 | 141 |
+
+Three of the 24 seeds still lose over 5%, and the worst 31%. A lasting slowdown of over three times
+is noticed about 1 s later. The filter was measured in the model only.

@@ -52,11 +52,15 @@ def count_steps(fault_seconds, start):
     return model.step_count
 
 
-def test_server_regains_clients_after_a_slow_period_and_keeps_some_after_a_pause():
+def test_server_regains_clients_after_a_slow_period():
     normal_count = count_steps(fault_seconds=0, start=25)
     assert count_steps(fault_seconds=10, start=25) < 0.05 * normal_count
     assert count_steps(fault_seconds=10, start=85) > 0.5 * normal_count
-    assert count_steps(fault_seconds=0.3, start=22) > 0.5 * normal_count
+
+
+def test_stall_costs_a_server_few_steps():
+    normal_count = count_steps(fault_seconds=0, start=22)
+    assert count_steps(fault_seconds=0.3, start=22) > 0.95 * normal_count
 
 
 def test_noisy_loads_move_few_clients():

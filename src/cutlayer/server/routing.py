@@ -17,6 +17,8 @@ MOVE_GAIN = 0.1
 MIN_GAIN_SECONDS = 0.002
 COORDINATOR_WAIT_FACTOR = 3.0
 """Every step waits for the coordinator's node process, so its queues are kept shorter."""
+OUTLIER_FACTOR = 3.0
+OUTLIER_INTERVAL_COUNT = 21
 
 Gauges = Mapping[str, float]
 
@@ -36,12 +38,34 @@ class _WorkerLoad:
             setattr(self, name, value * factor)
 
 
+class _OutlierFilter:
+    """Replaces a duration far above the median of the recent intervals' maxima by that median.
+
+    A stall thus moves few clients, while a slowdown that lasts half the intervals counts in full.
+    """
+
+    def __init__(self) -> None:
+        self._maxima: deque[float] = deque(maxlen=OUTLIER_INTERVAL_COUNT)
+        self._maximum, self._median = 0.0, math.inf
+
+    def sum_durations(self, durations: Sequence[float]) -> float:
+        self._maximum = max([self._maximum, *durations])
+        limit = OUTLIER_FACTOR * self._median
+        return sum(seconds if seconds < limit else self._median for seconds in durations)
+
+    def end_interval(self) -> None:
+        if self._maximum:
+            self._maxima.append(self._maximum)
+            self._maximum, self._median = 0.0, statistics.median(self._maxima)
+
+
 class Router:
     def __init__(self, server_index: int) -> None:
         self._server_index = server_index
         self._workers: dict[int, _WorkerLoad] = defaultdict(_WorkerLoad)
         self._client_rows: dict[str, float] = defaultdict(float)
         self._upload_seconds: deque[float] = deque(maxlen=200)
+        self._outliers = _OutlierFilter()
         self._wait_factor = 1.0
         self._row_seconds = self._step_seconds = self._network_seconds = 0.0
         self._row_count = self._link_delay = 0.0
@@ -54,8 +78,8 @@ class Router:
     def record_stages(self, worker: int, stage_seconds: Mapping[str, Sequence[float]]) -> None:
         load, computations = self._workers[worker], stage_seconds.get("compute", ())
         load.step_count += len(computations)
-        load.compute_seconds += sum(computations)
-        load.queue_seconds += sum(stage_seconds.get("queue", ()))
+        load.compute_seconds += self._outliers.sum_durations(computations)
+        load.queue_seconds += self._outliers.sum_durations(stage_seconds.get("queue", ()))
         self._upload_seconds.extend(stage_seconds.get("upload", ()))
 
     def update_gauges(
@@ -70,6 +94,7 @@ class Router:
         `link_delay` is how much longer a round trip to this server takes than one to the others.
         """
         self._decay_loads(math.exp(-elapsed_seconds / DECAY_SECONDS))
+        self._outliers.end_interval()
         loads = self._workers.values()
         step_count = sum(load.step_count for load in loads)
         self._row_count = sum(load.row_count for load in loads)
