@@ -1,6 +1,7 @@
 """Pending steps on real servers, whose tail counts how often each sample trained it."""
 
 import itertools
+import os
 import signal
 import subprocess
 import sys
@@ -11,6 +12,7 @@ import torch
 
 from cutlayer import Client, OutcomeUnknownError, UnavailableError
 from cutlayer.bench.cluster import LocalCluster
+from tests.scan_files import write_scans
 
 SAMPLE_COUNT = 4096
 TAIL_SOURCE = f"""
@@ -22,15 +24,16 @@ class Tail(torch.nn.Module):
         self.counts = torch.nn.Parameter(torch.zeros({SAMPLE_COUNT}))
 
     def forward(self, activations):
-        return activations.square().sum(1, keepdim=True) / 2 - self.counts
-
-def compute_loss(outputs, labels):
-    return outputs.gather(1, labels.long()[:, None]).sum()
+        outputs = activations.square().sum(1, keepdim=True) / 2 - self.counts
+        if outputs.requires_grad:
+            # The gradient of cross entropy is negative only at the label.
+            outputs.register_hook(lambda gradient: (gradient < 0).float())
+        return outputs
 """
 TASK_SOURCE = f"""
 [task]
 tail = "sample_counter:Tail"
-loss = "sample_counter:compute_loss"
+balance_labels = false
 activation_shape = [2]
 class_count = {SAMPLE_COUNT}
 max_batch_size = 8
@@ -126,3 +129,42 @@ def test_each_sample_counts_once_after_kills_with_pending_steps(counting_cluster
     assert [process.returncode for process in processes] == [-signal.SIGKILL] * 3 + [0]
     assert read_counts(cluster, range(1010, 3400)) == [1] * 2390
     assert max(read_counts(cluster, range(1000, 1010))) <= 1
+
+
+CRASHING_HEAD_SOURCE = """
+import gc, os, signal, torch, cutlayer
+
+def build_head():
+    [client] = [each for each in gc.get_objects() if type(each) is cutlayer.Client]
+    def crash_if_due(*_):
+        if len(client.pending_step_ids) >= int(os.environ["FATAL_PENDING_COUNT"]):
+            os.kill(os.getpid(), signal.SIGKILL)
+    head = torch.nn.Sequential(torch.nn.Flatten(), torch.nn.Linear(64 * 64, 2))
+    head.register_forward_hook(crash_if_due)
+    return head
+"""
+
+
+def test_each_image_counts_once_per_epoch_after_kills_of_the_command(
+    counting_cluster, client_name, tmp_path
+):
+    cluster, samples = counting_cluster, range(3500, 4000)
+    cluster.wait_until_available()
+    images, labels = write_scans(tmp_path, len(samples))
+    rows = map("{0.name},{1}".format, images.iterdir(), samples)
+    labels.write_text("\n".join(["image,label", *rows]))
+    (tmp_path / "crashing_head.py").write_text(CRASHING_HEAD_SOURCE)
+    command = [
+        *(sys.executable, "-m", "cutlayer", "train", "--epochs=2", "--holdout=0"),
+        *("--state", *cluster.join_clients([client_name]), "--images", images, "--labels", labels),
+        f"--head={tmp_path}/crashing_head.py:build_head",
+    ]
+    exit_codes = [
+        subprocess.call(
+            [*command, f"--batch-size={batch_size}"],
+            env={**os.environ, "FATAL_PENDING_COUNT": str(pending_count)},
+        )
+        for batch_size, pending_count in [(2, 3), (3, 2), (8, 99)]
+    ]
+    assert exit_codes == [-signal.SIGKILL, -signal.SIGKILL, 0]
+    assert read_counts(cluster, samples) == [2] * len(samples)
