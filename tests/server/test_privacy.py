@@ -99,10 +99,12 @@ def test_markers_reach_no_traffic_file_log_or_metric(
     ):
         result = CliRunner().invoke(main, [*map(str, command), "--state", str(state_directory)])
         assert result.exit_code == 0, result.output
+        # Already after `train`: the later commands' traffic must not hide unrecorded steps.
+        assert len(recorder.traffic) > 30 * row_size
     get_status = cluster.admin.get_status
     wait_until(lambda: any(c.cached_samples for c in get_status().clients if c.name == client_name))
 
-    assert b"POST /v1/step-stream " in recorder.traffic and len(recorder.traffic) > 40 * row_size
+    assert b"POST /v1/step-stream " in recorder.traffic and len(recorder.traffic) > 40 * 2**16
     assert len(recorder.markers) > 120
     contents = read_disk(cluster.get_server_directory(0))
     contents |= {"traffic": recorder.traffic, "log": cluster.get_log_file(0).read_bytes()}
