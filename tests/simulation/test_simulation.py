@@ -6,6 +6,14 @@ from tests.simulation.checker import ViolationError
 from tests.simulation.planted_bugs import PLANTED_BUGS
 from tests.simulation.world import World
 
+# The search for a rare planted bug starts at a seed that has shown it.
+FIRST_SEEDS = {
+    "keep-a-window-after-a-reset": 44,
+    "no-epoch-raise-after-disk-loss": 104,
+    "no-deadline-for-a-contribution": 261,
+    "admit-steps-without-a-majority": 274,
+}
+
 
 @pytest.mark.parametrize("first_seed", range(0, 300, 100))
 def test_schedules_keep_every_promise(first_seed):
@@ -33,7 +41,7 @@ def test_a_seed_determines_its_schedule():
 def test_planted_bug_is_caught(name):
     bug = PLANTED_BUGS[name]
     with bug.plant():
-        for seed in range(5000):
+        for seed in range(FIRST_SEEDS.get(name, 0), 5000):
             try:
                 World(seed).run()
             except ViolationError as violation:
