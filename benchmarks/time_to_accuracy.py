@@ -62,7 +62,7 @@ class Curve(msgspec.Struct, frozen=True):
 
 
 @dataclass
-class _Trainee:
+class _ClientRun:
     """A learner, and its head's weights and its sample count at each snapshot."""
 
     learner: Learner
@@ -115,22 +115,24 @@ async def _train_learner(settings: Settings, learner: Learner, client: AsyncClie
             )
 
 
-async def _snapshot_heads(settings: Settings, trainees: Sequence[_Trainee]) -> None:
+async def _snapshot_heads(settings: Settings, client_runs: Sequence[_ClientRun]) -> None:
     for seconds in settings.list_snapshot_seconds():
         await sleep_until(settings.start_at + seconds)
-        for trainee in trainees:
-            learner = trainee.learner
+        for client_run in client_runs:
+            learner = client_run.learner
             weights = safetensors.torch.save(
                 {name: value.contiguous() for name, value in learner.head.state_dict().items()}
             )
-            trainee.snapshots.append((weights, learner.step_count * learner.batch_size))
+            client_run.snapshots.append((weights, learner.step_count * learner.batch_size))
 
 
 def train_clients(
     settings: Settings, indices: range, invitations: Sequence[str]
-) -> tuple[list[_Trainee], float]:
+) -> tuple[list[_ClientRun], float]:
     """Train the clients `indices` in this process. Also return its share of a core."""
-    trainees = [_Trainee(each, []) for each in create_learners("synthetic", settings.seed, indices)]
+    client_runs = [
+        _ClientRun(each, []) for each in create_learners("synthetic", settings.seed, indices)
+    ]
 
     async def join_and_train(directory: str) -> float:
         clients = await asyncio.gather(
@@ -145,30 +147,33 @@ def train_clients(
             )
         cpu_seconds = time.process_time()
         await asyncio.gather(
-            _snapshot_heads(settings, trainees),
+            _snapshot_heads(settings, client_runs),
             *(
                 _train_learner(settings, t.learner, c)
-                for t, c in zip(trainees, clients, strict=True)
+                for t, c in zip(client_runs, clients, strict=True)
             ),
         )
         return (time.process_time() - cpu_seconds) / settings.duration
 
     with tempfile.TemporaryDirectory(prefix="cutlayer-") as directory:
-        return trainees, uvloop.run(join_and_train(directory))
+        return client_runs, uvloop.run(join_and_train(directory))
 
 
 def score_snapshots(
-    settings: Settings, trainees: Sequence[_Trainee], cpu_share: float, exports: Sequence[bytes]
+    settings: Settings,
+    client_runs: Sequence[_ClientRun],
+    cpu_share: float,
+    exports: Sequence[bytes],
 ) -> list[Curve]:
     """Score each snapshot of a head with the tail that was exported at the same time."""
     tail, curves = build_tail(), []
-    for trainee in trainees:
-        curve = Curve(settings, trainee.learner.seed, [], [], cpu_share)
-        for (weights, sample_count), export in zip(trainee.snapshots, exports, strict=True):
-            trainee.learner.head.load_state_dict(safetensors.torch.load(weights))
+    for client_run in client_runs:
+        curve = Curve(settings, client_run.learner.seed, [], [], cpu_share)
+        for (weights, sample_count), export in zip(client_run.snapshots, exports, strict=True):
+            client_run.learner.head.load_state_dict(safetensors.torch.load(weights))
             tail.load_state_dict(safetensors.torch.load(export))
             curve.sample_counts.append(sample_count)
-            curve.accuracies.extend(trainee.learner.score_tails([tail], _TEST_SAMPLE_COUNT))
+            curve.accuracies.extend(client_run.learner.score_tails([tail], _TEST_SAMPLE_COUNT))
         curves.append(curve)
     return curves
 

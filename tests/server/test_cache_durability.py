@@ -56,8 +56,8 @@ async def test_server_is_not_healthy_until_it_has_fetched_its_blocks(cluster):
     first.start()
     byte_count = cluster.version.cache["a"].byte_count
     await wait_until(lambda: first.health == CacheHealth(False, byte_count, frozenset("a")))
-    healths = {node.index: node.health for node in cluster.nodes}
-    repairing, exposed = list_cache_warnings(cluster.version, healths)
+    reports = {node.index: node.health for node in cluster.nodes}
+    repairing, exposed = list_cache_warnings(cluster.version, reports)
     assert "server 0 (host:0) is repairing" in repairing
     assert "1 client(s) ('a') may not survive" in exposed
     others[0].answers_peers = True
@@ -66,10 +66,10 @@ async def test_server_is_not_healthy_until_it_has_fetched_its_blocks(cluster):
 
 
 async def test_server_that_is_down_exposes_clients_only_without_an_escrow_key(cluster):
-    healths = dict.fromkeys((0, 1), CacheHealth(is_complete=True))
-    assert find_exposed_clients(cluster.version, healths) == set()
-    escrow_keys = {index: cluster.version.escrow_keys[index] for index in healths}
-    assert find_exposed_clients(replace(cluster.version, escrow_keys=escrow_keys), healths) == {"a"}
+    reports = dict.fromkeys((0, 1), CacheHealth(is_complete=True))
+    assert find_exposed_clients(cluster.version, reports) == set()
+    escrow_keys = {index: cluster.version.escrow_keys[index] for index in reports}
+    assert find_exposed_clients(replace(cluster.version, escrow_keys=escrow_keys), reports) == {"a"}
 
 
 async def test_loss_is_reported_and_undone_when_the_disks_return(cluster):

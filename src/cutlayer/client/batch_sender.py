@@ -97,8 +97,8 @@ class BatchSender:
         try:
             async with limit_call(description, timeout, self._window.create_timeout_error) as call:
                 yield call
-        except PendingStepsError as carrier:
-            raise carrier.error from carrier.error.__cause__
+        except PendingStepsError as wrapper:
+            raise wrapper.error from wrapper.error.__cause__
 
     def _find_unresolved_step(self, step: _StepCall, step_id: int | None) -> int | None:
         """Return the ID of the step that `step` repeats, and set its call's `may_be_applied`."""

@@ -194,7 +194,7 @@ class Chain:
             self._has_gap_on_disk |= candidate.digest not in self._written
             self._set_version(self._results[candidate.digest])
             if any(record.state == "left" for record in candidate.delta.clients.values()):
-                # The earlier snapshot and deltas hold the leaver's label counts.
+                # The earlier snapshot and deltas hold this client's label counts.
                 self._deltas_until_snapshot = 0
                 self._history.clear()
             if candidate.digest in self._synced:

@@ -1,6 +1,6 @@
 """Finds the servers whose link, disk or CPU is much slower than the others'. No I/O.
 
-Every node reaches its verdicts from the same heartbeats. See journal/slow-servers.md.
+Every node classifies the servers from the same heartbeats. See journal/slow-servers.md.
 """
 
 import statistics
@@ -116,8 +116,8 @@ def collect_server_times(
 def find_slow_servers(times: Mapping[int, ServerTimes]) -> dict[int, Slowness]:
     """Return the servers that take over SLOW_RATIO times the median."""
     median = _get_median_times(times)
-    verdicts = {index: _find_slowness(each, median) for index, each in times.items()}
-    return {index: slowness for index, slowness in verdicts.items() if slowness}
+    results = {index: _find_slowness(each, median) for index, each in times.items()}
+    return {index: slowness for index, slowness in results.items() if slowness}
 
 
 def rank_servers(times: Mapping[int, ServerTimes]) -> list[int]:

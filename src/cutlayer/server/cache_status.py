@@ -8,26 +8,26 @@ from cutlayer.protocol.cache_records import CacheHealth
 _MAX_LISTED_NAMES = 5
 
 
-def find_exposed_clients(version: Version, healths: Mapping[int, CacheHealth]) -> set[str]:
+def find_exposed_clients(version: Version, reports: Mapping[int, CacheHealth]) -> set[str]:
     """Return the clients whose rows may not survive the loss of a minority of the disks.
 
-    `healths` has the servers that answered, by index. A server that is down exposes no client,
+    `reports` has the servers that answered, by index. A server that is down exposes no client,
     unless it has never committed an escrow key, to which its shares could have been sealed.
     """
     cached = {client for client, entry in version.cache.items() if entry.blocks}
-    if len(version.escrow_keys.keys() | healths.keys()) < len(version.servers):
+    if len(version.escrow_keys.keys() | reports.keys()) < len(version.servers):
         return cached
-    return cached & {client for health in healths.values() for client in health.incomplete_clients}
+    return cached & {client for health in reports.values() for client in health.incomplete_clients}
 
 
-def list_cache_warnings(version: Version, healths: Mapping[int, CacheHealth]) -> Iterator[str]:
-    for index, health in sorted(healths.items()):
+def list_cache_warnings(version: Version, reports: Mapping[int, CacheHealth]) -> Iterator[str]:
+    for index, health in sorted(reports.items()):
         name = f"server {index} ({version.servers[index]})"
         if missing_mib := health.missing_byte_count / 2**20:
             yield f"{name} is repairing its cache: {missing_mib:.1f} MiB remain"
         elif not health.is_complete:
             yield f"{name} has not verified its cache yet"
-    if exposed := find_exposed_clients(version, healths):
+    if exposed := find_exposed_clients(version, reports):
         yield (
             f"the cached samples of {_format_clients(exposed)} may not survive another lost disk; "
             "replace no disk or server until every server is healthy"

@@ -31,7 +31,7 @@ class Enrollment:
         return self._node.directory.server_ca_file.read_bytes()
 
     async def _invite(self, identity: Identity, request: api.InviteRequest) -> api.InviteReply:
-        self._check_invitees(await self._node.driver.read(), request)
+        self._check_invited_names(await self._node.driver.read(), request)
         now = time.time()
         invitations = {
             digest: InvitationRecord(name, now + request.lifetime_seconds, request.replaces_key)
@@ -39,11 +39,11 @@ class Enrollment:
         }
         version = await self._node.driver.submit(Invite(invitations, now))
         # A join or a leave that committed meanwhile makes an invitation unusable.
-        self._check_invitees(version, request)
+        self._check_invited_names(version, request)
         return api.InviteReply(version.servers)
 
     @staticmethod
-    def _check_invitees(version: Version, request: api.InviteRequest) -> None:
+    def _check_invited_names(version: Version, request: api.InviteRequest) -> None:
         for name in request.secret_digests:
             check_client_name(name)
             record = version.clients.get(name)

@@ -59,8 +59,8 @@ class Inspection:
         servers = self._list_servers(reports)
         lifetime = 86400 * node.directory.config.client_certificate_days
         quota = get_quota(node.task.replay, version.clients)
-        healths = {index: report.cache for index, report in reports.items()}
-        exposed = find_exposed_clients(version, healths)
+        cache_reports = {index: report.cache for index, report in reports.items()}
+        exposed = find_exposed_clients(version, cache_reports)
         return api.StatusReply(
             can_commit=not problem,
             problem=problem,
@@ -77,7 +77,7 @@ class Inspection:
                     f"server {index} ({servers[index].address}) is slow: {slowness.reason}"
                     for index, slowness in sorted(node.driver.get_status().slow_servers.items())
                 ),
-                *list_cache_warnings(version, healths),
+                *list_cache_warnings(version, cache_reports),
                 *_list_client_warnings(version, lifetime),
             ),
             servers_revision=version.servers_revision,

@@ -99,7 +99,7 @@ def refuse_presence_columns(
     images, labels = ([pair[index] for pair in findings.values()] for index in (0, 1))
     has_repeated_images = has_row_per_finding and len(set(images)) < len(images)
     named_rows = Table(table.header, {number: table.rows[number] for number in findings})
-    suspects, fraction_columns = [], []
+    score_columns, fraction_columns = [], []
     for column in unused_columns:
         header = normalize_text(table.header[column])
         has_score_header = has_row_per_finding and _SCORE_HEADER.search(header)
@@ -109,17 +109,17 @@ def refuse_presence_columns(
         if _has_mostly(keys, _PRESENCE_KEYS.__contains__):
             if header in _PRESENCE_HEADERS or has_score_header:
                 # Beside a single class, a `result` column may only repeat the label.
-                is_suspect = is_multilabel or _varies_within(labels, keys)
+                is_score = is_multilabel or _varies_within(labels, keys)
             else:
-                is_suspect = "2" not in keys and _varies_within(images, keys)  # Not a counter.
-            if is_suspect and not _POSITIVE_KEYS.issuperset(keys):
-                suspects.append(column)
+                is_score = "2" not in keys and _varies_within(images, keys)  # Not a counter.
+            if is_score and not _POSITIVE_KEYS.issuperset(keys):
+                score_columns.append(column)
         elif has_score_header and _has_mostly(keys, _NUMBER.fullmatch):
-            suspects.append(column)
+            score_columns.append(column)
         elif _has_mostly(keys, _FRACTION.fullmatch) and _varies_within(images, keys):
             fraction_columns.append(column)
     # Several columns of fractions are the coordinates of a point or a box.
-    for column in suspects + (fraction_columns if len(fraction_columns) == 1 else []):
+    for column in score_columns + (fraction_columns if len(fraction_columns) == 1 else []):
         examples = sorted(set(named_rows.get_column(column)))[:5]
         raise ConfigurationError(
             f"column {table.header[column]!r} has {examples}, "
