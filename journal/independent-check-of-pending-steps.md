@@ -76,3 +76,9 @@ Both are errors, not wrong results.
 | The broken LUTs | As strict. Three files that were skipped must now decode to the right pixels, and other tests still cover the skip. |
 | `test_only_positive_is_unreadable` | As strict. A run-length mask is now valid and has its own test, so this one uses other text. |
 | `test_prediction_uses_the_exported_tail` | It failed on CPUs with bfloat16. It keeps its tolerance on a float32 cluster. |
+
+## Killing the command
+
+`cutlayer train` ran 2 epochs over 4,000 images on 3 servers, with a tail that counts each image. It got
+SIGKILL 12 times with 2 or 3 steps pending, three times together with a server, and each run drew a new
+batch size. Every image was counted exactly twice. `tests/client/test_pending_cluster.py` has a short form.

@@ -150,4 +150,5 @@ seeds with a standard error of 1 to 4.
 | **Over three times the median, replaced by it** | 98% | 102 | 108 | 141 |
 
 Three of the 24 seeds still lose over 5%, and the worst 31%. A lasting slowdown of over three times
-is noticed about 1 s later. The filter was measured in the model only.
+is noticed about 1 s later. In all ten scenarios above, the mean p99 of five seeds stayed within the
+range that it has without the filter. The filter was measured in the model only.
