@@ -84,7 +84,8 @@ the weights. This was derived, not tuned; tests show learning at sizes from 1 to
 ## Weight decay
 
 In the prototype the weight norm grew from 28 to 52 over 29 million samples. Decay is part of the
-step, so nodes need no extra arithmetic. It skips vectors, and matrices that got no gradient.
+step, so nodes need no extra arithmetic. It skips parameters that got no gradient. At first it
+skipped vectors too, which then grew without limit (fine-tuning.md).
 
 ## Buffers
 
