@@ -231,7 +231,7 @@ then refused, and both films are caught with 1 to 8 bits too few. The thresholds
 files. The rule misses images that are rough anyway, those in which few pixels wrap, and the CT with 4 or
 6 bits too few. All 244 test files decode to the same bytes as before.
 
-## A third pass, by a tester who had not written the code
+## A third pass, by a model that had not written the code
 
 It used a wheel and two running servers, and was told to look where the earlier passes had not. The
 readers held up again (138 label variants, about 90 encodings of one film). Nearly all faults were in
@@ -263,7 +263,7 @@ Options that lost:
 - Refusing a tail from another cluster would forbid a proper use: after a network is created anew,
   fine-tuning adapts the head.
 
-A second tester reviewed these fixes against the previous release, and found that they had added faults:
+A second model reviewed these fixes against the previous release, and found that they had added faults:
 
 | Fault | Now |
 |---|---|

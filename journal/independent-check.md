@@ -1,6 +1,6 @@
 # An independent check of the fixes since 0.3.0
 
-A reviewer who wrote none of the fixes read their diffs and ran sequences that their tests lack, on
+A model that wrote none of the fixes read their diffs and ran sequences that their tests lack, on
 loopback clusters of a shared 32-core machine. Each accuracy is from one run.
 
 ## Faults found

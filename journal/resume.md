@@ -134,7 +134,7 @@ behind an expired certificate; its advice now covers both cases.
 
 The check was repeated at 7f51c64 with a new seed and a case of removed rows: 10,168 steps, 220 kills,
 and no image trained twice. 253 of its 254 assertions passed; the other expects `doctor` to name that key.
-One assertion was corrected first, by a second tester: its timer for the 30 s limit included the imports.
+One assertion was corrected first, by a second model: its timer for the 30 s limit included the imports.
 
 ## What remains
 

@@ -1,0 +1,74 @@
+# Journal
+
+Each file records one design decision: the problem, the options with their figures, and what failed. A figure
+is of the code at that time; [the manual](../README.md#documentation) describes the present. P1 to P14 are the
+[promises](../docs/guarantees.md), and T1, T2 and so on are performance and accuracy targets.
+
+## Commits and recovery
+
+- [acknowledge-at-merge](acknowledge-at-merge.md): Why updates are replicated instead of batches.
+- [commit-point](commit-point.md): A swap in etcd against a majority's fsync as the commit.
+- [commit-schedule](commit-schedule.md): When a round starts, and when nodes contribute.
+- [commit-seams](commit-seams.md): Scripted tests of the commit machine, and four faults around it.
+- [etcd](etcd.md): etcd as the commit log: its client, failover and versions.
+- [disk-loss](disk-loss.md): Detecting an empty, restored or damaged disk, and rejoining.
+- [merge-path](merge-path.md): Shortening a round, and relaying large deltas.
+- [large-tails](large-tails.md): Rounds and memory with tails of hundreds of megabytes.
+- [replicated-task](replicated-task.md): Committing the task's settings and code.
+- [slow-servers](slow-servers.md): Finding a slow server, and handing over the coordinator's role.
+- [operations](operations.md): Recovery, certificate renewal and server replacement.
+- [restore-and-recovery](restore-and-recovery.md): What a restore and a recovery must not bring back.
+
+## Servers and workers
+
+- [transport](transport.md): The choice of HTTP, progress frames and congestion control.
+- [load-balancing](load-balancing.md): Moving clients between servers and workers.
+- [server-start](server-start.md): Shortening a server's start.
+- [enrollment](enrollment.md): Joins and commits with 10,000 clients.
+- [tail-compute](tail-compute.md): The roofline of the tail's passes, and the kernels that were tried.
+- [bfloat16-layers](bfloat16-layers.md): Computing in bfloat16 on CPUs.
+- [replica-step](replica-step.md): A worker's work around its forward and backward passes.
+- [step-cpu-time](step-cpu-time.md): The CPU time of a step's transport and codec.
+- [slow-batches](slow-batches.md): Keeping a worker responsive during a slow computation.
+
+## Clients and clinics
+
+- [pending-client](pending-client.md): The window of pending steps, and slow or distant links.
+- [unresolved-steps](unresolved-steps.md): Recognizing a batch again after a crash.
+- [client-failover](client-failover.md): When a client gives up on a server.
+- [resume](resume.md): Resuming an epoch without repeating a sample.
+- [wire-formats](wire-formats.md): The encodings of activations and gradients.
+- [bandwidth-cap](bandwidth-cap.md): Pacing both directions of a clinic's link.
+- [clinic-input](clinic-input.md): Reading images and label files.
+- [silent-misreads](silent-misreads.md): Inputs that were misread without an error.
+- [pacs-exports](pacs-exports.md): Tables that label studies, readers and views.
+
+## Learning
+
+- [merge-rule](merge-rule.md): How gradients of many replicas become one update.
+- [learning](learning.md): Tuning the defaults on a running cluster.
+- [normalization](normalization.md): Frozen running statistics, and an input scaling for each client.
+- [small-networks](small-networks.md): Forgetting with five clients.
+- [synthetic-images](synthetic-images.md): The generated images of the demo and the experiments.
+
+## The replay cache
+
+- [replay-cache](replay-cache.md): What is cached, admitted and evicted.
+- [cache-durability](cache-durability.md): Keeping cached rows through lost disks.
+- [erasure](erasure.md): Erasing a clinic's rows, also on servers that are off.
+- [cache-process](cache-process.md): Keeping keys out of the node's memory.
+
+## Tests and measurements
+
+- [baseline](baseline.md): The first complete version's figures.
+- [default-load](default-load.md): What the load generator sends.
+- [simulation](simulation.md): Seeded fault schedules for the commit protocol.
+- [fault-testing](fault-testing.md): The counting tail, the history checker and fault injection.
+- [window-checks](window-checks.md): The checker's rules for pending steps.
+- [scale](scale.md): The scenario of 1,000 clinics, and what it found.
+- [measurements-before-0.4.0](measurements-before-0.4.0.md): The full tables of the earlier fault and scale runs.
+- [code-review](code-review.md): Two reviews of the source.
+- [independent-check-of-promises](independent-check-of-promises.md): A check of the promises from outside, before 0.4.0.
+- [independent-check](independent-check.md): A check of the fixes since 0.3.0.
+- [independent-check-of-pending-steps](independent-check-of-pending-steps.md): A check of pending steps, wire formats and bfloat16.
+- [dependency-bounds](dependency-bounds.md): Testing the lowest versions of the dependencies.
