@@ -48,6 +48,9 @@ is of the code at that time; [the manual](../README.md#documentation) describes 
 - [merge-rule](merge-rule.md): How gradients of many replicas become one update.
 - [learning](learning.md): Tuning the defaults on a running cluster.
 - [normalization](normalization.md): Frozen running statistics, and an input scaling for each client.
+- [fine-tuning](fine-tuning.md): The settings for a pretrained tail, on real films.
+- [model-splitting](model-splitting.md): Cutting a pretrained model into network descriptions.
+- [pretrained-heads](pretrained-heads.md): Public initial weights, and frozen heads.
 - [small-networks](small-networks.md): Forgetting with five clients.
 - [synthetic-images](synthetic-images.md): The generated images of the demo and the experiments.
 

@@ -58,6 +58,7 @@ Not covered: power loss, GPUs, more than three servers, peak load, erasure, mode
 Both are errors, not wrong results.
 
 - An `int4` gradient is channels-last, so `view` fails on it, also in a head's custom backward function.
+  `3e79681` has since made it contiguous.
 - Under bfloat16, a tail that calls `view` only in a branch that the start-up probe misses rejects the
   batches that take this branch.
 
