@@ -109,7 +109,8 @@ reproduced it with one damaged disk of three: the register went back from record
 A shortened history is a valid database, but it contradicts the WAL. The database names the last entry
 that it has applied. If an entry up to that one swaps the database's record for another, the database is
 wrong, because records never repeat. Entries that a later leader overwrote do not count. The check needs
-no peer and no new stored value, so it also covers data of 0.3.0.
+no peer and no new stored value, so it also covers data of 0.3.0. This first rule had false
+positives: [etcd.md](etcd.md#false-positives-of-the-database-check) has the corrected one.
 
 The WAL can lack the swap in two cases, which we only reasoned about. A member that received it in a
 snapshot was not among the majority that logged it, and that majority needs no snapshot until thousands

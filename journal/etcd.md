@@ -143,6 +143,59 @@ in 3.5.24 and, for removed members that return, in 3.5.26. So the manual's upgra
 3.5.26, and the supervisor now promotes its member whenever it is a learner, not only while joining. An
 upgrade from an affected release to 3.6 was not run.
 
+## False positives of the database check
+
+The comparison of the database with the WAL ([disk-loss.md](disk-loss.md)) refused two intact members
+of three in one run of `test_contract`. Its rule was that an applied entry which swaps the stored record
+for another proves damage. Two of its assumptions were wrong, and each now has a test:
+
+1. A swap can fail *before* its expected record is written. `test_contract` sends such a swap, and
+   failed if bbolt had committed exactly that record at the kill. Servers expect only a record that
+   they know.
+2. Not every WAL entry below `consistent_index` was applied. If a deposed leader catches up from a
+   snapshot, nothing overwrites its uncommitted swap. Servers can reach this state.
+
+| Option | Verdict |
+|---|---|
+| Refuse only if the peers have a quorum | The damaged member leads exactly when they have none. |
+| Trust only entries below the WAL's commit index | etcd does not sync that index alone, so the last swap is missed. |
+| Ignore the evidence if a later entry may write the record | One late resend hides the damage. |
+| **Replay the applied entries on the set of impossible values** | Chosen. |
+
+An intact member is never refused, for these reasons:
+
+- *The database is the result of the log up to `consistent_index`.* etcd writes the index in the bbolt
+  transaction of the change (`storeTxnWrite.End` in 3.4), or between two entries (`store.Commit`).
+  3.5.0 to 3.5.2 did not, and are refused.
+- *The replayed entries are a suffix of that log.* They are consecutive and end at `consistent_index`.
+  An entry removes earlier ones from its index on. A snapshot record removes those up to its index,
+  unless one has its index and term, and etcd syncs that record before it replaces the database. The
+  last entry is the applied one, because etcd syncs an entry before it applies it (`shouldWaitWALSync`,
+  present in 3.4.22, 3.4.23, 3.5.8 and 3.5.30). From 3.5 the stored term must match too. Raft's log
+  matching property covers the entries before it.
+- *The replay assumes nothing about the callers or the first value.* At first every value is possible.
+  A swap whose expected value is possible makes that value impossible and its new value possible. A torn
+  or unknown request that names the key makes every value possible. By induction, the true value is
+  always possible.
+- *An unknown format is no evidence.* Another bbolt version, a missing key and any `storageVersion` end
+  the check. etcd stores that key from 3.6, so **3.6 and 3.7 have only the online verification**. The
+  check was never run on them.
+
+Three members were killed together and restarted under three concurrent writers, with compactions,
+leadership transfers, a snapshot every 25 entries and 36 wiped members. One run in three also sent swaps
+of the first kind. Each check was repeated on a copy without the latest record.
+
+| etcd | Restarts | Checks | False positives, old / new | Damaged copies | Detected, old / new | Online comparisons / false positives |
+|---|---|---|---|---|---|---|
+| 3.4.23 | 130 | 396 | 30 / 0 | 366 | 366 / 366 | 2,086 / 0 |
+| 3.5.16 | 82 | 249 | 22 / 0 | 224 | 223 / 221 | 1,444 / 0 |
+| 3.5.30 | 80 | 247 | 16 / 0 | 222 | 222 / 222 | 1,384 / 0 |
+
+All 68 false positives were in the runs with swaps of the first kind. The second kind was found by
+reading, and only its test reproduces it. The three misses were not diagnosed. A miss is expected when
+the member has received a snapshot since the swap. An absent key is detected only while the WAL holds
+the swap that created it. The online verification remains for both cases.
+
 ## Mistakes
 
 - aiohttp's own total timeout left "exception was never retrieved" errors behind when it coincided with

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from cutlayer.commit.etcd_contents import RECORD_KEY, encode_record
 from cutlayer.commit.etcd_gateway import EtcdError, EtcdGateway
 from cutlayer.protocol.errors import OutcomeUnknownError
-from cutlayer.server import disk_identity, etcd_process
+from cutlayer.server import disk_identity, etcd_database, etcd_process
 from tests.etcd_harness import INITIAL, EtcdHarness, make_record, swap_until_known, wait_until
 
 PAGE_HEADER = struct.Struct("<QHHI")  # bbolt: page ID, flags, element count, overflow page count
@@ -207,3 +207,64 @@ async def test_offline_check_ignores_a_swap_that_a_later_leader_overwrote(harnes
     await harness.kill(0)
     wal_directory = disk_identity.get_wal_directory(harness.data_directories[0])
     assert not disk_identity.has_lost_swap(harness.get_database_file(0), wal_directory)
+
+
+async def stop_and_check_first_member(harness):
+    await harness.wait_until_stored(0)
+    await harness.kill(0)
+    wal_directory = disk_identity.get_wal_directory(harness.data_directories[0])
+    return disk_identity.has_lost_swap(harness.get_database_file(0), wal_directory)
+
+
+async def test_offline_check_ignores_a_swap_that_failed_before_its_record_was_written(harness):
+    harness.start(0)
+    future = make_record(LATEST.number + 1)
+    assert await swap_until_known(harness.log, future, make_record(99)) == LATEST
+    await harness.wait_until_healthy()
+    await harness.commit()
+    assert not await stop_and_check_first_member(harness)
+
+
+async def test_offline_check_ignores_a_swap_that_a_snapshot_replaced(harness, monkeypatch):
+    harness.start(0)
+    await harness.wait_until_healthy()
+    await harness.move_leadership_to_first_member()
+    await harness.kill(1, 2)
+    with pytest.raises(OutcomeUnknownError):
+        await harness.log.compare_and_swap(LATEST, make_record(LATEST.number + 1))
+    await harness.kill(0)
+    flags = (*etcd_process._FIXED_FLAGS, "--snapshot-count=5")
+    monkeypatch.setattr(etcd_process, "_FIXED_FLAGS", flags)
+    for _ in range(2):  # A restarted member has no entries from before its last snapshot.
+        await harness.kill(*harness.members)
+        harness.start(1, 2)
+        await harness.wait_until_healthy()
+        for _ in range(40):
+            await swap_until_known(harness.log, LATEST, LATEST)
+    harness.start(0)
+    await harness.wait_until_healthy()
+    assert not await stop_and_check_first_member(harness)
+
+
+async def test_offline_check_accepts_unknown_formats(harness, monkeypatch):
+    database = harness.get_database_file(0)
+    wal_directory = disk_identity.get_wal_directory(harness.data_directories[0])
+    damaged = drop_latest_revisions(database.read_bytes())
+    for content in (
+        damaged[:20] + struct.pack("=I", 3) + damaged[24:],  # bbolt's format version
+        damaged.replace(b"consistent_index", b"consistent_other"),
+    ):
+        database.write_bytes(content)
+        assert not disk_identity.has_lost_swap(database, wal_directory)
+
+    read_bucket = etcd_database._Tree.read_bucket
+
+    def add_storage_version(tree, name):
+        yield from read_bucket(tree, name)
+        if name == b"meta":
+            yield b"storageVersion", b"3.6.0"
+
+    database.write_bytes(damaged)
+    assert disk_identity.has_lost_swap(database, wal_directory)
+    monkeypatch.setattr(etcd_database._Tree, "read_bucket", add_storage_version)
+    assert not disk_identity.has_lost_swap(database, wal_directory)

@@ -7,11 +7,12 @@ snapshot (journal/disk-loss.md). The file is a bbolt B+ tree.
 
 import mmap
 import struct
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from pathlib import Path
 
-from cutlayer.commit.etcd_contents import RECORD_KEY
-from cutlayer.server.etcd_wal import find_entries, read_protobuf_field
+from cutlayer.commit.checked_format import decode_checked
+from cutlayer.commit.etcd_contents import FORMAT_VERSION, RECORD_KEY
+from cutlayer.server.etcd_wal import read_log_suffix, read_protobuf_field
 
 _PAGE_HEADER = struct.Struct("=8xHH4x")  # flags, element count
 _META_PAGE = struct.Struct("=24xI4xQ24xQ")  # page size, root page ID, transaction ID
@@ -19,22 +20,24 @@ _BRANCH_ELEMENT = struct.Struct("=8xQ")  # child page ID
 _LEAF_ELEMENT = struct.Struct("=4xIII")  # key offset, key size, value size
 _BUCKET_HEADER = struct.Struct("=Q8x")  # root page ID, or 0 if the page follows inline
 _BRANCH_FLAG = 1
+_FILE_HEADER = struct.Struct("=16xII")  # magic number, format version
+_BBOLT_FORMAT = (0xED0CDAED, 2)
 
 # Paths of protobuf field numbers, from etcd's kv.proto, raft_internal.proto and rpc.proto.
 _STORED_KEY, _STORED_VALUE = (1,), (5,)
 _SWAP = (6, 2, 4)  # txn.success[0].request_txn
 _EXPECTED_VALUE = (*_SWAP, 1, 7)  # compare[0].value
 _NEW_VALUE = (*_SWAP, 2, 2, 2)  # success[0].request_put.value
+_CREATION = (*_SWAP, 3)  # failure[0], which writes the new value if the key is absent
 
 
 def has_lost_swap(database_file: Path, wal_directory: Path) -> bool:
-    """Return whether an applied WAL entry replaces the record that the database still holds.
+    """Return whether the applied WAL entries cannot have resulted in the database's record.
 
-    A swap expects a record that the register has held, and records never repeat. So the register
-    differs from that record after the swap, whether the swap succeeded or not.
+    Missing evidence and unknown formats give False. journal/etcd.md has the argument.
     """
     try:
-        applied_index, record = _read_database(database_file)
+        applied_index, applied_term, record = _read_database(database_file)
     except (
         FileNotFoundError,
         LookupError,
@@ -43,36 +46,65 @@ def has_lost_swap(database_file: Path, wal_directory: Path) -> bool:
         RecursionError,
         struct.error,
     ):
-        return False  # etcd rebuilds such a file from the WAL, or crashes on it.
+        return False  # etcd reads such a file, rebuilds it from the WAL, or crashes on it.
 
-    def replaces_record(request: bytes) -> bool:
+    entries = read_log_suffix(wal_directory, record or RECORD_KEY)
+    applied = [entry for entry in entries if entry.index <= applied_index]
+    # etcd 3.4 stores no term, but it syncs an entry before it applies it.
+    if (
+        not applied
+        or applied[-1].index != applied_index
+        or applied_term not in (0, applied[-1].term)
+    ):
+        return False
+    return record in _find_impossible_values(entry.request for entry in applied)
+
+
+def _find_impossible_values(requests: Iterable[bytes]) -> set[bytes | None]:
+    """Return values that RECORD_KEY cannot have after `requests`, whatever it had before them.
+
+    None stands for an absent key.
+    """
+    impossible: set[bytes | None] = set()
+    for request in requests:
+        if RECORD_KEY not in request:
+            continue
         expected = read_protobuf_field(request, _EXPECTED_VALUE)
-        if record is None:
-            return expected is not None
-        return expected == record != read_protobuf_field(request, _NEW_VALUE)
+        new = read_protobuf_field(request, _NEW_VALUE) or b""
+        if expected is None or decode_checked(new, FORMAT_VERSION, "a swap in etcd's WAL") is None:
+            impossible.clear()  # A torn or unknown request may have written any value.
+            continue
+        matching = {expected, None} if read_protobuf_field(request, _CREATION) else {expected}
+        if not matching <= impossible:
+            impossible |= matching
+            impossible.discard(new)
+    return impossible
 
-    indexes = find_entries(wal_directory, record or RECORD_KEY, replaces_record)
-    return any(index <= applied_index for index in indexes)
 
-
-def _read_database(database_file: Path) -> tuple[int, bytes | None]:
-    """Return the Raft index of the last applied entry, and the encoded commit record."""
+def _read_database(database_file: Path) -> tuple[int, int, bytes | None]:
+    """Return the last applied entry's Raft index and term (or 0), and the encoded commit record."""
     with (
         database_file.open("rb") as file,
         mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ) as content,
     ):
         tree = _Tree(content)
-        applied_index = int.from_bytes(dict(tree.read_bucket(b"meta"))[b"consistent_index"])
+        metadata = dict(tree.read_bucket(b"meta"))
+        if version := metadata.get(b"storageVersion"):  # etcd stores it from 3.6.
+            raise ValueError(f"unknown storageVersion {version!r}")
+        index = int.from_bytes(metadata[b"consistent_index"])
+        term = int.from_bytes(metadata.get(b"term", b""))
         for _, revision in tree.read_bucket(b"key"):
             if read_protobuf_field(revision, _STORED_KEY) == RECORD_KEY:
-                return applied_index, read_protobuf_field(revision, _STORED_VALUE)
-        return applied_index, None
+                return index, term, read_protobuf_field(revision, _STORED_VALUE)
+        return index, term, None
 
 
 class _Tree:
     """The last committed transaction of a bbolt file."""
 
     def __init__(self, content: mmap.mmap) -> None:
+        if (file_format := _FILE_HEADER.unpack_from(content)) != _BBOLT_FORMAT:
+            raise ValueError(f"unknown bbolt magic number and version {file_format}")
         self._content = content
         self._page_size: int = _META_PAGE.unpack_from(content)[0]
         meta_pages = (_META_PAGE.unpack_from(content, offset) for offset in (0, self._page_size))

@@ -6,7 +6,7 @@ It would then vote without entries that it has acknowledged (journal/disk-loss.m
 
 import os
 import zlib
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Iterator, Sequence
 from pathlib import Path
 
 import msgspec
@@ -15,8 +15,10 @@ _FRAME_HEADER_SIZE = 8
 _RECORD_SIZE_BITS = 56
 _HEADER_FRAME_COUNT = 3  # A checksum seed, the member's ID and an empty snapshot.
 # Paths of protobuf field numbers in a WAL record, from etcd's record.proto and raft.proto.
-_RECORD_TYPE, _ENTRY_INDEX, _ENTRY_REQUEST = (1,), (3, 3), (3, 4)
-_ENTRY_RECORD_TYPE = b"\x02"
+_RECORD_TYPE = (1,)
+_ENTRY_TERM, _ENTRY_INDEX, _ENTRY_REQUEST = (3, 2), (3, 3), (3, 4)
+_SNAPSHOT_INDEX, _SNAPSHOT_TERM = (3, 1), (3, 2)
+_ENTRY_RECORD_TYPE, _SNAPSHOT_RECORD_TYPE = 2, 5
 _LENGTH_DELIMITED = 2
 
 
@@ -26,6 +28,14 @@ class WalWatermark(msgspec.Struct, frozen=True):
     segment: str = ""
     size: int = 0
     checksum: int = 0
+
+
+class WalEntry(msgspec.Struct, frozen=True):
+    """An entry of the Raft log."""
+
+    index: int
+    term: int
+    request: bytes
 
 
 def find_last_segment(wal_directory: Path) -> str:
@@ -75,31 +85,34 @@ def verify_watermark(wal_directory: Path, watermark: WalWatermark) -> bool:
         return zlib.crc32(file.read(watermark.size)) == watermark.checksum
 
 
-def find_entries(
-    wal_directory: Path, substring: bytes, is_match: Callable[[bytes], bool]
-) -> list[int]:
-    """Return the Raft indexes of the requests that contain `substring` and satisfy `is_match`.
+def read_log_suffix(wal_directory: Path, substring: bytes) -> list[WalEntry]:
+    """Return the Raft log's last consecutive entries, from the first occurrence of `substring`.
 
-    Entries that a later leader has overwritten are omitted. etcd must not be running.
+    Entries that a later leader replaced, with its own or with a snapshot, remain in the WAL and
+    are omitted. etcd must not be running.
     """
-    indexes: list[int] = []
+    entries: list[WalEntry] = []
     for segment in sorted(wal_directory.glob("*.wal")):
         content = segment.read_bytes()
-        first_offset = 0 if indexes else content.find(substring)
+        first_offset = 0 if entries else content.find(substring)
         if first_offset < 0:
             continue
         for record in _read_records(content, first_offset):
-            has_substring = substring in record
-            if (indexes or has_substring) and (
-                read_protobuf_field(record, _RECORD_TYPE) == _ENTRY_RECORD_TYPE
-            ):
-                index, _ = _read_varint(read_protobuf_field(record, _ENTRY_INDEX) or b"", 0)
+            record_type = _read_integer(record, _RECORD_TYPE)
+            if record_type == _ENTRY_RECORD_TYPE:
+                index = _read_integer(record, _ENTRY_INDEX)
                 if not index:  # The last record can be torn.
                     break
-                indexes = [earlier for earlier in indexes if earlier < index]
-                if has_substring and is_match(read_protobuf_field(record, _ENTRY_REQUEST) or b""):
-                    indexes.append(index)
-    return indexes
+                while entries and entries[-1].index != index - 1:
+                    entries.pop()
+                request = read_protobuf_field(record, _ENTRY_REQUEST) or b""
+                entries.append(WalEntry(index, _read_integer(record, _ENTRY_TERM), request))
+            elif record_type == _SNAPSHOT_RECORD_TYPE:
+                index = _read_integer(record, _SNAPSHOT_INDEX)
+                term = _read_integer(record, _SNAPSHOT_TERM)
+                if not any(entry.index == index and entry.term == term for entry in entries):
+                    entries = [entry for entry in entries if entry.index > index]
+    return entries
 
 
 def read_protobuf_field(message: bytes, path: Sequence[int]) -> bytes | None:
@@ -115,6 +128,10 @@ def read_protobuf_field(message: bytes, path: Sequence[int]) -> bytes | None:
         if tag >> 3 == path[0]:
             return read_protobuf_field(message[start:end], path[1:])
     return None
+
+
+def _read_integer(message: bytes, path: Sequence[int]) -> int:
+    return _read_varint(read_protobuf_field(message, path) or b"", 0)[0]
 
 
 def _read_varint(content: bytes, offset: int) -> tuple[int, int]:
