@@ -25,6 +25,9 @@ async def create_cluster(tmp_path):
             FakeCluster(tmp_path, server_count, ReplaySettings(**settings), client_names)
         )
         await asyncio.sleep(0.01)
+        if server_count > 1:
+            # A late commit of its first escrow key would bring a stale server up to date.
+            await wait_until(lambda: len(clusters[0].version.escrow_keys) == server_count)
         return clusters[0]
 
     yield create
@@ -196,7 +199,7 @@ async def test_stale_server_sends_no_key_of_a_client_that_has_left(create_cluste
     node.add_block("a")
     node.add_block("b")
     await cluster.wait_until_readable("b")
-    # The copies of b's block are repeated if an escrow key commits before its listing.
+    # The leave rotates the escrow keys, which can repeat the copies of b's block.
     requests = cluster.peer_requests
     assert len(requests) >= 2
     for request in requests:
