@@ -28,7 +28,9 @@ yet `int4` decodes to that layout, so the plain path pays for two transposes.
 
 `tail/cpu/` replaces the `forward` of plain `Linear`, `Conv2d` and `GroupNorm` layers. Every product is
 a `torch.mm` or `torch.bmm`. The loops between them are plain Python compiled by Numba, so a server
-needs no compiler. `torch.compile` needs one, and [was slower](tail-compute.md); it was not tried again.
+needs no compiler. `torch.compile` needs one, took 15-53 s for one batch size, and was slower in all
+three runs of a 32-row pass: 15.0-17.7 ms with bfloat16 weights against our 10.4-13.8, and 19.9-24.2 in
+float32 against PyTorch's 15.2-20.8.
 
 - Each weight matrix has a bfloat16 copy, which receives the gradient. The
   [local step](replica-step.md) updates it, so no pass converts weights.
@@ -44,6 +46,9 @@ needs no compiler. `torch.compile` needs one, and [was slower](tail-compute.md);
 | Both GroupNorms and ReLUs, from two profiles | 2.5 | 0.9 |
 | A 512-channel ResNet convolution, as the sum of its parts | 63 | 31 |
 
+At first `"auto"` covered predictions and duplicates too, so their values depended on the server's CPU
+and differed from the export's. They use float32 now. Teacher passes stay bfloat16.
+
 A tail that calls `view` on a convolution's output fails on channels-last tensors. A worker finds that
 out with one dummy batch, and then changes only its linear layers.
 
@@ -52,8 +57,31 @@ out with one dummy batch, and then changes only its linear layers.
 the time is in generated code, and 35% in the convolutions' products. Python, the dispatcher and malloc
 take the rest, presumably because each large operation evicts their code from L2: a step of one row
 costs 5.9 ms, where 32 rows cost 14.4. No line of that glue takes 2%, apart from autograd's engine.
-Differentiating a `Sequential` without autograd would help only tails as small as this one, and was not
-built. Copying runs of adjacent taps instead of single positions gained nothing.
+Copying runs of adjacent taps instead of single positions gained nothing.
+
+## One autograd node for consecutive layers
+
+Consecutive convolution, GroupNorm, ReLU, Flatten and Linear layers of a `Sequential` now exchange NumPy
+arrays inside one autograd node. A hook ends such a chain, so replay, which clips rows by hooks, gains
+little. **Wrong guess: this saves a fifth of a step.** It saves 6-8%, and
+[4% of a server](replica-step.md#later-variants).
+
+The variants below ran as processes that took 60 turns on the same vCPU. A step includes the `int4`
+codec. Identical processes differed by up to 7% in a fixed order, so the last run used a random order.
+
+| Each by itself | CPU time of a step, as a ratio: fixed order | Random order |
+|---|---|---|
+| The chain | 0.94 | 0.92, 0.94 |
+| 512 patches for each product, in one reused buffer | 1.00 | 1.01 |
+| 256 or 340 patches | 1.02 | 1.07 |
+| No bias in the products, which bounds the gain of fusing it | 0.97 | 0.98 |
+| `numpy.take` to gather the patches | 1.00 | |
+| No fast bins in malloc | 1.00 | |
+| Huge pages for the heap | 0.90 | 0.97, 0.99 |
+
+Gathering takes about 0.15 ms for each pass in a loop and 0.5 ms within a step, so I attribute its cost
+to cache misses. The convolutions' products are now 27% of a step, all generated code 46%, and the
+Python interpreter 18%.
 
 ## Winograd's algorithm
 
