@@ -83,3 +83,33 @@ Both are errors, not wrong results.
 `cutlayer train` ran 2 epochs over 4,000 images on 3 servers, with a tail that counts each image. It got
 SIGKILL 12 times with 2 or 3 steps pending, three times together with a server, and each run drew a new
 batch size. Every image was counted exactly twice. `tests/client/test_pending_cluster.py` has a short form.
+
+## The repeat after the last fixes (3b96157)
+
+Another model that wrote none of the code repeated the check. It found no wrong result and no loss, and
+changed no source. Each check ran once. They ran together, at a load average of up to 60 on 32 cores,
+so they measure no latency.
+
+| Check | Result |
+|---|---|
+| The recorder above | 44 server faults, 13,186 gradients, 11,721 acknowledgements, 472 interrupts and no violation. Its checks of numerics, formats and merging passed too. |
+| `cutlayer bench --faults`, 240 s | 20 faults of 19 kinds, 105,720 acknowledged calls, 4,850 duplicates and no violation. Its p99 of 1,012 ms missed the target of 500 ms. |
+| `make demo SERVERS=3` in a fresh clone | 91.2% accuracy. The ledger held all 2,355 acknowledged steps after the failover. |
+| 17 reproductions of faults in release 0.3.0 | Each gave the right result or a refusal. Three wipes in turn kept all 25,600 cached rows, and a slow batch was computed once. |
+| `class_weights = [1, 8]` through `cutlayer train` and `predict` | Two groups of images had positive rates of 0.2 and 0.7. The mean predictions were 0.19-0.20 and 0.73-0.74 with `multilabel`, and with `cross_entropy` with and without `balance_labels`. Uncorrected weights would give 0.67 and 0.95. The cross entropy ended at 1.41-1.50, where its optimum is 1.36 with the weights and 0.56 without. |
+| `freeze_head` on three servers with replay; two of three clinics leave while all train | The leavers' shares and blocks were gone from every server, and the running `cutlayer train` exited with the reason. The third clinic's ledger had exactly its 38,400 samples. The saved heads equalled the public weights, and the library's gradients were zero. |
+| Four clients with 64 steps pending each | Slow rounds filled all windows before each of four coordinator kills. A kill of all servers followed, with 61 to 64 pending. Each of 3,535 steps trained once, in order. |
+
+The reproduction of a key that outlives a leave passed vacuously for two reasons. It read an escrow key
+as the leaver's share, and it searched only the node process, which no longer holds keys. A search before
+the leave exposed the second reason. The corrected check searches every process of the partitioned
+server. Two held the key before the leave and 20 s after it, and none did after 60, 120, 240 or 610 s.
+
+Not covered: power loss, GPUs, more than three servers, model splitting, and misread label files or scans.
+
+| Changed test | Verdict |
+|---|---|
+| `test_pending_cluster.py`, with cross entropy | As strict. Both gradients equal the old tail's bit for bit in 500 random batches, and the old file still passes. |
+| Its first kill of the command, at 2 pending steps instead of 3 (9f09dbd) | Slightly weaker, and the commit gives no reason. The form with 3 passed in one run of one, and the `Trainer` test still kills at 3. |
+| `test_muon.py`, with decayed vectors | As strict. The tolerance is unchanged, and the test fails if vectors get no decay or twice the decay. |
+| `test_routing.py` (00be3ca) | Stricter. One test fails without the outlier filter, and another if the filter hides a lasting slowdown. The bound of 5% is tested on one seed, and [3 of 24 seeds exceed it](load-balancing.md#a-short-stall). |
