@@ -164,7 +164,7 @@ def test_each_image_counts_once_per_epoch_after_kills_of_the_command(
             [*command, f"--batch-size={batch_size}"],
             env={**os.environ, "FATAL_PENDING_COUNT": str(pending_count)},
         )
-        for batch_size, pending_count in [(2, 2), (3, 2), (8, 99)]
+        for batch_size, pending_count in [(2, 3), (3, 2), (8, 99)]
     ]
     assert exit_codes == [-signal.SIGKILL, -signal.SIGKILL, 0]
     assert read_counts(cluster, samples) == [2] * len(samples)
