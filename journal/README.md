@@ -9,6 +9,7 @@ is of the code at that time; [the manual](../README.md#documentation) describes 
 - [acknowledge-at-merge](acknowledge-at-merge.md): Why updates are replicated instead of batches.
 - [commit-point](commit-point.md): A swap in etcd against a majority's fsync as the commit.
 - [commit-schedule](commit-schedule.md): When a round starts, and when nodes contribute.
+- [commit-latency](commit-latency.md): Shortening a commit, and this release's runs on separate machines.
 - [commit-seams](commit-seams.md): Scripted tests of the commit machine, and four faults around it.
 - [etcd](etcd.md): etcd as the commit log: its client, failover and versions.
 - [disk-loss](disk-loss.md): Detecting an empty, restored or damaged disk, and rejoining.
@@ -33,6 +34,7 @@ is of the code at that time; [the manual](../README.md#documentation) describes 
 
 ## Clients and clinics
 
+- [pending-steps](pending-steps.md): The step stream, its order and a worker's slots.
 - [pending-client](pending-client.md): The window of pending steps, and slow or distant links.
 - [unresolved-steps](unresolved-steps.md): Recognizing a batch again after a crash.
 - [client-failover](client-failover.md): When a client gives up on a server.

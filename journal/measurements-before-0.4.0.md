@@ -221,3 +221,7 @@ for batches of 32, on a symmetric link:
 | 2 Mbit/s | 1.9 | 3.7 | 7.2 |
 | 20 Mbit/s | 17 | 31 | 51 |
 | 100 Mbit/s | 60 | 87 | 112 |
+
+## The performance page of release 0.3.0
+
+Its tables are in `git show 1e76a1b:docs/performance.md`.

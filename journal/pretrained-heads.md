@@ -35,3 +35,13 @@ tuned, and their effect on accuracy has not been measured.
 The random numbers need no seed: the position in the data comes from the ledger's sample count, not from a
 batch's content. `train` was killed with SIGKILL in its first epoch and started again. After 4 epochs of 423
 films, the cluster had counted exactly 1,692 samples.
+
+## Augmentation's effect on the reference task
+
+One clinic ran `cutlayer train` on 4,510 synthetic images, twice for each setting. The accuracy is on 490
+held-out images, so its standard error is 1.4 points. Real films were not compared.
+
+| Epochs | With augmentation | Without |
+|---|---|---|
+| 3 | 89.0, 84.1 | 89.0, 88.0 |
+| 10 | 90.2, 91.8 | 89.4, 88.6 |

@@ -149,6 +149,6 @@ The ratios are 2.05 and 0.67, against targets of 4 and 1.25. Both servers run th
 is two thirds of the peer's 20.6 ms a batch. If everything but `Replica.train` were free, and eight
 busy vCPUs were as fast as one, cutlayer would reach 4.3 and 1.39. It spends 31 ms a batch.
 
-A later comparison at `2081358` ([figures](../docs/performance.md#against-a-plain-grpc-server-t3))
+A later comparison at `2081358`
 separates the machine's share of that excess. The peer itself goes from 19.6 ms a batch to 24.6 when
 eight copies run at once, and cutlayer then spends 26.0.
