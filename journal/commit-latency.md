@@ -86,6 +86,12 @@ tried once each, against 23.9 s with the defaults. `decay_start_samples = 130000
 `learning_rate = 4e-4` took 20.9 s. They point in opposite directions, so the difference may be noise.
 Neither was adopted, and the schedule for large merges remains a lead.
 
+## Against 0.3.0 on loopback
+
+One server on 16 vCPUs without bfloat16, each release with its default load, alternately: 10,462, 12,026
+and 13,565 samples/s before, and 11,035, 11,810 and 14,497 now. That is no gain. The gains on separate
+machines come from fewer bytes, pending steps and bfloat16, and none of them applies there.
+
 ## Void runs
 
 - One comparison of variants never started: a server was still compiling its kernels.

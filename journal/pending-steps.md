@@ -57,3 +57,12 @@ The first 3,000 schedules had three failures, all in the new test code:
 
 Three new planted bugs are caught: continuing another stream's window, keeping a window after a reset,
 and admitting steps without a majority.
+
+With the coordinator's handover and the merge's threads in it too, 100,000 schedules passed
+(`python -m tests.simulation --count 100000`; 1.65 million commits).
+
+## A kill that did not happen
+
+The tests that kill a trainer wait until 2 or 3 steps are pending. On loopback the commits can keep pace
+with the steps, and 2 of 18 repeats failed. The one whose output was kept had finished its training
+without being killed. Both tests now slow the rounds to about 0.2 s, with the same assertions.

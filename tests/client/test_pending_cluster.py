@@ -55,6 +55,17 @@ def counting_cluster(tmp_path_factory):
         yield cluster
 
 
+@pytest.fixture
+def slow_rounds(counting_cluster):
+    """Rounds of about 0.2 s, so that steps certainly accumulate and trigger each kill."""
+    counting_cluster.wait_until_available()
+    command = [sys.executable, "-m", "cutlayer", "configure"]
+    command += ["--admin", counting_cluster.admin_directory]
+    subprocess.run([*command, "merge.max_write_mib_per_second=0.1"], check=True)
+    yield
+    subprocess.run([*command, "merge.max_write_mib_per_second=32"], check=True)
+
+
 def read_counts(cluster, samples):
     counts = safetensors.torch.load(cluster.admin.export())["counts"]
     return counts[list(samples)].tolist()
@@ -112,6 +123,7 @@ trainer.train(dataset, 1, batch_size=batch_size, sample_keys=list(map(str, range
 """
 
 
+@pytest.mark.usefixtures("slow_rounds")
 def test_each_sample_counts_once_after_kills_with_pending_steps(counting_cluster, client_name):
     cluster = counting_cluster
     cluster.wait_until_available()
@@ -145,6 +157,7 @@ def build_head():
 """
 
 
+@pytest.mark.usefixtures("slow_rounds")
 def test_each_image_counts_once_per_epoch_after_kills_of_the_command(
     counting_cluster, client_name, tmp_path
 ):
