@@ -11,7 +11,6 @@ from numpy.typing import NDArray
 from cutlayer.commit.actions import Context, Refuse
 from cutlayer.commit.ledger import Step
 from cutlayer.commit.messages import Command, Contribution, FlushNotice
-from cutlayer.commit.schedule import MAX_SUBMITTED_COUNT as MAX_SUBMITTED_COUNT
 from cutlayer.commit.schedule import is_flush_due
 from cutlayer.commit.version import Cursor, Delta, Version
 from cutlayer.protocol.buffers import Buffer

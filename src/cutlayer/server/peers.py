@@ -16,8 +16,8 @@ from typing import TypeVar
 
 import msgspec
 
-from cutlayer.commit.contributor import MAX_SUBMITTED_COUNT
 from cutlayer.commit.messages import BulkMessage, Message, Proposal
+from cutlayer.commit.schedule import MAX_SUBMITTED_COUNT
 from cutlayer.protocol.buffers import Buffer, encode_parts, split_chunks
 from cutlayer.protocol.certificates import SERVER_NAME
 from cutlayer.protocol.deployment import ServerDirectory
