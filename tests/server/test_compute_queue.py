@@ -185,6 +185,27 @@ async def test_replay_gradient_never_carries_a_failed_step_into_a_sum(runner):
 
 
 @use_runner
+async def test_step_that_is_cancelled_during_its_pass_is_listed_with_its_gradient(runner):
+    def cancel_and_add_value(*arguments):
+        runner.loop.call_soon_threadsafe(step.cancel)
+        while not step.cancelling():
+            time.sleep(0.01)
+        return add_value(*arguments)
+
+    worker, submitted = SummingWorker(runner), []
+    await worker.train(1)
+    await worker.train(20)  # It waits in the open slot.
+    add_value, worker.add_value = worker.add_value, cancel_and_add_value
+    step = asyncio.create_task(worker.train(300))
+    await asyncio.wait([step])
+    send = worker.link.send
+    worker.link.send = lambda computed: (submitted.extend(computed.steps), send(computed))
+    worker.link.on_step_end(1)
+    assert step.cancelled()
+    assert (submitted, worker.sums) == ([20, 300], [1, 320])
+
+
+@use_runner
 async def test_step_passes_a_waiting_replay(runner, monkeypatch):
     monkeypatch.setattr(compute_queue, "BACKGROUND_COST_FACTOR", 1e9)
     worker = SummingWorker(runner)

@@ -11,13 +11,13 @@ import pytest
 import torch
 from Crypto.Protocol.SecretSharing import Shamir
 
-from cutlayer import Client
+from cutlayer import AuthenticationError, Client
 from cutlayer.bench.cluster import LocalCluster, wait_until
 from cutlayer.bench.processes import has_exited
 from cutlayer.protocol.tensors import encode_batch
 from cutlayer.replay.owned_files import get_owner_tag
 from tests.server.process_roles import get_process_roles, list_processes
-from tests.server.raw_http import open_connection, read_reply, start_upload
+from tests.server.raw_http import open_connection, read_reply, send_request, start_upload
 
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="only root reads non-dumpable processes")
 
@@ -109,6 +109,23 @@ def test_no_activation_stays_in_memory_after_a_leave(tmp_path, make_batch):
         wait_until(lambda: get_cached_samples(cluster)["slow"] == 5)
         assert sorted(get_process_roles(cluster).values()) == ["cache", "node", "worker"]
         assert not list_dumpable_processes(cluster)
+
+
+@pytest.mark.parametrize("label", [0, 99], ids=["valid batch", "invalid batch"])
+def test_client_that_has_left_gets_no_file_and_its_late_batch_is_erased(tmp_path, label):
+    (tmp_path / "sitecustomize.py").write_text(SHORT_INTERVALS_SOURCE)
+    with LocalCluster(tmp_path, command_prefixes={0: ["env", f"PYTHONPATH={tmp_path}"]}) as cluster:
+        (directory,) = cluster.join_clients(["leaves"])
+        with Client(directory) as client:
+            wait_for_replacement(cluster, [0], client.leave)
+            with pytest.raises(AuthenticationError, match="has left"):
+                client.download_file("0" * 64, timeout=30)
+        activations, labels = create_marked_batch()
+        body = encode_batch(activations, labels + label, "float32")
+        (worker,) = list_processes(cluster, "worker")
+        assert send_request(cluster, directory, "POST", "/v1/steps/1", body)[0] == 403
+        wait_until(lambda: has_exited(worker))
+        assert not count_markers(cluster)
 
 
 def read_secrets(cluster, client):

@@ -33,6 +33,26 @@ def test_steps_go_on_past_a_stuck_worker_and_a_dead_one(own_cluster, client_name
         assert client.get_session().sample_count == 16
 
 
+@pytest.mark.parametrize("method_name", ["train_step", "submit_step"])
+def test_client_fails_over_from_a_hung_node_with_old_limits(tmp_path, make_batch, method_name):
+    with LocalCluster(tmp_path, 3) as cluster, Client(*cluster.join_clients(["a"])) as client:
+        send_step = getattr(client, method_name)
+        for step_id, magnitude in [(1, 1.0), (3, 2e6)]:
+            cluster.wait_until_healthy()
+            send_step(*make_batch(), step_id=step_id)
+            client.flush()
+            (node,) = list_processes(cluster, "node", client.server_index)
+            node.suspend()
+            if magnitude > 1:
+                cluster.admin.configure({"task.max_activation": 1e7}, timeout=60)
+            activations, labels = make_batch()
+            activations[0, 0, 0, 0] = magnitude
+            send_step(activations, labels, step_id=step_id + 1, timeout=30)
+            client.flush()
+            node.resume()
+        assert client.get_session().sample_count == 16
+
+
 def test_a_failed_write_stops_the_server_unacknowledged(own_cluster, client_name, make_batch):
     versions = own_cluster.get_data_directory(0) / "versions"
     with Client(own_cluster.join_clients([client_name])[0]) as client:

@@ -2,7 +2,8 @@
 
 import asyncio
 import contextlib
-from collections.abc import Sequence
+import time
+from collections.abc import Callable, Iterator, Sequence
 
 import msgspec
 from aiohttp import web
@@ -33,6 +34,23 @@ class PlainReply:
     def __init__(self, request: web.BaseRequest) -> None:
         self._request = request
         self._body_parts: Sequence[memoryview] = ()
+
+    @contextlib.contextmanager
+    def report_progress(self, has_advanced_since: Callable[[float], bool]) -> Iterator[None]:
+        """Send a frame after each interval in which the request has advanced."""
+
+        async def send_frames() -> None:
+            while True:
+                started_at = time.monotonic()
+                await asyncio.sleep(api.PROGRESS_INTERVAL_SECONDS)
+                if has_advanced_since(started_at):
+                    await self.send_progress()
+
+        task = asyncio.create_task(send_frames())
+        try:
+            yield
+        finally:
+            task.cancel()
 
     async def send_progress(self) -> None:
         pass

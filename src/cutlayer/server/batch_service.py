@@ -3,9 +3,10 @@
 import contextlib
 import logging
 import time
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass, field
 from functools import partial
+from typing import TypeVar
 
 import torch
 from aiohttp import StreamReader
@@ -29,6 +30,11 @@ from cutlayer.server.node_link import NodeLink, PendingRequest
 from cutlayer.server.uploads import MAX_BUFFERED_BYTES, Upload, UploadBudget, read_body
 from cutlayer.tail.allocation import convert_allocation_failure
 from cutlayer.tail.replica import Replica
+
+MAX_PROGRESS_SILENCE_SECONDS = 0.5
+"""A batch advances only while the node runs. After this silence its client gets no frames."""
+
+ResultT = TypeVar("ResultT")
 
 logger = logging.getLogger(__name__)
 
@@ -75,6 +81,7 @@ class BatchService:
         self._queue = queue
         self._cache = cache
         self._budget = UploadBudget()
+        self._unreported_clients: set[str] = set()
         self.set_limits(settings)
 
     @property
@@ -83,15 +90,38 @@ class BatchService:
 
     def set_limits(self, settings: TaskSettings) -> None:
         self._settings = settings
-        self._max_body_size = get_max_body_size(settings)
-        self._budget.max_byte_count = max(MAX_BUFFERED_BYTES, 2 * self._max_body_size)
+        self.max_body_size = get_max_body_size(settings)
+        self._budget.max_byte_count = max(MAX_BUFFERED_BYTES, 2 * self.max_body_size)
+
+    def take_report(self) -> messages.Alive:
+        clients, self._unreported_clients = self._unreported_clients, set()
+        stage_seconds = self._link.stage_times.take_all()
+        return messages.Alive(
+            self._link.request_count, stage_seconds, self._queue.is_overdue, clients
+        )
+
+    def record_caller(self, caller: Caller) -> None:
+        """TLS decrypts a batch before any check. The node replaces this worker if it was late."""
+        self._unreported_clients.add(caller.identity.name)
+
+    async def verify_caller(self, caller: Caller) -> None:
+        """Raise unless `caller` is active. Afterwards this worker has the latest settings."""
+        request = self._link.open_request()
+        try:
+            self._link.send(
+                messages.AdmissionRequest(
+                    request.request_id, caller.identity, 0, b"", caller.receipt, row_count=1
+                )
+            )
+            await request.receive(messages.Admitted)
+        finally:
+            self._link.close_request(request)
+
+    def has_advanced_since(self, job: BatchJob, started_at: float) -> bool:
+        is_node_running = self._link.silence_seconds < MAX_PROGRESS_SILENCE_SECONDS
+        return is_node_running and not job.upload.has_stalled_since(started_at)
 
     def open_job(self, caller: Caller, step_id: int, body_size: int) -> BatchJob:
-        if body_size > self._max_body_size:
-            raise errors.BatchTooLargeError(
-                f"the body has {body_size} bytes; send at most {self._max_body_size}, "
-                f"which holds max_batch_size = {self._settings.max_batch_size} rows"
-            )
         upload = Upload(self._budget, caller.identity.name)
         return BatchJob(caller, step_id, body_size, upload, self._link.open_request())
 
@@ -108,13 +138,12 @@ class BatchService:
         `previous` is the preceding step of the same stream, which may still be pending.
         """
         measure = self._link.stage_times.measure
+        await self._validate(job, partial(self._check_body_size, job.body_size))
         with measure("upload"), _report_lack_of_memory(errors.UnavailableError, "not applied"):
-            batch = decode_batch(
-                await read_body(content, job.body_size, job.upload.add_bytes),
-                self._settings,
-                labeled=job.step_id > 0,
-                dtype=self._queue.input_dtype if job.step_id else torch.float32,
-            )
+            body = await read_body(content, job.body_size, job.upload.add_bytes)
+            job.upload.received_at = None
+            batch = await self._validate(job, partial(self._decode_batch, body, job.step_id))
+            del body
         job.upload.add_bytes(batch.decoded_size)
         job.upload.received_at = None
         self._link.send(
@@ -149,6 +178,24 @@ class BatchService:
         if job.cache_rows is not None:
             self._cache.add_committed_step(job.caller.identity.name, job.step_id, job.cache_rows)
         return version
+
+    async def _validate(self, job: BatchJob, check_batch: Callable[[], ResultT]) -> ResultT:
+        """A rejection is final, so it needs settings that are at least as new as the request."""
+        with contextlib.suppress(errors.InvalidBatchError):
+            return check_batch()
+        await self.verify_caller(job.caller)
+        return check_batch()
+
+    def _check_body_size(self, body_size: int) -> None:
+        if body_size > self.max_body_size:
+            raise errors.BatchTooLargeError(
+                f"the body has {body_size} bytes; send at most {self.max_body_size}, "
+                f"which holds max_batch_size = {self._settings.max_batch_size} rows"
+            )
+
+    def _decode_batch(self, body: bytearray, step_id: int) -> Batch:
+        dtype = self._queue.input_dtype if step_id else torch.float32
+        return decode_batch(body, self._settings, labeled=step_id > 0, dtype=dtype)
 
     async def _train_batch(
         self, job: BatchJob, batch: Batch, previous: BatchJob | None

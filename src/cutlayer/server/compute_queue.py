@@ -16,7 +16,7 @@ from cutlayer.commit.ledger import Step
 from cutlayer.protocol.errors import InvalidBatchError, UnavailableError
 from cutlayer.protocol.records import InputScaling, Restore
 from cutlayer.protocol.tensors import Batch
-from cutlayer.server.compute_runner import MAX_BLOCKING_SECONDS, ComputeRunner
+from cutlayer.server.compute_runner import MAX_BLOCKING_SECONDS, ComputeRunner, defer_cancellation
 from cutlayer.server.node_link import NodeLink, PendingRequest
 from cutlayer.server.shared_memory import WeightsRing
 from cutlayer.server.slot_pool import SlotPool
@@ -244,7 +244,7 @@ class ComputeQueue:
             is_short = expected_seconds < MAX_BLOCKING_SECONDS
         timer = asyncio.get_running_loop().call_later(overdue_seconds, self._refuse_waiters)
         try:
-            return await self._runner.submit(compute, is_short=is_short)
+            return await defer_cancellation(self._runner.submit(compute, is_short=is_short))
         finally:
             timer.cancel()
             self.is_overdue = False

@@ -30,6 +30,26 @@ class _Job(NamedTuple):
     future: asyncio.Future[Any]
 
 
+async def defer_cancellation(future: asyncio.Future[ResultT]) -> ResultT:
+    """Return the result. A cancellation takes effect at the caller's next await.
+
+    A computation cannot be stopped, so its caller must record what it has added to a slot.
+    """
+    task = asyncio.current_task()
+    assert task
+    cancellation_count = task.cancelling()
+    while not future.done():
+        with contextlib.suppress(asyncio.CancelledError):
+            await asyncio.wait([future])
+    if task.cancelling() > cancellation_count:
+        task.uncancel()
+        task.cancel()
+    try:
+        return future.result()
+    finally:
+        del future, task  # An exception's traceback holds this frame.
+
+
 class ComputeRunner:
     """Computations run one at a time, in order, and to their end even if they are cancelled."""
 

@@ -1,9 +1,8 @@
 """A worker's HTTP handler: it answers batches, and forwards other requests to the node."""
 
-import asyncio
 import contextlib
 import re
-import time
+from functools import partial
 
 from aiohttp import web
 
@@ -18,7 +17,7 @@ from cutlayer.server.batch_service import BatchService, Caller, create_result
 from cutlayer.server.control_api import require_role
 from cutlayer.server.node_link import NodeLink
 from cutlayer.server.step_stream import StepStream
-from cutlayer.server.uploads import Upload, read_body
+from cutlayer.server.uploads import read_body
 
 MAX_CONTROL_BODY_BYTES = 16 << 10
 MAX_ADMIN_BODY_BYTES = 4 << 30
@@ -42,12 +41,14 @@ class HttpApi:
         try:
             if request.method == "GET" and (file_match := _FILE_PATH.fullmatch(request.path)):
                 require_role(identity, "client")
+                await self._batches.verify_caller(Caller(identity, _get_receipt(request), False))
                 return self._create_file_response(file_match[1])
             if request.method != "POST" or not is_batch:
                 return await self._forward(request, identity)
             require_role(identity, "client")
             was_acknowledged = request.headers.get(api.ACKNOWLEDGED_HEADER) == "true"
             caller = Caller(identity, _get_receipt(request), was_acknowledged)
+            self._batches.record_caller(caller)
             if request.path == _STREAM_PATH:
                 _send_continue(request)
                 return await StepStream(request, caller, self._batches, self._link).run()
@@ -73,18 +74,18 @@ class HttpApi:
         is_streamed = api.STREAM_CONTENT_TYPE in request.headers.get("Accept", "")
         reply = (StreamReply if is_streamed else PlainReply)(request)
         job = self._batches.open_job(caller, step_id, request.content_length)
-        progress = asyncio.create_task(_report_progress(reply, job.upload))
         try:
-            _send_continue(request)
-            parts, version = await self._batches.compute_tensors(job, request.content)
-            await reply.send_tensors(parts)
-            del parts
-            version = await self._batches.wait_for_commit(job) or version
+            if job.body_size <= self._batches.max_body_size:
+                _send_continue(request)
+            with reply.report_progress(partial(self._batches.has_advanced_since, job)):
+                parts, version = await self._batches.compute_tensors(job, request.content)
+                await reply.send_tensors(parts)
+                del parts
+                version = await self._batches.wait_for_commit(job) or version
             return await reply.finish(create_result(job, version))
         except errors.CutlayerError as error:
             return await reply.fail(error)
         finally:
-            progress.cancel()
             self._batches.close_job(job)
 
     async def _forward(self, request: web.BaseRequest, identity: Identity) -> web.StreamResponse:
@@ -146,12 +147,3 @@ def _parse_step_id(text: str) -> int:
     if not re.fullmatch("[1-9][0-9]{0,17}", text):
         raise errors.InvalidBatchError(f"step_id is {text!r}; send an integer from 1 to 10^18 - 1")
     return int(text)
-
-
-async def _report_progress(reply: PlainReply, upload: Upload) -> None:
-    """Send a frame in each interval, unless the upload has stalled."""
-    while True:
-        started_at = time.monotonic()
-        await asyncio.sleep(api.PROGRESS_INTERVAL_SECONDS)
-        if not upload.has_stalled_since(started_at):
-            await reply.send_progress()

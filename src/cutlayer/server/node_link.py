@@ -2,6 +2,7 @@
 
 import asyncio
 import itertools
+import time
 from collections.abc import Callable
 from typing import TypeVar
 
@@ -13,6 +14,7 @@ from cutlayer.server.worker_messages import (
     ControlReply,
     Failed,
     NewVersion,
+    NodeStatus,
     Retire,
     TaskUpdate,
     ToNode,
@@ -45,7 +47,10 @@ class PendingRequest:
 
 
 class NodeLink:
-    """`version` is the latest committed version. `on_step_end` gets merged and failed requests."""
+    """`version` is the latest committed version. `on_step_end` gets merged and failed requests.
+
+    `silence_seconds` is how long this worker has run without a message from its node.
+    """
 
     def __init__(self, channel: Channel[ToWorker], first_request_id: int) -> None:
         self.version: NewVersion
@@ -53,6 +58,8 @@ class NodeLink:
         self.on_task: Callable[[Task], None] = lambda task: None
         self.is_retiring = asyncio.Event()
         self.stage_times = StageTimes()
+        self.silence_seconds = 0.0
+        self.unavailable_reason = ""
         self._channel = channel
         self._request_ids = itertools.count(first_request_id)
         self._requests: dict[int, PendingRequest] = {}
@@ -64,6 +71,11 @@ class NodeLink:
 
     def send(self, message: ToNode) -> None:
         self._channel.send(message)
+
+    def add_silence(self, seconds: float) -> None:
+        """Call this after each sleep of `seconds`. A clock would count this process's pauses."""
+        if self._channel.chunk_received_at < time.monotonic() - seconds:
+            self.silence_seconds += seconds
 
     def open_request(self) -> PendingRequest:
         request = PendingRequest(next(self._request_ids))
@@ -81,7 +93,10 @@ class NodeLink:
     async def run(self) -> None:
         """Dispatch the node's messages. Returns when the node has gone."""
         while message := await self._channel.receive():
-            if isinstance(message, TaskUpdate):
+            self.silence_seconds = 0.0
+            if isinstance(message, NodeStatus):
+                self.unavailable_reason = message.unavailable_reason
+            elif isinstance(message, TaskUpdate):
                 self.on_task(message.task)
             elif isinstance(message, Retire):
                 self.is_retiring.set()

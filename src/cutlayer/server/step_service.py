@@ -25,10 +25,13 @@ from cutlayer.server.worker_messages import (
     Computed,
     Failed,
     NewVersion,
+    NodeStatus,
     WeightsRef,
 )
 from cutlayer.server.worker_pool import WorkerHandle, WorkerPool
 from cutlayer.tail.merge import MergeRule
+
+_STOPPING_REASON = "this server is stopping"
 
 
 class StepService:
@@ -62,6 +65,7 @@ class StepService:
     def update_gauges(self, elapsed_seconds: float) -> Gauges:
         """Read the peers' loads for the router, and return this server's."""
         status, index = self._driver.get_status(), self._driver.index
+        self._update_workers(_STOPPING_REASON if self.is_draining else status.unavailable_reason)
         self._serving_peers = {
             peer: heartbeat.gauges
             for peer in status.connected_peers
@@ -90,7 +94,7 @@ class StepService:
             if isinstance(message, Abandoned):
                 self._abandon_step(request_id)
             elif self.is_draining:
-                _fail(worker, request_id, UnavailableError("not applied: this server is stopping"))
+                _fail(worker, request_id, UnavailableError(f"not applied: {_STOPPING_REASON}"))
             else:
                 self._waiting[request_id] = message
                 self._statistics.start_request(request_id)
@@ -118,6 +122,15 @@ class StepService:
                 self._statistics.forget_request(request_id)
                 machine.abandon_step(request_id)
                 _fail(worker, request_id, UnavailableError("not applied: the worker stalled"))
+
+    def _update_workers(self, unavailable_reason: str) -> None:
+        """Prove that this node runs, and replace each worker that got a batch after a leave."""
+        records = self._driver.version.clients
+        for worker in self._pool.workers.values():
+            worker.channel.send(NodeStatus(unavailable_reason))
+            clients, worker.unchecked_clients = worker.unchecked_clients, set()
+            if any(client in records and records[client].state == "left" for client in clients):
+                self._pool.replace_workers([worker])
 
     def _add_steps(self, worker: WorkerHandle, computed: Computed) -> None:
         slot = worker.slots[computed.slot_index]

@@ -1,7 +1,7 @@
 """A client's stream of steps: each gradient leaves at once, and its acknowledgement follows."""
 
 import asyncio
-import time
+from collections import deque
 
 from aiohttp import StreamReader, web
 
@@ -32,8 +32,7 @@ class StepStream:
         self._batches = batches
         self._link = link
         self._computed_jobs: asyncio.Queue[BatchJob] = asyncio.Queue()
-        self._current_job: BatchJob | None = None
-        self._pending_count = 0
+        self._open_jobs: deque[BatchJob] = deque()
         self._idle_timeout: asyncio.Timeout | None = None
         self._has_failed = False
 
@@ -42,14 +41,13 @@ class StepStream:
         error = None
         async with asyncio.TaskGroup() as tasks:
             acknowledging = tasks.create_task(self._acknowledge_steps())
-            reporting = tasks.create_task(self._report_progress())
-            try:
-                await self._compute_steps()
-            except CutlayerError as step_error:
-                error = step_error
-            await self._computed_jobs.join()
+            with self._reply.report_progress(self._has_advanced_since):
+                try:
+                    await self._compute_steps()
+                except CutlayerError as step_error:
+                    error = step_error
+                await self._computed_jobs.join()
             acknowledging.cancel()
-            reporting.cancel()
         return await self._reply.fail(error) if error else self._reply.response
 
     async def _compute_steps(self) -> None:
@@ -62,18 +60,16 @@ class StepStream:
                 )
             if self._batches.is_memory_low:
                 await self._computed_jobs.join()
-            job = self._current_job = self._batches.open_job(self._caller, step_id, body_size)
+            job = self._batches.open_job(self._caller, step_id, body_size)
+            self._open_jobs.append(job)
             try:
                 parts, _ = await self._batches.compute_tensors(job, self._content, previous)
                 await self._reply.send_gradient(self._create_early_result(job), parts)
             except BaseException:
-                self._batches.close_job(job)
+                self._batches.close_job(self._open_jobs.pop())
                 raise
-            finally:
-                self._current_job = None
             del parts
             job.upload.mark_answered()
-            self._pending_count += 1
             self._computed_jobs.put_nowait(previous := job)
 
     def _create_early_result(self, job: BatchJob) -> api.EarlyResult:
@@ -104,17 +100,12 @@ class StepStream:
                     self._idle_timeout.reschedule(0)
                 await self._reply.fail(error)
             finally:
-                self._batches.close_job(job)
-                self._pending_count -= 1
+                self._batches.close_job(self._open_jobs.popleft())
                 self._computed_jobs.task_done()
 
-    async def _report_progress(self) -> None:
-        while True:
-            started_at = time.monotonic()
-            await asyncio.sleep(api.PROGRESS_INTERVAL_SECONDS)
-            job = self._current_job
-            if self._pending_count or (job and not job.upload.has_stalled_since(started_at)):
-                await self._reply.send_progress()
+    def _has_advanced_since(self, started_at: float) -> bool:
+        jobs = self._open_jobs
+        return bool(jobs) and self._batches.has_advanced_since(jobs[0], started_at)
 
 
 async def _read_step_header(content: StreamReader) -> tuple[int, int]:

@@ -31,7 +31,7 @@ from cutlayer.server.node_link import NodeLink
 from cutlayer.server.processes import finish_start_up
 from cutlayer.server.shared_memory import WeightsRing, map_arrays
 from cutlayer.server.task_code import check_code_copy
-from cutlayer.server.worker_messages import Alive, TaskUpdate, ToWorker, WorkerOptions
+from cutlayer.server.worker_messages import TaskUpdate, ToWorker, WorkerOptions
 from cutlayer.tail.replica import Replica
 
 NICENESS = 5
@@ -39,6 +39,8 @@ NICENESS = 5
 ALIVE_SECONDS = 0.2
 MIN_DRAIN_SECONDS = 2.0
 MAX_COMPUTE_SECONDS = 300.0
+MAX_NODE_SILENCE_SECONDS = 90.0
+"""A hung node cannot replace its workers after a leave, so they erase their memory by exiting."""
 CPU_WARM_UP_ROW_COUNT = 32
 DESCRIPTOR_ERROR_INTERVAL_SECONDS = 10.0
 
@@ -121,9 +123,12 @@ class Worker:
             if self._queue.device_error:
                 logger.error("the device failed: %s; exiting", self._queue.device_error)
                 os._exit(1)
-            stage_seconds = self._link.stage_times.take_all()
-            self._link.send(Alive(self._link.request_count, stage_seconds, self._queue.is_overdue))
+            if self._link.silence_seconds > MAX_NODE_SILENCE_SECONDS:
+                logger.error("the node was silent for %d s; exiting", MAX_NODE_SILENCE_SECONDS)
+                os._exit(1)
+            self._link.send(self._batches.take_report())
             await asyncio.sleep(ALIVE_SECONDS)
+            self._link.add_silence(ALIVE_SECONDS)
 
     def _take_connection(self) -> None:
         _, descriptors, flags, _ = socket.recv_fds(self._connections, 1, 1)

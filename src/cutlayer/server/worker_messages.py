@@ -28,11 +28,15 @@ class WorkerOptions(msgspec.Struct, frozen=True):
 
 
 class Alive(_Message, frozen=True):
-    """Sent five times a second by a worker that is ready."""
+    """Sent five times a second by a worker that is ready.
+
+    `clients` have begun a request with batches since the last message.
+    """
 
     request_count: int
     stage_seconds: dict[str, list[float]]
     is_overdue: bool
+    clients: set[str]
 
 
 class AdmissionRequest(_Message, frozen=True):
@@ -108,6 +112,12 @@ class TaskUpdate(_Message, frozen=True):
     code_digest: str
 
 
+class NodeStatus(_Message, frozen=True):
+    """Sent ten times a second. `unavailable_reason` is empty while the node admits batches."""
+
+    unavailable_reason: str
+
+
 class Retire(_Message, frozen=True):
     """A successor takes the new connections. Finish the requests in progress, and exit."""
 
@@ -119,4 +129,4 @@ class ControlReply(_Message, frozen=True):
 
 
 ToNode = Alive | AdmissionRequest | Computed | Abandoned | ControlRequest
-ToWorker = Admitted | Failed | NewVersion | ControlReply | Retire | TaskUpdate
+ToWorker = Admitted | Failed | NewVersion | ControlReply | Retire | TaskUpdate | NodeStatus

@@ -3,10 +3,11 @@
 import asyncio
 import itertools
 import logging
+import math
 import os
 import socket
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
 from pathlib import Path
 
@@ -28,6 +29,9 @@ REPLACEMENT_INTERVAL_SECONDS = 3.0
 MAX_REPLACEMENT_PASS_SECONDS = 30.0
 REPLACEMENT_PAUSE_SECONDS = 90.0
 RETIREMENT_TIMEOUT_SECONDS = 90.0
+"""A worker with a successor is killed after this long without a request in progress."""
+ERASURE_TIMEOUT_SECONDS = 480.0
+"""An obsolete worker is killed after this long, even during another client's slow transfer."""
 REQUEST_ID_BITS = 40
 
 logger = logging.getLogger(__name__)
@@ -53,6 +57,9 @@ class WorkerHandle:
     is_overdue: bool = False
     is_stalled: bool = False
     heard_at: float | None = None
+    retirement_deadline: float = math.inf
+    erasure_deadline: float = math.inf
+    unchecked_clients: set[str] = field(default_factory=set)
     request_count: int = 0
     uncomputed_request_ids: set[int] = field(default_factory=set)
 
@@ -117,16 +124,17 @@ class WorkerPool:
     def _send_task(self, worker: WorkerHandle) -> None:
         worker.channel.send(self._task)
         if _get_startup_settings(worker.initial_task) != _get_startup_settings(self._task.task):
-            worker.is_obsolete = True
-            self._has_obsolete_workers.set()
+            self.replace_workers([worker])
 
-    def replace_workers(self) -> None:
-        """Have every present worker give way to a new process, without an interruption.
+    def replace_workers(self, workers: Iterable[WorkerHandle] | None = None) -> None:
+        """Have `workers`, by default all, give way to new processes, without an interruption.
 
         Only its exit erases all that a process has seen of a client (journal/erasure.md).
         """
-        for worker in self.workers.values():
+        deadline = time.monotonic() + ERASURE_TIMEOUT_SECONDS
+        for worker in self.workers.values() if workers is None else workers:
             worker.is_obsolete = True
+            worker.erasure_deadline = min(worker.erasure_deadline, deadline)
         self._has_obsolete_workers.set()
 
     async def _spawn_successors(self, tasks: asyncio.TaskGroup) -> None:
@@ -145,7 +153,7 @@ class WorkerPool:
         if worker and not worker.has_successor:
             worker.has_successor = True
             tasks.create_task(self._supervise(worker.index))
-            asyncio.get_running_loop().call_later(RETIREMENT_TIMEOUT_SECONDS, worker.channel.close)
+            worker.retirement_deadline = time.monotonic() + RETIREMENT_TIMEOUT_SECONDS
 
     async def _accept_connections(
         self, listener: socket.socket, choose_worker: Callable[[], int]
@@ -226,6 +234,10 @@ class WorkerPool:
         worker.is_stalled = False
         if isinstance(message, Alive):
             worker.is_overdue = message.is_overdue
+            worker.unchecked_clients |= message.clients
+            # Until the successor is ready, this worker may hold the device memory that it needs.
+            if worker.is_retiring and message.request_count:
+                worker.retirement_deadline = worker.heard_at + RETIREMENT_TIMEOUT_SECONDS
         if not worker.is_retiring:
             self.responsive[worker.index] = worker
             if worker.is_overdue and len(self.responsive) > 1:
@@ -257,5 +269,6 @@ class WorkerPool:
                     self.responsive.pop(worker.index, None)
                     logger.warning("worker %d has stalled", worker.index)
                     self.on_stall(worker)
-                if silence > (STALL_SECONDS if worker.is_retiring else KILL_SECONDS):
+                is_expired = now > min(worker.retirement_deadline, worker.erasure_deadline)
+                if is_expired or silence > (STALL_SECONDS if worker.is_retiring else KILL_SECONDS):
                     worker.channel.close()
