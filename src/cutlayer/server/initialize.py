@@ -27,6 +27,7 @@ from cutlayer.protocol.files import sync_directory, write_atomically
 from cutlayer.protocol.public_files import MANIFEST_NAME, PublicFiles, compute_file_digest
 from cutlayer.protocol.records import ServerAddress
 from cutlayer.protocol.task import REFERENCE_TASK_FILE, Task, load_task
+from cutlayer.protocol.views import check_views
 from cutlayer.server.clinic_files import read_public_files
 from cutlayer.tail.model import Layout, build_tail
 from cutlayer.tail.normalization import calibrate_statistics
@@ -55,6 +56,10 @@ def create_cluster_directory(
         )
     task_file = (task_file or REFERENCE_TASK_FILE).absolute()
     task, task_files = load_task(task_file), _read_task_files(task_file)
+    try:
+        check_views(task.clinic.views)
+    except ValueError as error:
+        raise ConfigurationError(f"task file {task_file}: {error}") from error
     public_files = read_public_files(task, task_file.parent)
     digests = {key: compute_file_digest(content) for key, content in public_files.items()}
     if public_files:
