@@ -136,6 +136,14 @@ def decode_batch(
     return Batch(activations, labels, wire_format, digest, mask, decoded_size)
 
 
+def read_row_count(body: bytes | bytearray, task: TaskSettings, *, labeled: bool) -> int:
+    """Return the rows of a request body without decoding them. Raises InvalidBatchError."""
+    tensors = parse_tensors(body)
+    _check_names(tensors, labeled)
+    check_shape(shape := _get_activation_shape(tensors), task)
+    return shape[0]
+
+
 def encode_gradient(gradient: Tensor | None, batch: Batch) -> list[memoryview]:
     """Return the parts of the reply to `batch`. They may share memory with `gradient`.
 
