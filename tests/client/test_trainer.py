@@ -50,6 +50,7 @@ class LedgerClient:
             task=TASK,
             clinic=self.clinic,
             public_files=PublicFiles(),
+            get_input_scaling=lambda: None,
             last_step_id=len(self.batches),
             label_counts=tuple(np.bincount(self.list_samples(), minlength=1000).tolist()),
             sample_count=sum(map(len, self.batches)),

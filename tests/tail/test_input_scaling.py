@@ -1,6 +1,6 @@
 """Tails with frozen statistics learn, predict and export correctly at every client's scale."""
 
-from dataclasses import replace
+import itertools
 
 import pytest
 import safetensors.torch
@@ -11,21 +11,22 @@ from torch.utils.data import TensorDataset
 from cutlayer import Client
 from cutlayer.bench.cluster import LocalCluster
 from cutlayer.client.models import load_weights
-from cutlayer.client.offline_model import finetune_head
+from cutlayer.client.offline_model import finetune_head, load_export
 from cutlayer.client.task_description import TaskDescription
 from cutlayer.commit.ledger import find_reference_scaling
+from cutlayer.protocol.errors import FormatVersionError
 from cutlayer.protocol.records import InputScaling, LedgerEntry
 from cutlayer.protocol.task import MergeSettings, Task, TaskSettings
 from cutlayer.reference.resnet import build_stage
-from cutlayer.tail.input_folding import scale_activations
-from cutlayer.tail.input_scaling import InputScaler
+from cutlayer.tail.input_folding import attach_scaling, load_folded_state
+from cutlayer.tail.input_scaling import InputScaler, scale_activations
+from cutlayer.tail.model import Layout
 from cutlayer.tail.normalization import calibrate_statistics
 from tests.tail.harness import Harness, create_batch
 from tests.tail.sample_tails import (
     ACTIVATION_SHAPE,
     CLASS_COUNT,
     build_batch_norm,
-    build_instance_norm,
 )
 
 
@@ -99,37 +100,23 @@ def test_client_of_another_scale_costs_no_accuracy(scale):
     assert network.measure_accuracy("b", create_batch(500, 999, scale)) > 0.9
 
 
+@pytest.mark.parametrize("scale", [0.003, 1e4])
 @pytest.mark.parametrize(
-    ("build_tail", "scale", "offset"),
-    [
-        (build_batch_norm, 0.003, 0),
-        (build_batch_norm, 1, 100),
-        (build_batch_norm, torch.tensor([0.01, 0.1, 0.01, 100]).view(4, 1, 1), 0),
-        (build_convolutional, 0.003, 0),
-        (build_dense, 1, 100),
-        (build_residual, 0.003, 0),
-        (build_residual, 1e4, 0),
-    ],
+    "build_tail", [build_convolutional, build_dense, build_nonlinear, build_residual]
 )
-def test_new_tail_learns_and_exports_any_scale_and_offset(build_tail, scale, offset):
-    def create_shifted_batch(row_count, seed):
-        batch = create_batch(row_count, seed, scale)
-        return replace(batch, activations=batch.activations + offset)
-
-    network, batch = Network(build_tail), create_shifted_batch(500, 999)
+def test_new_tail_learns_at_any_scale_and_its_export_takes_the_gain(build_tail, scale):
+    network, batch = Network(build_tail), create_batch(500, 999, scale)
     for seed in range(80):
-        network.train_clients(a=create_shifted_batch(96, seed))
+        network.train_clients(a=create_batch(96, seed, scale))
     assert network.measure_accuracy("a", batch) > 0.9
 
-    expected_outputs = network.replica.predict(batch.activations, network.scalings["a"])
-    folding, state = InputScaler(network.module, ACTIVATION_SHAPE).folding, network.export()
-    state |= folding.fold_scaling(state, network.scalings["a"])
-    network.module.load_state_dict(state)
-    outputs = network.module.eval()(batch.activations)
-    torch.testing.assert_close(outputs, expected_outputs, atol=1e-3, rtol=1e-3)
-    # As the initial weights of another cluster, the export is not scaled a second time.
-    network.load_state(state)
-    assert network.replica.update_scaling(None, batch.activations).is_identity
+    scaling = network.scalings["a"]
+    network.module.load_state_dict(network.export())
+    outputs = network.module.eval()(scaling.gain * batch.activations)
+    torch.testing.assert_close(outputs, network.replica.predict(batch.activations, scaling))
+    # A cluster that starts from the export chooses the same gain.
+    network.load_state(network.export())
+    assert network.replica.update_scaling(None, batch.activations) == scaling
 
 
 @pytest.mark.parametrize("scale", [0.02, 1, 10])
@@ -157,51 +144,110 @@ def test_tail_trained_on_small_activations_keeps_its_accuracy_in_every_round():
         assert network.measure_accuracy("a", batch) > 0.9
 
 
-@pytest.mark.parametrize("gain", [2.0**-10, 2.0**10])
-def test_gain_is_folded_into_a_layer_without_weights(gain):
-    network, activations = Network(build_instance_norm), create_batch(scale=1 / gain).activations
-    tail, scaling = network.module.eval(), InputScaling(gain)
-    expected_outputs = tail(scale_activations(activations, scaling))
-    folding = InputScaler(tail, ACTIVATION_SHAPE).folding
-    tail.load_state_dict(folding.fold_scaling(tail.state_dict(), scaling), strict=False)
-    torch.testing.assert_close(tail(activations), expected_outputs)
-
-
-@pytest.mark.parametrize("median", ["small", "ordinary"])
-@pytest.mark.parametrize("build_tail", [build_convolutional, build_nonlinear])
-def test_offline_tail_is_right_for_each_client_whichever_is_the_median(
-    build_tail, median, tmp_path
-):
-    network, scales = Network(build_tail), {"small": 0.003, "ordinary": 1, "large": 1e4}
-    for seed in range(0, 240, 3):
-        for index, (name, scale) in enumerate(scales.items()):
-            network.train_clients(**{name: create_batch(64, seed + index, scale)})
-    folding, export = InputScaler(network.module, ACTIVATION_SHAPE).folding, network.export()
-    export |= folding.fold_scaling(export, network.scalings[median])
-    description = TaskDescription(network.task.task, network.task.clinic)
-    for name, scale in scales.items():
-        batch, tail, reloaded = create_batch(500, 999, scale), build_tail(), build_tail().eval()
-        assert network.measure_accuracy(name, batch) > 0.9
-        load_weights(tail, export, "tail", tmp_path)
-        dataset = TensorDataset(batch.activations, batch.labels)
-        finetune_head(description, nn.PReLU(init=1), tail, dataset, epochs=0)
-        load_weights(reloaded, tail.state_dict(), "tail", tmp_path)
-        assert (reloaded(batch.activations).argmax(dim=1) == batch.labels).float().mean() > 0.9
-
-
-def test_plain_tail_refuses_a_gain_that_could_not_be_folded():
-    tail, state = build_nonlinear(), build_nonlinear().state_dict()
-    state |= InputScaler(tail, ACTIVATION_SHAPE).folding.fold_scaling(state, InputScaling(256))
-    with pytest.raises(RuntimeError, match="cutlayer_input_gain"):
-        tail.load_state_dict(state)
-
-
-def test_scaling_ignores_outliers_and_follows_a_lasting_change():
-    scaler, scaling, gains = InputScaler(build_batch_norm(), ACTIVATION_SHAPE), None, []
-    for scale in (1, 0, 1e-3, 1, 1e3, 1e3, 1, 7, 7, 7, 700, 700, 700, 1, 1, 1):
+def list_gains(scales, scaling=None):
+    scaler, gains = InputScaler(build_batch_norm(), ACTIVATION_SHAPE), []
+    for scale in scales:
         scaling = scaler.update_scaling(scaling, create_batch(32, scale=scale).activations)
         gains.append(scaling.gain)
-    assert gains == [1] * 9 + [1 / 2] * 3 + [1 / 1024] * 3 + [1]
+    return gains
+
+
+def test_gain_ignores_outliers_and_follows_a_replaced_head():
+    gains = list_gains([1, 0, 1e-3, 1, 1e3, 1e3, 1, 700, 700, 700, 1, 1, 1])
+    assert gains == [1] * 9 + [1 / 1024] * 3 + [1]
+
+
+@pytest.mark.parametrize("level", [1 / 8, 1 / 4, 4, 8])
+@pytest.mark.parametrize("factor", [0.97, 1.03])
+def test_gain_has_no_jump_at_a_threshold(level, factor):
+    scale = level * 0.5**0.5
+    gains = list_gains([scale * factor] * 2 + [scale / factor] * 10)
+    assert max(gains) / min(gains) < 1.1  # The activations change by 6%.
+
+
+@pytest.mark.parametrize("growth", [0.98, 1.02])
+def test_gain_follows_a_drifting_head_without_a_jump(growth):
+    scales = [growth**step for step in (*range(400), *range(400, 0, -1))]
+    gains = list_gains(scales)
+    assert all(0.975 < new / old < 1.025 for old, new in itertools.pairwise(gains))
+    levels = [scale * gain / 0.5**0.5 for scale, gain in zip(scales, gains, strict=True)]
+    assert 1 / 8.5 < min(levels) < max(levels) < 8.5
+
+
+def test_scaling_is_the_same_for_different_scans():
+    replica = Network(build_batch_norm).replica
+    trained_replica = Network(build_convolutional, trained_scale=1).replica
+    for each, offset in ((replica, 30), (trained_replica, 0)):
+        scans = [create_batch(1, seed).activations + offset for seed in range(20)]
+        assert len({each.update_scaling(None, scan) for scan in scans}) <= 4
+
+
+def test_channel_scaling_of_release_0_4_0_keeps_its_predictions():
+    shifts, gains = torch.tensor([100.0, -50, 0, 7]), torch.tensor([1, 0.01, 30, 2])
+    scaling = InputScaling(2.0, torch.stack([shifts, gains]).numpy().tobytes(), 0.5**0.5)
+    network, inputs = Network(build_batch_norm), create_batch(32).activations
+    activations = inputs / (2 * gains.view(4, 1, 1)) + shifts.view(4, 1, 1)
+    assert network.replica.update_scaling(scaling, activations) == scaling
+    torch.testing.assert_close(scale_activations(activations, scaling), inputs, atol=1e-4, rtol=0)
+
+    network.module.load_state_dict(network.export())
+    attach_scaling(network.module, scaling, activations.ndim)
+    load_folded_state(offline_tail := build_batch_norm().eval(), network.module.state_dict())
+    expected_outputs = network.replica.predict(activations, scaling)
+    torch.testing.assert_close(offline_tail(activations), expected_outputs)
+    ledger = {"a": LedgerEntry(1, sample_count=1, input_scaling=scaling)}
+    assert not find_reference_scaling(ledger).channels
+
+
+def test_client_that_release_0_4_0_never_scaled_keeps_the_gain_1():
+    assert list_gains([100] * 5, InputScaling()) == [1] * 5
+
+
+def test_export_of_release_0_4_0_with_a_gain_loads_everywhere(tmp_path):
+    network, activations = Network(build_nonlinear), create_batch(scale=1 / 256).activations
+    state, path = network.export(), tmp_path / "export"
+    export = state | {"cutlayer_input_gain": torch.tensor(256.0)}
+    safetensors.torch.save_file(export, path)
+    layout, tail = Layout(build_nonlinear()), build_nonlinear().eval()
+    assert (layout.flatten_state(export) == layout.flatten_state(state)).all()
+    with pytest.raises(RuntimeError, match="cutlayer_input_gain"):
+        tail.load_state_dict(export)
+
+    assert load_export(tail, path, TaskDescription(network.task.task, network.task.clinic))
+    expected_outputs = network.replica.predict(activations, InputScaling(256))
+    torch.testing.assert_close(tail(activations), expected_outputs)
+    attach_scaling(tail, InputScaling(), activations.ndim)
+    torch.testing.assert_close(tail(activations), network.replica.predict(activations))
+
+
+def test_export_that_release_0_4_0_may_have_folded_is_recognized(tmp_path):
+    network, path = Network(build_convolutional), tmp_path / "export"
+    description, state = TaskDescription(network.task.task, network.task.clinic), network.export()
+
+    def is_unscaled(metadata):
+        safetensors.torch.save_file(state, path, metadata)
+        return load_export(build_convolutional(), path, description)
+
+    assert is_unscaled({"version": "7"})
+    state["1.running_mean"] += torch.finfo(torch.float32).tiny
+    assert not is_unscaled({"version": "7"})
+    assert is_unscaled({"export_format": "2"})
+    with pytest.raises(FormatVersionError, match="export format 3"):
+        is_unscaled({"export_format": "3"})
+
+
+@pytest.mark.parametrize("scale", [0.003, 1, 3.8, 1e4])
+def test_finetune_without_a_stored_gain_chooses_that_of_the_servers(scale, tmp_path):
+    network, batch = Network(build_convolutional), create_batch(64, scale=scale)
+    network.train_clients(a=batch)
+    tail, reloaded = build_convolutional(), build_convolutional().eval()
+    tail.load_state_dict(network.export())
+    description = TaskDescription(network.task.task, network.task.clinic)
+    dataset = TensorDataset(batch.activations, batch.labels)
+    finetune_head(description, nn.PReLU(init=1), tail, dataset, epochs=0)
+    load_weights(reloaded, tail.state_dict(), "tail", tmp_path)
+    expected_outputs = network.replica.predict(batch.activations, network.scalings["a"])
+    torch.testing.assert_close(reloaded(batch.activations), expected_outputs)
 
 
 @pytest.mark.parametrize(
@@ -262,21 +308,25 @@ def test_scalings_reach_predictions_and_exports_and_survive_a_restart(tmp_path):
             batch = create_batch(32, seed, scale)
             client.train_step(batch.activations, batch.labels)
 
-    def check_predictions(client, scale, *, equals_export):
+    def check_predictions(client, scale, expected_gain):
         batch = create_batch(500, 999, scale)
         outputs = client.predict(batch.activations)
         assert (outputs.argmax(dim=1) == batch.labels).float().mean() > 0.9
+        assert client.get_session().input_gain == expected_gain
         tail.load_state_dict(safetensors.torch.load(cluster.admin.export()))
-        assert torch.allclose(tail(batch.activations), outputs, atol=1e-3) == equals_export
+        torch.testing.assert_close(tail(expected_gain * batch.activations), outputs)
+        assert not tail[0].running_mean.any()
 
     with LocalCluster(tmp_path / "network", task_file=task_file) as cluster:
         small, ordinary = map(Client, cluster.join_clients(["small", "ordinary"]))
         with small, ordinary:
             train_client(small, 0.003)
-            check_predictions(small, 0.003, equals_export=True)
-            check_predictions(ordinary, 0.003, equals_export=True)  # It has no step yet.
+            check_predictions(small, 0.003, 256)
+            check_predictions(ordinary, 0.003, 256)  # It has no step yet.
             train_client(ordinary, 1)
             cluster.kill(0)
             cluster.start(0)
-            check_predictions(small, 0.003, equals_export=False)
-            check_predictions(ordinary, 1, equals_export=True)
+            check_predictions(small, 0.003, 256)
+            check_predictions(ordinary, 1, 1)
+            small.leave()
+            assert small.get_session().input_gain == 1

@@ -17,8 +17,15 @@ from cutlayer.cli.clinic_input import EXISTING_FILE, DatasetSource
 from cutlayer.cli.options import json_option, proxy_option
 from cutlayer.client.async_client import ClientOptions
 from cutlayer.client.checkpoint import Checkpoint, CheckpointStore, load_initial_head
-from cutlayer.client.models import build_tail, list_layer_types, load_weights
-from cutlayer.client.offline_model import ModelHeader, OfflineModel, finetune_head, is_model_file
+from cutlayer.client.client import Client
+from cutlayer.client.models import build_tail, list_layer_types
+from cutlayer.client.offline_model import (
+    ModelHeader,
+    OfflineModel,
+    finetune_head,
+    is_model_file,
+    load_export,
+)
 from cutlayer.client.scans.dataset import ScanDataset
 from cutlayer.client.scans.preview import render_preview
 from cutlayer.client.scans.samples import split_by_patient
@@ -26,13 +33,16 @@ from cutlayer.client.scans.training_record import TrainingRecord
 from cutlayer.client.schedule import compute_sample_ids
 from cutlayer.client.task_description import TaskDescription
 from cutlayer.client.task_download import fetch_description, load_public_weights
-from cutlayer.client.tensor_file import read_safetensors
 from cutlayer.client.trainer import Trainer
+from cutlayer.protocol.errors import CutlayerError
 from cutlayer.protocol.files import write_atomically
+from cutlayer.protocol.records import InputScaling
 from cutlayer.protocol.runtime import tune_process
 from cutlayer.protocol.task import WireFormat
+from cutlayer.tail.normalization import find_running_statistics
 
 _BYTES_PER_MEGABIT = 125_000
+_SCALING_TIMEOUT_SECONDS = 5.0
 _MAX_SINGLE_THREAD_PARAMETER_COUNT = 100_000
 
 
@@ -193,7 +203,7 @@ def finetune_command(
     description = _load_description(state, proxy)
     store = CheckpointStore(state)
     head_module, tail_module = store.build_head(description, head), build_tail(description, tail)
-    load_weights(tail_module, read_safetensors(tail_weights)[1], "tail", tail_weights)
+    is_unscaled_export = load_export(tail_module, tail_weights, description)
     checkpoint = store.load_head(head_module) or Checkpoint(description, 0, 0)
     if not (checkpoint.update_count or epochs):
         raise click.UsageError(
@@ -203,6 +213,16 @@ def finetune_command(
         with clinic_input.connect(state, proxy=proxy) as (client, session):
             if digest := session.public_files.head_weights:
                 load_public_weights(client, digest, head_module, math.inf)
+    input_scaling = None
+    if checkpoint.update_count and find_running_statistics(tail_module):
+        if is_unscaled_export:
+            input_scaling = _find_input_scaling(checkpoint, state, proxy)
+        if input_scaling is None:
+            click.echo(
+                "The head's input gain is estimated from the images. For the servers' exact gain, "
+                "pass a new export as --tail-weights while the servers are reachable",
+                err=True,
+            )
     head_module.to(device)
     with source.open(state, description) as (inventory, cache):
         source.require_samples(inventory, description)
@@ -215,6 +235,7 @@ def finetune_command(
             epochs=epochs,
             update_count=checkpoint.update_count,
             label_counts=checkpoint.label_counts,
+            input_scaling=input_scaling,
         )
         record = TrainingRecord(state)
         record.add_samples(samples)
@@ -230,6 +251,17 @@ def finetune_command(
             click.echo("On the held-out patients:")
             clinic_input.print_report(msgspec.to_builtins(evaluation), as_json=False, indent="  ")
     click.echo(f"Wrote {output}. Pass it to `evaluate` or `predict` as --model.")
+
+
+def _find_input_scaling(
+    checkpoint: Checkpoint, state: Path, proxy: str | None
+) -> InputScaling | None:
+    """Only a checkpoint of an interrupted run, or of an earlier release, needs a server."""
+    if not checkpoint.is_scaling_current:
+        with contextlib.suppress(CutlayerError), Client(state, proxy=proxy) as client:
+            session = client.get_session(timeout=_SCALING_TIMEOUT_SECONDS)
+            return session.get_input_scaling() or checkpoint.input_scaling
+    return checkpoint.input_scaling
 
 
 def _tune_process_for(head: nn.Module) -> None:

@@ -14,12 +14,14 @@ from cutlayer.client.schedule import Schedule
 from cutlayer.client.task_description import TaskDescription
 from cutlayer.client.tensor_file import read_safetensors, read_tensor_file, write_tensor_file
 from cutlayer.protocol.errors import ConfigurationError
+from cutlayer.protocol.records import InputScaling
 
 
 class Checkpoint(msgspec.Struct, frozen=True):
     """The header of the head's file: the head has had `update_count` updates, up to `step_id`.
 
-    `label_counts` are the clinic's totals, as in the ledger.
+    `label_counts` are the clinic's totals, as in the ledger. `input_scaling` is the last that the
+    servers reported, and `is_scaling_current` unless a step has followed that report.
     """
 
     description: TaskDescription
@@ -27,6 +29,8 @@ class Checkpoint(msgspec.Struct, frozen=True):
     update_count: int
     label_counts: tuple[int, ...] = ()
     layer_types: tuple[str, ...] = ()
+    input_scaling: InputScaling | None = None
+    is_scaling_current: bool = False
 
 
 class _HeadHeader(msgspec.Struct, frozen=True):

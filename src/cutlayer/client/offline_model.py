@@ -15,10 +15,12 @@ from cutlayer.client.classifier import Classifier, run_head
 from cutlayer.client.head_rules import create_head_optimizer, step_head_optimizer
 from cutlayer.client.models import build_head, build_tail, load_weights
 from cutlayer.client.task_description import TaskDescription
-from cutlayer.client.tensor_file import read_tensor_file, write_tensor_file
+from cutlayer.client.tensor_file import read_safetensors, read_tensor_file, write_tensor_file
 from cutlayer.protocol.errors import ConfigurationError, FormatVersionError
-from cutlayer.tail.input_folding import INPUT_GAIN_KEY, load_folded_state
+from cutlayer.protocol.records import InputScaling
+from cutlayer.tail.input_folding import attach_scaling
 from cutlayer.tail.input_scaling import InputScaler
+from cutlayer.tail.model import EXPORT_FORMAT_KEY, EXPORT_FORMAT_VERSION, INPUT_GAIN_KEY
 
 _logger = logging.getLogger(__name__)
 
@@ -72,15 +74,19 @@ def is_model_file(path: Path) -> bool:
     return True
 
 
-def _fold_input_scaling(head: nn.Module, tail: nn.Module, images: torch.Tensor) -> None:
-    """An export fits the median client, from whose scale this head may be far."""
-    with torch.no_grad():
-        activations = run_head(head.eval(), images)
-    if hasattr(tail, INPUT_GAIN_KEY):
-        tail.get_buffer(INPUT_GAIN_KEY).fill_(1)
-    scaler = InputScaler(tail, activations.shape[1:])
-    scaling, state = scaler.update_scaling(None, activations), tail.state_dict()
-    load_folded_state(tail, state | scaler.folding.fold_scaling(state, scaling))
+def load_export(tail: nn.Module, path: Path, description: TaskDescription) -> bool:
+    """Load an exported tail. Return whether it is certain that no scaling is folded into it."""
+    metadata, weights = read_safetensors(path)
+    if (version := metadata.get(EXPORT_FORMAT_KEY)) not in (None, EXPORT_FORMAT_VERSION):
+        raise FormatVersionError(
+            f"{path} has export format {version}, and this release reads {EXPORT_FORMAT_VERSION} "
+            "or lower; upgrade cutlayer"
+        )
+    load_weights(tail, weights, "tail", path)
+    if version or INPUT_GAIN_KEY in weights:
+        return True
+    # Release 0.4.0 made all running means nonzero when it folded a scaling.
+    return not InputScaler(tail, description.task.activation_shape).has_trained_statistics()
 
 
 def finetune_head(
@@ -92,18 +98,25 @@ def finetune_head(
     epochs: int,
     update_count: int = 0,
     label_counts: tuple[int, ...] = (),
+    input_scaling: InputScaling | None = None,
 ) -> tuple[int, ...]:
     """Train `head` against the frozen `tail` with the task's loss, and return the label counts.
 
     `update_count` and `label_counts` are those of the head's training so far. Both continue, so a
-    class that `dataset` lacks is still predicted. `tail` takes over the head's input scaling.
+    class that `dataset` lacks is still predicted. `tail` keeps `input_scaling`, which defaults to
+    the one that the servers would choose for a new client with this head.
     """
     loss = description.create_loss()
     loader = DataLoader(dataset, batch_size=description.default_batch_size, shuffle=True)
     for _, labels in loader:
         label_counts = loss.add_label_counts(label_counts, labels)
     counts = torch.tensor(label_counts, dtype=torch.float32)
-    _fold_input_scaling(head, tail, next(iter(loader))[0])
+    shape = description.task.activation_shape
+    if input_scaling is None:
+        with torch.no_grad():
+            activations = run_head(head.eval(), next(iter(loader))[0])
+        input_scaling = InputScaler(tail, shape).update_scaling(None, activations)
+    attach_scaling(tail, input_scaling or InputScaling(), 1 + len(shape))
     optimizer = create_head_optimizer(head.train())
     tail.eval()
     for epoch in range(1, epochs + 1):

@@ -152,6 +152,10 @@ class Trainer:
         """Read the ledger into `summary`, store the schedule, and return the next batches."""
         session = self._client.get_session(timeout=math.inf)
         self._label_counts = session.label_counts
+        if self._checkpoint.update_count and (scaling := session.get_input_scaling()):
+            self._checkpoint = msgspec.structs.replace(
+                self._checkpoint, input_scaling=scaling, is_scaling_current=True
+            )
         lost_update_count = session.last_step_id - self._checkpoint.step_id
         if not summary.trained_steps and lost_update_count > _MAX_INTERRUPTED_STEP_COUNT:
             _logger.warning(
@@ -233,7 +237,9 @@ class Trainer:
         update_count = self._checkpoint.update_count + 1
         scale = self._description.clinic.head_learning_rate_scale
         step_head_optimizer(self._optimizer, update_count, scale)
-        self._checkpoint = Checkpoint(self._description, step_id, update_count)
+        self._checkpoint = Checkpoint(
+            self._description, step_id, update_count, input_scaling=self._checkpoint.input_scaling
+        )
         if time.monotonic() >= self._next_save_at:
             self._save_checkpoint()
 

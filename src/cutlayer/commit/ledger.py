@@ -99,19 +99,18 @@ def record_step(
 
 
 def find_reference_scaling(ledger: dict[str, LedgerEntry]) -> InputScaling:
-    """Return the earliest clients' median scaling, for exports and for clients without a step.
+    """Return the earliest clients' median gain and `expected_rms`, for a client without a step.
 
-    It is the identity if at least half of them have that. `expected_rms` is 0 until there are
-    enough values that no single client determines their median.
+    The gain is 1 if at least half of them have that. `expected_rms` is 0 until there are enough
+    values that no single client determines their median.
     """
     entries = (entry for entry in ledger.values() if entry.sample_count)
     scalings = [
         entry.input_scaling or InputScaling()
         for entry in itertools.islice(entries, MAX_REFERENCE_CLIENT_COUNT)
     ]
-    median = InputScaling()
-    if 2 * sum(scaling.is_identity for scaling in scalings) < len(scalings):
-        median = sorted(scalings, key=InputScaling.get_typical_gain)[len(scalings) // 2]
+    gains = [scaling.gain for scaling in scalings]
+    gain = statistics.median_high(gains) if 2 * gains.count(1) < len(gains) else 1.0
     values = [scaling.expected_rms for scaling in scalings if scaling.expected_rms]
     expected_rms = statistics.median(values) if len(values) >= MIN_REFERENCE_CLIENT_COUNT else 0.0
-    return InputScaling(median.gain, median.channels, expected_rms)
+    return InputScaling(gain, expected_rms=expected_rms)

@@ -9,7 +9,7 @@ import msgspec
 
 from cutlayer.protocol.cache_records import CacheHealth
 from cutlayer.protocol.public_files import PublicFiles
-from cutlayer.protocol.records import ClientName, ClientState, ServerAddress
+from cutlayer.protocol.records import ClientName, ClientState, InputScaling, ServerAddress
 from cutlayer.protocol.task import ClinicSettings, TaskSettings
 
 API_PREFIX = "/v1"
@@ -100,6 +100,7 @@ class SessionReply(msgspec.Struct, frozen=True):
     """Reply to GET /v1/session. It reflects every commit made before the request.
 
     `recent_digests` is the hex form of the ledger's short digests, which end at `last_step_id`.
+    `input_gain` and `input_channels` are the InputScaling of this client's predictions.
     """
 
     name: str
@@ -116,6 +117,14 @@ class SessionReply(msgspec.Struct, frozen=True):
     recent_digests: str = ""
     failure_timeout_seconds: float = DEFAULT_FAILURE_SECONDS
     public_files: PublicFiles = PublicFiles()
+    input_gain: float | None = None
+    input_channels: bytes = b""
+
+    def get_input_scaling(self) -> InputScaling | None:
+        """Return None after a leave, which erases the scaling, or from a server of 0.4.0."""
+        if self.input_gain is None or self.state == "left":
+            return None
+        return InputScaling(self.input_gain, self.input_channels)
 
 
 class HealthReply(msgspec.Struct, frozen=True):

@@ -49,8 +49,9 @@ class InputScaling(
     """The map from a client's activations to the input of a tail with frozen statistics.
 
     Attributes:
-        gain: a power of two.
+        gain: multiplies the activations.
         channels: empty, or float32 values to subtract from the channels, followed by their gains.
+            Only release 0.4.0 fitted these.
         expected_rms: the root mean square of an input that fits the statistics; 0 if unknown.
         mismatch_row_count: the rows of the latest consecutive batches that this did not suit.
     """
@@ -63,10 +64,6 @@ class InputScaling(
     @property
     def is_identity(self) -> bool:
         return self.gain == 1 and not self.channels
-
-    def get_typical_gain(self) -> float:
-        """Return the gain of the last channel, which orders clients by their scale."""
-        return self.gain * (memoryview(self.channels).cast("f")[-1] if self.channels else 1)
 
 
 class LedgerEntry(msgspec.Struct, frozen=True, gc=False, forbid_unknown_fields=True):

@@ -33,7 +33,7 @@ from cutlayer.server.cache_messages import (
 from cutlayer.server.cache_process.worker_link import CacheLink
 from cutlayer.server.compute_queue import ComputeQueue
 from cutlayer.server.node_link import NodeLink
-from cutlayer.tail.input_folding import scale_activations
+from cutlayer.tail.input_scaling import scale_activations
 from cutlayer.tail.replay_loss import ReplayBatch
 from cutlayer.tail.replica import Replica
 from cutlayer.tail.schedule import REFERENCE_BATCH_SIZE

@@ -4,7 +4,7 @@ import time
 
 from msgspec.structs import asdict
 
-from cutlayer.commit.ledger import EMPTY_ENTRY, authenticate_client
+from cutlayer.commit.ledger import EMPTY_ENTRY, authenticate_client, find_reference_scaling
 from cutlayer.commit.registry import Enroll, Invite, RenewCertificate
 from cutlayer.commit.version import Version
 from cutlayer.protocol import api
@@ -101,6 +101,7 @@ class Enrollment:
         version = await node.driver.read()
         record = authenticate_client(version, identity)
         entry = version.ledger.get(identity.name, EMPTY_ENTRY)
+        scaling = entry.input_scaling if entry.step_id else find_reference_scaling(version.ledger)
         weights = node.get_routing_weights()
         reply = api.SessionReply(
             name=identity.name,
@@ -117,6 +118,8 @@ class Enrollment:
             clinic=node.task.clinic,
             failure_timeout_seconds=node.directory.config.failure_timeout_seconds,
             public_files=node.local_task.code.get_public_files(),
+            input_gain=scaling.gain if scaling else 1.0,
+            input_channels=scaling.channels if scaling else b"",
         )
         tables = {"task": describe_table(reply.task), "clinic": describe_table(reply.clinic)}
         return asdict(reply) | tables

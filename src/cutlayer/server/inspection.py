@@ -9,7 +9,7 @@ from pathlib import Path
 import msgspec
 import safetensors.torch
 
-from cutlayer.commit.ledger import EMPTY_ENTRY, find_reference_scaling
+from cutlayer.commit.ledger import EMPTY_ENTRY
 from cutlayer.commit.version import Version
 from cutlayer.protocol import api
 from cutlayer.protocol.cache_records import CacheHealth
@@ -20,6 +20,7 @@ from cutlayer.protocol.records import Identity
 from cutlayer.replay.quota import EMPTY_CACHE_ENTRY, Quota, get_quota
 from cutlayer.server.cache_status import find_exposed_clients, list_cache_warnings
 from cutlayer.server.node import Node
+from cutlayer.tail.model import EXPORT_FORMAT_KEY, EXPORT_FORMAT_VERSION
 
 REPORT_TIMEOUT_SECONDS = 0.5
 _MAX_LISTED_NAMES = 5
@@ -149,12 +150,11 @@ class Inspection:
     def _encode_tail(self, version: Version) -> bytes:
         weights = self._node.merge_rule.get_weights(version.tensors)
         state_dict = self._node.layout.build_state_dict(weights, version.batch_count)
-        scaling = find_reference_scaling(version.ledger)
-        state_dict |= self._node.input_folding.fold_scaling(state_dict, scaling)
+        metadata = {"version": str(version.number), EXPORT_FORMAT_KEY: EXPORT_FORMAT_VERSION}
         # `safetensors.torch.save` holds the GIL, for a large tail past the failure timeout.
         with tempfile.TemporaryDirectory() as directory:
             path = Path(directory) / "tail.safetensors"
-            safetensors.torch.save_file(state_dict, path, {"version": str(version.number)})
+            safetensors.torch.save_file(state_dict, path, metadata)
             return path.read_bytes()
 
 

@@ -37,7 +37,6 @@ from cutlayer.server.step_service import StepService
 from cutlayer.server.step_statistics import StepStatistics
 from cutlayer.server.worker_messages import Alive, ControlRequest, TaskUpdate, ToNode
 from cutlayer.server.worker_pool import WorkerHandle, WorkerPool
-from cutlayer.tail.input_scaling import InputScaler
 from cutlayer.tail.merge import create_merge_rule
 from cutlayer.tail.model import Layout, build_tail
 
@@ -63,10 +62,7 @@ class Node:
         snapshot, candidates = store.load()
         local_task.check_stored(snapshot, candidates)
         local_task.code.write_copy()
-        tail = build_tail(task, local_task.code.directory)
-        self.layout = Layout(tail)
-        self.input_folding = InputScaler(tail, task.task.activation_shape).folding
-        del tail
+        self.layout = Layout(build_tail(task, local_task.code.directory))
         self.merge_rule = create_merge_rule(task, self.layout)
         self.api = ControlApi()
         self._listen_host = listen_host

@@ -1,6 +1,7 @@
-"""Fits each client's activations to a tail's frozen statistics (journal/normalization.md).
+"""Fits each client's activations to a tail's frozen statistics (journal/input-gain.md).
 
-A batch's level is its root mean square (RMS), divided by the RMS that the statistics expect.
+A batch's level is its root mean square (RMS) after the client's gain, divided by the RMS that the
+statistics expect.
 """
 
 import math
@@ -11,36 +12,44 @@ from msgspec.structs import replace
 from torch import Tensor, nn
 
 from cutlayer.protocol.records import InputScaling
-from cutlayer.tail.input_folding import InputFolding, encode_channels, scale_activations
-from cutlayer.tail.layer_graph import TAIL_INPUT, run_with_hook, trace_layers
+from cutlayer.tail.layer_graph import run_with_hook, trace_layers
 from cutlayer.tail.normalization import CALIBRATION_INPUT_RMS
 from cutlayer.tail.schedule import REFERENCE_BATCH_SIZE
 
-# A client within this factor of level 1 is not scaled. A scaling is kept within twice the factor.
-MAX_ORDINARY_LEVEL = 4
-# A scaling changes after this many consecutive batches that it does not suit.
+# Within this factor of level 1, a new client gets the gain 1, and no gain changes.
+MAX_ORDINARY_LEVEL = 8
+# Within this factor the head is drifting, and the gain follows by GAIN_STEP for each full batch.
+MAX_DRIFT_LEVEL = 32
+GAIN_STEP = 2 ** (1 / 32)
+# This many consecutive full batches beyond that factor come from another head.
 MISMATCH_BATCH_COUNT = 3
 MAX_GAIN = 2.0**16
-# Channels are standardized if a quarter of them vary by less than this fraction of the RMS.
-MIN_RELATIVE_DEVIATION = 1 / 8
-MIN_VALUES_PER_CHANNEL = 8
 PROBE_PASS_COUNT = 3
 
 
+def decode_channels(scaling: InputScaling, dimension_count: int) -> tuple[Tensor, Tensor]:
+    """Return shifts and gains that broadcast over a batch with `dimension_count` dimensions."""
+    values = torch.frombuffer(bytearray(scaling.channels), dtype=torch.float32)
+    shifts, gains = values.view(2, -1, *[1] * (dimension_count - 2))
+    return shifts, gains * scaling.gain
+
+
+def scale_activations(activations: Tensor, scaling: InputScaling | None) -> Tensor:
+    """Return the tail's input: `activations` itself, without a copy, for an ordinary client."""
+    if scaling is None or scaling.is_identity:
+        return activations
+    if not scaling.channels:
+        return activations * scaling.gain
+    shifts, gains = decode_channels(scaling, activations.ndim)
+    return ((activations - shifts) * gains).to(activations.dtype)
+
+
 class InputScaler:
-    """`is_enabled` if a gain can be folded, or one layer at most precedes the first statistics."""
+    """Chooses gains for `tail`. They are all 1 if it has no running statistics."""
 
     def __init__(self, tail: nn.Module, activation_shape: Sequence[int]) -> None:
         self._tail = tail
         self.graph = trace_layers(tail, activation_shape)
-        self.folding = InputFolding(tail, self.graph, activation_shape)
-        sources = self.graph.sources
-        self.is_enabled = self.folding.supports_gain or any(
-            source == TAIL_INPUT or sources[source] == {TAIL_INPUT}
-            for name in self.graph.norm_names[:1]
-            if len(sources[name]) == 1
-            for source in sources[name]
-        )
 
     def update_scaling(
         self, scaling: InputScaling | None, activations: Tensor, reference_rms: float = 0.0
@@ -49,61 +58,28 @@ class InputScaler:
 
         `reference_rms` is the `expected_rms` that other clients agree on, or 0.
         """
-        if not self.is_enabled:
+        if not self.graph.norm_names:
             return InputScaling()
         activations = activations.float()
         if not 0 < (rms := _compute_rms(activations)) < math.inf:
             return scaling
         if scaling is None:
-            expected_rms = reference_rms or self._find_expected_rms(activations, rms)
-            return self._fit_scaling(activations, rms, expected_rms)
-        current = replace(scaling, mismatch_row_count=0)
-        proposed = self._propose_scaling(current, activations, rms)
-        row_count = scaling.mismatch_row_count + min(len(activations), REFERENCE_BATCH_SIZE)
-        if proposed == current or row_count >= MISMATCH_BATCH_COUNT * REFERENCE_BATCH_SIZE:
-            return proposed
-        return replace(scaling, mismatch_row_count=row_count)
-
-    def _propose_scaling(
-        self, scaling: InputScaling, activations: Tensor, rms: float
-    ) -> InputScaling:
-        expected_rms = scaling.expected_rms
-        if _is_within(rms / expected_rms, MAX_ORDINARY_LEVEL) and not (
-            scaling.channels and self._fit_channels(activations, 2 * MIN_RELATIVE_DEVIATION * rms)
-        ):
-            return InputScaling(expected_rms=expected_rms)
-        level = rms * scaling.gain / expected_rms
-        if scaling.channels:
-            level = _compute_rms(scale_activations(activations, scaling)) / expected_rms
-        if _is_within(level, 2 * MAX_ORDINARY_LEVEL):
+            return _fit_scaling(rms, reference_rms or self._find_expected_rms(activations, rms))
+        if not scaling.expected_rms:  # Release 0.4.0 left the clients of some tails unscaled.
             return scaling
-        if _is_within(level, 4 * MAX_ORDINARY_LEVEL):  # A head that drifts gets the least change.
-            return replace(scaling, gain=min(MAX_GAIN, scaling.gain * (2 if level < 1 else 0.5)))
-        return self._fit_scaling(activations, rms, expected_rms)
-
-    def _fit_scaling(self, activations: Tensor, rms: float, expected_rms: float) -> InputScaling:
-        channels = self._fit_channels(activations, MIN_RELATIVE_DEVIATION * rms)
-        gain = min(MAX_GAIN, 2.0 ** round(math.log2(expected_rms / rms)))
-        if channels or _is_within(rms / expected_rms, MAX_ORDINARY_LEVEL):
-            gain = 1.0
-        return InputScaling(gain, channels, expected_rms)
-
-    def _fit_channels(self, activations: Tensor, min_deviation: float) -> bytes:
-        """Standardize the channels if offsets or a few large channels hide the others' signal."""
-        if not self.folding.supports_channels or self.has_trained_statistics():
-            return b""
-        values = activations.transpose(0, 1).flatten(1)
-        value_counts = (values > values.amin(dim=1, keepdim=True)).sum(dim=1)
-        is_dense = value_counts >= MIN_VALUES_PER_CHANNEL
-        if not is_dense.any():
-            return b""
-        deviations, means = torch.std_mean(values, dim=1)
-        if deviations[is_dense].quantile(0.25) >= min_deviation:
-            return b""
-        # One batch underestimates the deviation of a channel that is rarely active.
-        floors = torch.where(is_dense, 0, deviations[is_dense].median())
-        gains = CALIBRATION_INPUT_RMS / deviations.maximum(floors)
-        return encode_channels(means, gains.clamp(max=MAX_GAIN))
+        level = rms * scaling.gain / scaling.expected_rms
+        if scaling.channels:
+            level = _compute_rms(scale_activations(activations, scaling)) / scaling.expected_rms
+        if _is_within(level, MAX_ORDINARY_LEVEL):
+            return replace(scaling, mismatch_row_count=0)
+        row_count = min(len(activations), REFERENCE_BATCH_SIZE)
+        if _is_within(level, MAX_DRIFT_LEVEL):
+            factor = GAIN_STEP ** math.copysign(row_count / REFERENCE_BATCH_SIZE, 1 - level)
+            return replace(scaling, gain=min(MAX_GAIN, scaling.gain * factor), mismatch_row_count=0)
+        row_count += scaling.mismatch_row_count
+        if row_count < MISMATCH_BATCH_COUNT * REFERENCE_BATCH_SIZE:
+            return replace(scaling, mismatch_row_count=row_count)
+        return _fit_scaling(rms, scaling.expected_rms)
 
     def _get_first_statistics(self) -> tuple[Tensor, Tensor]:
         layer = self._tail.get_submodule(self.graph.norm_names[0])
@@ -139,6 +115,15 @@ class InputScaler:
             if _is_within(level, 2):
                 return rms * gain
         return rms  # The statistics do not depend on the input's scale.
+
+
+def _fit_scaling(rms: float, expected_rms: float) -> InputScaling:
+    """Both stored values are coarse, so that neither identifies the batch that has this `rms`."""
+    expected_rms = 2.0 ** (round(4 * math.log2(expected_rms)) / 4)
+    if _is_within(rms / expected_rms, MAX_ORDINARY_LEVEL):
+        return InputScaling(expected_rms=expected_rms)
+    gain = min(MAX_GAIN, 2.0 ** round(math.log2(expected_rms / rms)))
+    return InputScaling(gain, expected_rms=expected_rms)
 
 
 def _compute_rms(activations: Tensor) -> float:

@@ -1,7 +1,7 @@
 """Traces how a tail's matrix layers and layers with running statistics are connected."""
 
 import contextlib
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 from functools import partial
 
@@ -34,10 +34,8 @@ class LayerGraph:
     following_norms: dict[str, str] = field(default_factory=dict)
 
 
-def run_with_hook(
-    tail: nn.Module, inputs: Tensor, hook: LayerHook, state: Mapping[str, Tensor] | None = None
-) -> list[Tensor]:
-    """Return the outputs in evaluation mode, with `state` substituted. `tail` is left unchanged."""
+def run_with_hook(tail: nn.Module, inputs: Tensor, hook: LayerHook) -> list[Tensor]:
+    """Return the outputs in evaluation mode. `tail` is left unchanged."""
 
     def call_hook(name: str, _: nn.Module, arguments: tuple[Tensor], output: Tensor) -> object:
         return hook(name, arguments[0], output)
@@ -49,7 +47,7 @@ def run_with_hook(
             if isinstance(layer, MATRIX_LAYERS) or layer in norms:
                 stack.enter_context(layer.register_forward_hook(partial(call_hook, name)))
         tensors = {name: buffer.clone() for name, buffer in tail.named_buffers()}
-        outputs = torch.func.functional_call(tail.eval(), {**tensors, **(state or {})}, inputs)
+        outputs = torch.func.functional_call(tail.eval(), tensors, inputs)
     return [leaf for leaf in tree_leaves(outputs) if isinstance(leaf, Tensor)]
 
 

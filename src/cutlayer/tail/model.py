@@ -18,6 +18,10 @@ from cutlayer.tail.graph import build_graph_module
 FlatArray = NDArray[np.float32]
 
 MATRIX_LAYERS = (nn.Linear, nn.Conv1d, nn.Conv2d, nn.Conv3d)
+INPUT_GAIN_KEY = "cutlayer_input_gain"
+"""One clinic's gain, in an offline model or an export of release 0.4.0. It is not the tail's."""
+EXPORT_FORMAT_KEY, EXPORT_FORMAT_VERSION = "export_format", "2"
+"""An export without this metadata may have the median client's scaling folded into its weights."""
 
 
 def build_tail(task: Task, task_directory: Path) -> nn.Module:
@@ -127,7 +131,7 @@ class Layout:
     def flatten_state(self, state_dict: Mapping[str, Tensor]) -> FlatArray:
         """Return the weights that hold `state_dict`. Raises ConfigurationError on a mismatch."""
         expected_names = {name for entry in self.entries for name in entry.names}
-        if unexpected_names := sorted(state_dict.keys() - expected_names):
+        if unexpected_names := sorted(state_dict.keys() - expected_names - {INPUT_GAIN_KEY}):
             raise ConfigurationError(f"the weights have {unexpected_names}, which the tail lacks")
         flat = torch.zeros(self.size)
         for entry in self.entries:

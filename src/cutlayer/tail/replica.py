@@ -20,7 +20,7 @@ from cutlayer.protocol.tensors import Batch
 from cutlayer.tail import schedule
 from cutlayer.tail.allocation import convert_allocation_failure
 from cutlayer.tail.bound_module import BoundModule
-from cutlayer.tail.input_folding import scale_activations
+from cutlayer.tail.input_scaling import scale_activations
 from cutlayer.tail.local_step import Gradient, create_local_optimizer
 from cutlayer.tail.losses import LabelCounts, create_loss
 from cutlayer.tail.merge import MAX_GRADIENT
