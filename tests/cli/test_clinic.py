@@ -9,6 +9,7 @@ import sqlite3
 import subprocess
 import sys
 
+import numpy as np
 import pytest
 import torch
 from click.testing import CliRunner
@@ -22,7 +23,7 @@ from cutlayer.client.checkpoint import Checkpoint, CheckpointStore, load_initial
 from cutlayer.client.task_download import fetch_description
 from cutlayer.protocol.errors import ConfigurationError
 from cutlayer.reference.model import build_tail
-from tests.scan_files import write_report, write_scans
+from tests.scan_files import write_dicom, write_report, write_scans
 
 
 def run(*arguments, exit_code=0):
@@ -249,6 +250,38 @@ def test_killed_training_resumes_and_leaves_a_model_to_keep(tmp_path, dataset):
     shutil.rmtree(state_directory)
     run("predict", "--model", model, *dataset[:2], "--output", tmp_path / "offline.csv")
     assert read_predictions(tmp_path / "offline.csv") == expected
+
+
+def test_all_commands_select_and_preprocess_the_same_images(tmp_path, dataset):
+    images, labels = dataset[1], dataset[3]
+    for name, view, modality in (("lateral", "LL", "DX"), ("slice", "", "CT")):
+        pixels = np.eye(32, dtype="u2") * 4000
+        write_dicom(images / name, pixels, ViewPosition=view, Modality=modality)
+        labels.write_text(labels.read_text() + f"{name},0,{name}\n")
+
+    def list_scored_names(*options):
+        run("evaluate", *options, *dataset, "--all", "--output", tmp_path / "evaluated.csv")
+        run("predict", *options, "--images", images, "--output", tmp_path / "predicted.csv")
+        evaluated, predicted = (
+            {row[0]: list(map(float, row[2:])) for row in csv.reader(text.splitlines()[1:])}
+            for text in ((tmp_path / f"{n}.csv").read_text() for n in ("evaluated", "predicted"))
+        )
+        torch.testing.assert_close(predicted, evaluated, atol=0.01, rtol=0)
+        return {name for name in predicted if not name.startswith("scan")}
+
+    with LocalCluster(tmp_path / "cluster") as cluster:
+        state = ["--state", *cluster.join_clients(["clinic"])]
+        admin = ["--admin", cluster.admin_directory]
+        train = ["train", *state, *dataset, "--holdout", 0, "--epochs", 1]
+        assert run_json(*train)["trained_samples"] == 60
+        assert list_scored_names(*state) == set()
+        run("configure", *admin, 'clinic.views=["frontal", "lateral"]', "--yes")
+        assert run_json(*train, "--check")["usable_samples"] == 61
+        assert list_scored_names(*state) == {"lateral"}
+        run("export", tmp_path / "tail", *admin)
+        model = tmp_path / "model"
+        run("finetune", *state, *dataset, "--tail-weights", tmp_path / "tail", "--output", model)
+    assert list_scored_names(*state, "--model", model) == {"lateral"}
 
 
 def test_servers_and_the_library_import_no_imaging_library():

@@ -28,7 +28,7 @@ from cutlayer.client.offline_model import (
 )
 from cutlayer.client.scans.dataset import ScanDataset
 from cutlayer.client.scans.preview import render_preview
-from cutlayer.client.scans.samples import split_by_patient
+from cutlayer.client.scans.samples import Sample
 from cutlayer.client.scans.training_record import TrainingRecord
 from cutlayer.client.schedule import compute_sample_ids
 from cutlayer.client.task_description import TaskDescription
@@ -42,7 +42,7 @@ from cutlayer.protocol.task import WireFormat
 from cutlayer.tail.normalization import find_running_statistics
 
 _BYTES_PER_MEGABIT = 125_000
-_SCALING_TIMEOUT_SECONDS = 5.0
+_OFFLINE_TIMEOUT_SECONDS = 5.0
 _MAX_SINGLE_THREAD_PARAMETER_COUNT = 100_000
 
 
@@ -153,9 +153,8 @@ def train_command(
             source.require_samples(inventory, description)
             # Not earlier, and in no other command: an unmounted share would empty the cache.
             cache.remove_deleted_files()
-            samples, held_out = split_by_patient(inventory.samples, holdout)
+            samples, held_out = _split_samples(state, inventory.samples, holdout, save=True)
             click.echo(f"{len(samples)} training images, {len(held_out)} held out", err=True)
-            TrainingRecord(state).add_samples(samples)
             summary = trainer.train(
                 ScanDataset(samples, cache, description.clinic, augment=augment),
                 epochs,
@@ -226,7 +225,7 @@ def finetune_command(
     head_module.to(device)
     with source.open(state, description) as (inventory, cache):
         source.require_samples(inventory, description)
-        samples, _ = split_by_patient(inventory.samples, holdout)
+        samples, _ = _split_samples(state, inventory.samples, holdout, save=True)
         label_counts = finetune_head(
             description,
             head_module,
@@ -237,14 +236,12 @@ def finetune_command(
             label_counts=checkpoint.label_counts,
             input_scaling=input_scaling,
         )
-        record = TrainingRecord(state)
-        record.add_samples(samples)
         trained_ids = store.read_trained_ids().union(compute_sample_ids(s.key for s in samples))
         header = ModelHeader(description, label_counts, trained_ids, list_layer_types(head_module))
         model = OfflineModel(header, head_module, tail_module)
         model.save(output)
         # A low score reveals a tail that belongs to another network.
-        if held_out := record.select_untrained(inventory.samples, trained_ids):
+        if held_out := TrainingRecord(state).select_untrained(inventory.samples, trained_ids):
             classifier = model.create_classifier()
             dataset = ScanDataset(held_out, cache, description.clinic)
             evaluation = classifier.score(*classifier.predict_dataset(dataset))
@@ -259,7 +256,7 @@ def _find_input_scaling(
     """Only a checkpoint of an interrupted run, or of an earlier release, needs a server."""
     if not checkpoint.is_scaling_current:
         with contextlib.suppress(CutlayerError), Client(state, proxy=proxy) as client:
-            session = client.get_session(timeout=_SCALING_TIMEOUT_SECONDS)
+            session = client.get_session(timeout=_OFFLINE_TIMEOUT_SECONDS)
             return session.get_input_scaling() or checkpoint.input_scaling
     return checkpoint.input_scaling
 
@@ -273,11 +270,24 @@ def _tune_process_for(head: nn.Module) -> None:
 
 
 def _load_description(state: Path, proxy: str | None) -> TaskDescription:
-    """Return the task as the checkpoint has it; only a clinic that never trained needs a server."""
-    if checkpoint := CheckpointStore(state).read_checkpoint():
+    """Return the servers' task. Without a server, return it as the checkpoint has it."""
+    if (checkpoint := CheckpointStore(state).read_checkpoint()) is None:
+        with clinic_input.connect(state, proxy=proxy) as (client, session):
+            return fetch_description(client, session)
+    try:
+        with Client(state, proxy=proxy) as client:
+            session = client.get_session(timeout=_OFFLINE_TIMEOUT_SECONDS)
+    except CutlayerError:
+        click.echo("No session with a server; using the settings of the last `train`", err=True)
         return checkpoint.description
-    with clinic_input.connect(state, proxy=proxy) as (client, session):
-        return fetch_description(client, session)
+    return msgspec.structs.replace(checkpoint.description, task=session.task, clinic=session.clinic)
+
+
+def _split_samples(
+    state: Path, samples: list[Sample], holdout: float, *, save: bool
+) -> tuple[list[Sample], list[Sample]]:
+    trained_ids = CheckpointStore(state).read_trained_ids()
+    return TrainingRecord(state).split_samples(samples, holdout, trained_ids, save=save)
 
 
 def _check_dataset(
@@ -288,7 +298,7 @@ def _check_dataset(
         if inventory.samples:
             preview = render_preview(inventory.samples, cache, description.class_names)
             write_atomically(preview_path, preview)
-    training, held_out = split_by_patient(inventory.samples, holdout)
+    training, held_out = _split_samples(state, inventory.samples, holdout, save=False)
     report = {
         "usable_samples": len(inventory.samples),
         "training_samples": len(training),

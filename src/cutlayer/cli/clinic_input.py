@@ -54,10 +54,12 @@ def _refuse_nan(_: click.Context, __: click.Parameter, value: float) -> float:
     return value
 
 
-def _parse_aliases(_: click.Context, __: click.Parameter, pairs: tuple[str, ...]) -> dict[str, str]:
+def _parse_aliases(
+    _: click.Context, option: click.Parameter, pairs: tuple[str, ...]
+) -> dict[str, str]:
     for pair in pairs:
         if "=" not in pair:
-            raise click.BadParameter(f"{pair!r} is not of the form NAME=CLASS")
+            raise click.BadParameter(f"{pair!r} is not of the form {option.metavar}")
     return dict(pair.rsplit("=", 1) for pair in pairs)
 
 
@@ -92,6 +94,14 @@ head_option = click.option(
 tail_option = click.option(
     "--tail", metavar="FILE.py:FUNCTION", help="Builds the tail, if it is not a built-in one."
 )
+view_option = click.option(
+    "--view",
+    "view_aliases",
+    metavar="WORD=VIEW",
+    multiple=True,
+    callback=_parse_aliases,
+    help="Read an unrecognized view as VIEW, such as AP; WORD=other leaves it out. Repeatable.",
+)
 holdout_option = click.option(
     "--holdout",
     type=click.FloatRange(0, 0.9),
@@ -103,6 +113,7 @@ holdout_option = click.option(
 
 _DATASET_OPTIONS = (
     images_option,
+    view_option,
     click.option("--labels", type=EXISTING_FILE, required=True, help="CSV (also gz, zip) or XLSX."),
     click.option(
         "--subset",
@@ -114,6 +125,13 @@ _DATASET_OPTIONS = (
     click.option("--label-column", metavar="HEADER", help="[default: label, or one per finding]"),
     click.option("--patient-column", metavar="HEADER", help="[default: patient, if present]"),
     click.option("--reader-column", metavar="HEADER", help="[default: reader, if present]"),
+    click.option(
+        "--ignore-column",
+        "ignored_columns",
+        metavar="HEADER",
+        multiple=True,
+        help="This column says nothing about labels, views or patients. Repeatable.",
+    ),
     click.option(
         "--readers",
         "reader_rule",
@@ -140,9 +158,21 @@ _DATASET_OPTIONS = (
     click.option(
         "--blank",
         type=click.Choice(["negative", "unknown"]),
-        default=LabelOptions.blank,
+        help="What an empty cell in a finding's column means.  [required if there is one]",
+    ),
+    click.option(
+        "--blank-rows",
+        type=click.Choice(["unread", "healthy"]),
+        default=LabelOptions.blank_rows,
         show_default=True,
-        help="What an empty cell in a finding's column means.",
+        help="What a row that is blank for every finding means. Unread rows are skipped.",
+    ),
+    click.option(
+        "--unreported",
+        type=click.Choice(["negative", "unknown"]),
+        default=LabelOptions.unreported,
+        show_default=True,
+        help="What a finding that no row mentions means.",
     ),
     click.option(
         "--uncertain",

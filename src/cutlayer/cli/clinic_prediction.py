@@ -18,10 +18,11 @@ from cutlayer.client.classifier import Classifier
 from cutlayer.client.offline_model import OfflineModel
 from cutlayer.client.prediction_file import is_prediction_file, write_predictions
 from cutlayer.client.scans.dataset import ScanDataset, preprocess_pixels
-from cutlayer.client.scans.decoder_pool import decode_images
+from cutlayer.client.scans.decoder_pool import decode_images, read_headers
 from cutlayer.client.scans.image_directory import ImageDirectory
 from cutlayer.client.scans.images import DecodeFailure
 from cutlayer.client.scans.training_record import TrainingRecord
+from cutlayer.client.scans.views import ViewSelection
 from cutlayer.client.task_description import TaskDescription
 from cutlayer.client.task_download import fetch_description
 
@@ -81,6 +82,7 @@ def evaluate_command(
 @click.command("predict")
 @clinic_input.state_option()
 @clinic_input.images_option
+@clinic_input.view_option
 @clinic_input.output_option("--output", required=True, help="The CSV file to write.")
 @model_option
 @clinic_input.head_option
@@ -92,6 +94,7 @@ def evaluate_command(
 def predict_command(
     state: Path | None,
     images: Path,
+    view_aliases: dict[str, str],
     output: Path,
     model: Path | None,
     head: str | None,
@@ -100,10 +103,9 @@ def predict_command(
     as_json: bool,
     proxy: str | None,
 ) -> None:
-    """Write the predictions for every image in a directory to a CSV file."""
+    """Write the predictions for a directory's images of the task's views to a CSV file."""
     clinic_input.refuse_overwrite(output, is_prediction_file)
     directory = ImageDirectory(images)
-    paths = directory.paths
     names: list[str] = []
     skipped: Counter[str] = Counter()
 
@@ -117,6 +119,14 @@ def predict_command(
         report_skipped(name, "unreadable", "there is no permission to read this directory")
 
     def generate_inputs(description: TaskDescription) -> Iterator[torch.Tensor]:
+        headers = zip(directory.paths, read_headers(list(directory.paths.values())), strict=True)
+        views = ViewSelection(description.clinic.views, view_aliases)
+        excluded, notes = views.find_excluded({name: [h.view] for name, h in headers if h})
+        for name, view in excluded.items():
+            report_skipped(name, "other_view", f"its view is {view}")
+        for note in notes:
+            click.echo(note, err=True)
+        paths = {name: path for name, path in directory.paths.items() if name not in excluded}
         results = decode_images(list(paths.values()), description.clinic.image_size)
         for name, result in zip(paths, results, strict=True):
             if isinstance(result, DecodeFailure):
@@ -131,7 +141,9 @@ def predict_command(
         while batch := list(itertools.islice(inputs, classifier.description.default_batch_size)):
             probabilities.append(classifier.predict(torch.stack(batch)))
     if not names:
-        raise click.ClickException(f"--images {images} has no readable DICOM, PNG or JPEG file")
+        raise click.ClickException(
+            f"--images {images} has no readable DICOM, PNG or JPEG file of the task's views"
+        )
     write_predictions(output, classifier.description, names, torch.cat(probabilities))
     report = {"predicted_images": len(names), "skipped": skipped, "output": str(output)}
     clinic_input.print_report(report, as_json)

@@ -18,6 +18,7 @@ def read(tmp_path):
             content.save(path)
         else:
             path.write_bytes(content.encode() if isinstance(content, str) else content)
+        options = {"blank": "negative", "unreported": "negative"} | options
         return read_labels(path, class_names, is_multilabel, LabelOptions(**options))
 
     return read_content
@@ -68,7 +69,7 @@ def test_workbook_with_title_numbers_and_several_sheets(read):
     workbook.copy_worksheet(sheet)
     with pytest.raises(ConfigurationError, match="--sheet"):
         read(workbook)
-    assert read(workbook, sheet="2025") == label_file
+    assert read(workbook, sheet="2025").rows == label_file.rows
 
 
 def test_merged_cell_applies_to_each_of_its_rows(read):
@@ -83,9 +84,10 @@ def test_error_cell_and_empty_column_are_not_silently_negative(read):
     workbook = openpyxl.Workbook()
     for row in [["image", *CLASSES, "Flu"], ["a", "#REF!", 1], ["b", 1, 0]]:
         workbook.active.append(row)
-    label_file = read(workbook, is_multilabel=True)
+    label_file = read(workbook, is_multilabel=True, unreported="unknown")
     assert list_problems(label_file) == [(2, "invalid_label")]
-    assert "['Flu']" in label_file.notes[1] and "['Épanchement'] are blank" in label_file.notes[2]
+    assert "['Flu']" in label_file.notes[1]
+    assert list_labels(label_file) == [(1, 0, -1)]
 
 
 def test_encoding_is_never_guessed(read):
@@ -134,8 +136,8 @@ def test_finding_columns_must_agree_with_a_label_column(read):
 
 
 def test_no_finding_column_makes_blanks_negative(read):
-    content = "image,No Finding,Edema,Épanchement\na,1,,\nb,,1,\n"
-    assert list_labels(read(content, True, blank="unknown")) == [(0, -1, 0), (1, -1, -1)]
+    content = "image,No Finding,Edema,Épanchement\na,1,,\nb,,1,\nc,,,1\n"
+    assert list_labels(read(content, True, blank="unknown"))[:2] == [(0, -1, 0), (1, -1, -1)]
 
 
 def test_truncated_last_row_is_not_negative(read):
@@ -195,11 +197,6 @@ def test_findings_may_be_joined_by_punctuation_that_no_name_contains(read):
     assert list_labels(label_file) == [(0, 0, 1)]
 
 
-def test_rows_that_nobody_filled_in_are_pointed_out(read):
-    content = "image,patient," + ",".join(CLASSES) + "\na,1,1,0,0\nb,2,,,\nc,3\n"
-    assert "2 rows, such as [3, 4]" in read(content, is_multilabel=True).notes[-1]
-
-
 def test_flags_name_the_columns(read):
     content = PLAIN.replace("image,label,patient", "Bild,Befund,Nr")
     label_file = read(content, image_column="bild", label_column="befund", patient_column="nr")
@@ -210,6 +207,7 @@ def test_flags_name_the_columns(read):
     ("content", "options", "message"),
     [
         ("", {}, "--image-column"),
+        ("p0 a.png Edema\n", {}, "add a header row, and separate the cells"),
         ("image;diagnosis\na;1\n", {}, r"\['image', 'diagnosis'\].*--label-column"),
         (PLAIN, {"patient_column": "mrn"}, "'mrn'"),
         ("image,label,Label\na,0,1\n", {}, "two columns"),
@@ -262,7 +260,7 @@ def test_equal_candidate_columns_need_no_option(read):
         ("image,finding,seen\na,Edema,x\na,Épanchement,\n", "column 'seen'"),
         (
             "image,finding,grade\na,Edema,9\na,Épanchement,1\nb,Edema,2\nb,Épanchement,3\n",
-            "every image has a row for each",
+            "column 'grade'",
         ),
         ("image,finding,p\na,Edema,.9\na,Épanchement,.1\nb,Edema,.2\n", "column 'p'"),
         ("image;finding;Wert\na;Edema;0,9\na;Épanchement;1E-3\nb;Edema;1\n", "column 'Wert'"),
@@ -276,14 +274,15 @@ def test_rows_of_absent_findings_are_refused(read, content, message):
 
 
 def test_boolean_property_of_an_image_is_no_presence_column(read):
-    content = "image,finding,portable\na,Edema,0\na,Épanchement,0\nb,Edema,1\n"
-    assert list_labels(read(content, is_multilabel=True)) == [(1, 0, 0), (0, 0, 1), (1, 0, 0)]
+    content = "image,finding,portable\na,Edema,0\na,Épanchement,0\nb,Edema,1\nc,normal,0\n"
+    assert list_labels(read(content, is_multilabel=True))[:3] == [(1, 0, 0), (0, 0, 1), (1, 0, 0)]
 
 
 def test_boxes_and_pixel_spacing_are_no_scores(read):
     for cells in (("x,y", ".1,.2", ".3,.4", ".5,.6"), ("spacing", ".14", ".14", ".17")):
         content = "image,finding,{}\na,Edema,{}\na,Épanchement,{}\nb,Edema,{}\n".format(*cells)
-        assert list_labels(read(content, is_multilabel=True)) == [(1, 0, 0), (0, 0, 1), (1, 0, 0)]
+        labels = list_labels(read(content + "c,normal\n", is_multilabel=True))
+        assert labels == [(1, 0, 0), (0, 0, 1), (1, 0, 0), (0, 0, 0)]
 
 
 def test_absent_class_of_a_single_label_task_is_refused(read):
@@ -304,9 +303,10 @@ def test_ids_that_a_spreadsheet_rounded_are_refused(read):
 
 
 def test_findings_in_an_unused_column_are_refused(read):
-    content = "image,label,secondary,age\na.png,Edema,Edema,1\nb.png,Edema\n"
-    assert list_labels(read(content, True)) == [(1, 0, 0)] * 2
+    content = "image,label,secondary,age\na.png,Edema,Edema,1\nb.png,normal\n"
+    expected = [(1, 0, 0), (0, 0, 0), (1, 0, 0)]
+    assert list_labels(read(content, True)) == expected[:2]
     content += "c.png,Edema,Épanchement,2\n"
     with pytest.raises(ConfigurationError, match="row 4 has 'Épanchement' in column 'secondary'"):
         read(content, True)
-    assert list_labels(read(content, True, label_column="label")) == [(1, 0, 0)] * 3
+    assert list_labels(read(content, True, label_column="label")) == expected

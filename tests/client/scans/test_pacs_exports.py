@@ -35,6 +35,7 @@ def read(tmp_path):
     def read_lines(*lines, views=(), is_multilabel=True, **options):
         path = tmp_path / "labels.csv"
         path.write_text("\n".join(lines) + "\n")
+        options = {"unreported": "negative"} | options
         return read_labels(path, CLASSES, is_multilabel, LabelOptions(**options), views)
 
     return read_lines
@@ -163,6 +164,7 @@ def test_readers_are_combined(images, collect, votes, options, expected):
         ("['edema' 'rib fracture, old']", EDEMA),
         ('{edema,""rib fracture""}', EDEMA),
         ('[""infiltration""]', INFILTRATION),
+        ('{""choices"": [""Edema"", ""Infiltr\\u0061tion""]}', BOTH),
         ("[]", HEALTHY),
         ("Scoliosis", HEALTHY),
         *((cell, None) for cell in ("['']", "nan", "todo", "1", "?", "#REF!", "['edema', 'inf")),
@@ -199,8 +201,25 @@ def test_run_length_mask_is_positive(read):
 )
 def test_rows_are_selected_by_any_column(read, conditions, expected):
     lines = ["image,label,site,age", "a,Edema,North,9", "b,Edema,South,18", "c,Edema,,70"]
-    label_file = read(*lines, conditions=conditions)
+    label_file = read(*lines, conditions=conditions, ignored_columns=["*"])
     assert ("".join(get_row_labels(label_file)), label_file.problems) == (expected, [])
+
+
+@pytest.mark.parametrize(
+    ("cell", "expected"),
+    [
+        *((cell, True) for cell in ("058Y", "18,5", "45 years", "90+", ">89", "240M", "1.8e1")),
+        *((cell, False) for cell in ("017Y", "030M", "20 days", "17,9", "-1", "N/A", "#N/A", "")),
+    ],
+)
+def test_comparison_reads_ordinary_spellings(read, cell, expected):
+    assert bool(read("image;label;age", f"a;Edema;{cell}", conditions=["age>=18"]).rows) == expected
+
+
+@pytest.mark.parametrize("cell", ["1,234", "45M", "10+", "40-49", "70 kg"])
+def test_comparison_stops_at_an_ambiguous_cell(read, cell):
+    with pytest.raises(ConfigurationError, match="--where 'age>=18'"):
+        read("image;label;age", f"a;Edema;{cell}", conditions=["age>=18"])
 
 
 @pytest.mark.parametrize("condition", ["site", "ward=3", "site>3"])
@@ -216,15 +235,45 @@ def test_task_selects_views_by_the_table(read):
     assert "".join(get_row_labels(read(*lines, views=["pa", "lateral"]))) == "0234"
 
 
-def test_task_selects_views_by_the_header(images, collect):
+@pytest.mark.parametrize(("views", "expected"), [([], "a"), (["PA"], "a"), (["lat", "CT"], "bc")])
+def test_task_selects_views_by_the_header(images, collect, views, expected):
     for name, view, modality in (("a", "PA", "DX"), ("b", "LL", "DX"), ("c", "", "CT")):
         write_dicom(
             images / name, PIXELS, AccessionNumber="7", ViewPosition=view, Modality=modality
         )
-    inventory = collect("accession,label", "7,Edema")
-    assert any("{'PA': 1, 'LATERAL': 1, 'CT': 1} are used" in note for note in inventory.notes)
-    inventory = collect("accession,label", "7,Edema", views=["PA", "AP"])
-    assert (get_labels(inventory), len(inventory.listed_images)) == ({"a": EDEMA}, 1)
+    inventory = collect("accession,label", "7,Edema", views=views)
+    assert get_labels(inventory) == dict.fromkeys(expected, EDEMA)
+    assert len(inventory.listed_images) == len(expected)
+
+
+def test_unrecognized_view_stops_unless_an_option_or_the_header_explains_it(images, collect):
+    write_dicom(images / "a", PIXELS, ViewPosition="AP")
+    for name in "bcd":
+        write_png(images / f"{name}.png")
+    lines = ["image,label,view,projection", "a,normal,Chest", "b,Edema,Portable", "c,Edema,Perfil"]
+    lines += ["d,Edema,Erect,L"]
+    with pytest.raises(ConfigurationError, match=r"\{'P[A-Z]+': 1, 'P[A-Z]+': 1\}.*--view"):
+        collect(*lines)
+    inventory = collect(*lines, view_aliases={"portable": "AP", "*": "other"})
+    assert list(get_labels(inventory)) == ["a", "b.png"]
+    with pytest.raises(ConfigurationError, match="--view portable=AO"):
+        collect(*lines, view_aliases={"portable": "AO"})
+
+
+@pytest.mark.parametrize(
+    ("header", "is_known"), [("MRN", True), ("subject_id", True), ("Nr", False)]
+)
+def test_patient_column_is_used_or_stops(images, collect, header, is_known):
+    lines = [f"image,label,{header},age"]
+    for index in range(6):
+        write_png(images / f"f{index}.png", index)
+        lines.append(f"f{index}.png,normal,K-{index // 2},{40 + index // 2}")
+    if not is_known:
+        with pytest.raises(ConfigurationError, match=r"\['Nr'\].*--patient-column"):
+            collect(*lines)
+    inventory = collect(*lines, patient_column=None if is_known else header)
+    assert len({sample.group for sample in inventory.samples}) == 3
+    assert len({sample.group for sample in collect(*lines, ignored_columns=[header]).samples}) == 6
 
 
 @pytest.mark.parametrize("extension", ["gz", "zip"])
@@ -237,7 +286,7 @@ def test_compressed_table(tmp_path, monkeypatch, extension):
         with zipfile.ZipFile(path, "w", zipfile.ZIP_DEFLATED) as archive:
             archive.writestr("labels.csv", content)
             archive.writestr("__MACOSX/._labels.csv", "")
-    assert get_row_labels(read_labels(path, CLASSES, True, LabelOptions())) == {"a": EDEMA}
+    assert get_row_labels(read_labels(path, CLASSES, True, LabelOptions())) == {"a": (1, -1)}
     monkeypatch.setattr(table, "MAX_FILE_MIB", 1)
     with pytest.raises(ConfigurationError, match="limit of 1 MiB"):
         read_labels(path, CLASSES, True, LabelOptions())

@@ -2,6 +2,7 @@ import contextlib
 import os
 import sqlite3
 import stat
+from dataclasses import replace
 from pathlib import Path
 
 import numpy as np
@@ -103,7 +104,7 @@ def test_rows_agree_if_their_patient_ids_differ_only_in_format(tmp_path, cache):
 def test_copies_of_an_image_are_pointed_out(tmp_path, cache):
     for name, seed in (("a", 0), ("b", 1), ("c", 0)):
         write_png(tmp_path / f"{name}.png", seed)
-    (note,) = collect(tmp_path, cache, ["a,x,1", "b,x,2", "c,y,3"]).notes
+    note = collect(tmp_path, cache, ["a,x,1", "b,x,2", "c,y,3"]).notes[0]
     assert "1 images have the pixels of another, such as 'c.png' and 'a.png'" in note
 
 
@@ -130,7 +131,7 @@ def test_trained_patient_is_recognized_by_the_header_or_by_trainer_keys(tmp_path
         Sample(f"x/{name}", Path(name), 0, name, *ids)
         for name, ids in (("b", ("H1", "H1")), ("c", ("8", "7")), ("d", ("9",)), ("e", ("09",)))
     ]
-    record.add_samples([trained, samples[1]])
+    record.split_samples([trained, samples[1]], 0, set(), save=True)
     trained_ids = set(compute_sample_ids([trained.key, "d"]))
     assert record.select_untrained(samples, trained_ids) == [samples[1]]
 
@@ -154,6 +155,23 @@ def test_split_keeps_patients_whole_and_survives_new_rows_and_lost_zeros():
 )
 def test_small_split_has_training_samples(patients, fraction, expected):
     assert list(map(len, split_by_patient(create_samples(patients), fraction))) == expected
+
+
+@pytest.mark.parametrize("has_header_ids", [True, False])
+def test_new_patient_column_keeps_the_holdout(tmp_path, has_header_ids):
+    record = TrainingRecord(tmp_path)
+    before = [
+        Sample(str(i), Path(str(i)), 0, str(i), *[f"H{i // 2}" * has_header_ids] * 3)
+        for i in range(400)
+    ]
+    training, held_out = record.split_samples(before, 0.3, set(), save=True)
+    trained_patients = {int(sample.name) // 2 for sample in training}
+    expected = [s.name for s in held_out if int(s.name) // 2 not in trained_patients]
+    after = [replace(sample, patient=f"M{i // 2}") for i, sample in enumerate(before)]
+    for _ in range(3):
+        trained_ids = set(compute_sample_ids(sample.key for sample in training))
+        training, held_out = record.split_samples(after, 0.3, trained_ids, save=True)
+        assert [sample.name for sample in held_out] == expected != []
 
 
 def test_cache_decodes_a_file_again_only_after_it_changed(tmp_path, cache, decoded_paths):
@@ -242,7 +260,7 @@ def test_rows_of_one_finding_each_are_merged_unless_they_contradict(
 ):
     write_png(tmp_path / "a.png")
     (tmp_path / "labels.csv").write_text("\n".join(["image,label,patient", *rows]))
-    options = LabelOptions(aliases={"ignored": ""})
+    options = LabelOptions(aliases={"ignored": ""}, unreported="negative")
     label_file = read_labels(tmp_path / "labels.csv", ("x", "y"), True, options)
     samples = collect_samples(label_file, ImageDirectory(tmp_path), cache).samples
     assert [(sample.label, sample.patient) for sample in samples] == expected

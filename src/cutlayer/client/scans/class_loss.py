@@ -102,7 +102,8 @@ def _describe_unlabelled_images(
     empty = [image for image in lost if image.has_reason("missing_label")]
     has_healthy_class = usable_counts.get(_NO_FINDING, sum(map(bool, usable_counts.values())) > 1)
     if not has_healthy_class and len(empty) >= _MIN_WHOLE_CLASS_COUNT:
-        return [_describe_loss("that may be healthy", empty, 0)]
+        fix = "; if they are, pass --blank-rows healthy" if _NO_FINDING in names else ""
+        return [_describe_loss("that may be healthy", empty, 0) + fix]
     return []
 
 

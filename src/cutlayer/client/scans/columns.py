@@ -1,7 +1,7 @@
 """Checks that the columns of a label file have only one reading."""
 
 import re
-from collections import Counter, defaultdict
+from collections import Counter
 from collections.abc import Callable, Sequence
 
 from cutlayer.client.scans.headers import COLUMN_HEADERS_BY_KEYWORD
@@ -14,7 +14,7 @@ from cutlayer.client.scans.label_values import (
     create_finding_values,
     normalize_text,
 )
-from cutlayer.client.scans.table import Table
+from cutlayer.client.scans.table import Cells, Table
 from cutlayer.protocol.errors import ConfigurationError
 
 HEADER_GROUPS: dict[str, list[tuple[str, ...]]] = {
@@ -27,7 +27,11 @@ HEADER_GROUPS: dict[str, list[tuple[str, ...]]] = {
         ("label", "labels", "finding labels", "findings", "finding"),
         ("finding label", "class name"),
     ],
-    "patient": [("patient", "patient id")],
+    "patient": [
+        ("patient", "patient id"),
+        ("mrn", "patient mrn", "medical record number", "subject id", "participant id"),
+        ("patient number", "patient no", "patient no.", "patient #", "pat id", "pt id", "pid"),
+    ],
     "reader": [("reader id",), ("rad id",), ("reader",), ("radiologist",), ("annotator",)],
 }
 """The default headers of each role. A group counts only if no earlier one has a column."""
@@ -44,13 +48,11 @@ _SCORE_HEADER = re.compile(
 )
 _NUMBER = re.compile(r"[-+]?(\d+([.,]\d*)?|[.,]\d+)([eE]-?\d+)? ?%?")
 _FRACTION = re.compile(r"[01]|0?[.,]\d+|[\d.,]+(e-?\d+|%)")
-_ABSENT_FINDINGS_FIX = (
-    "keep only the rows of present findings and a `No Finding` row for each other image, "
-    "or write one column per finding"
-)
+_BELOW_HALF = re.compile(r"0$|0?[.,][0-4]|.*e-|[1-4]?\d([.,]\d*)?%")
+_IDENTIFIER = re.compile(r"[^\W\d]+[ -]?\d+|\d{5,}")
+_MAX_GRADE_COUNT = 5
+_MAX_MEAN_IMAGES_PER_PATIENT = 20
 
-NamedFindings = dict[int, tuple[str, str]]
-"""The image and the normalized label of each row that names a class or finding, by row number."""
 # A column with more distinct cells holds IDs or free text.
 _MAX_DISTINCT_LABEL_COUNT = 5000
 
@@ -88,56 +90,67 @@ def require_equal_columns(table: Table, columns: Sequence[int], role: str) -> No
                 )
 
 
+def find_possible_patient_headers(table: Table, columns: Sequence[int], images: Cells) -> list[str]:
+    """Return the headers of the `columns` whose cells are identifiers that a few images share."""
+    headers, image_count = [], len(set(images))
+    name_columns = find_columns(table.header, ("patient name", "name", "subject", "case", "id"))
+    for column in columns:
+        cells = table.get_column(column)
+        if (
+            max(1, image_count / _MAX_MEAN_IMAGES_PER_PATIENT) < len(set(cells)) < image_count
+            and (column in name_columns or _has_mostly(cells, _IDENTIFIER.fullmatch))
+            and not _varies_within(images, cells)
+        ):
+            headers.append(table.header[column])
+    return headers
+
+
 def refuse_presence_columns(
-    table: Table,
-    findings: NamedFindings,
-    unused_columns: Sequence[int],
-    is_multilabel: bool,
-    has_row_per_finding: bool,
+    table: Table, rows: Sequence[LabelRow], columns: Sequence[int], is_multilabel: bool
 ) -> None:
-    """Raise ConfigurationError if a column says whether, or how likely, a row's label applies."""
-    images, labels = ([pair[index] for pair in findings.values()] for index in (0, 1))
-    has_repeated_images = has_row_per_finding and len(set(images)) < len(images)
-    named_rows = Table(table.header, {number: table.rows[number] for number in findings})
+    """Raise ConfigurationError if unused `columns` may say whether a row's label applies."""
+    named_rows = [row for row in rows if row.finding_count or not is_multilabel]
+    images, labels = [row.image for row in named_rows], [row.label for row in named_rows]
+    named_table = Table(table.header, {row.number: table.rows[row.number] for row in named_rows})
+    has_row_per_finding = max((row.finding_count for row in rows), default=0) == 1
+    # If the labels tell no image from another, or call none healthy, another column may do so.
+    lacks_healthy_rows = len(named_rows) == len(rows)
+    pair_count = len(set(zip(images, labels, strict=True)))
+    is_uniform = 1 < len(set(images)) == pair_count / len(set(labels)) and lacks_healthy_rows
     score_columns, fraction_columns = [], []
-    for column in unused_columns:
+    for column in columns:
         header = normalize_text(table.header[column])
-        has_score_header = has_row_per_finding and _SCORE_HEADER.search(header)
-        if not (has_repeated_images or has_score_header or header in _PRESENCE_HEADERS):
+        if not (is_uniform or has_row_per_finding or header in _PRESENCE_HEADERS):
             continue
-        keys = list(map(normalize_text, named_rows.get_column(column)))
+        keys = list(map(normalize_text, named_table.get_column(column)))
+        has_score_header = has_row_per_finding and bool(_SCORE_HEADER.search(header))
+        is_numeric, varies = _has_mostly(keys, _NUMBER.fullmatch), _varies_within(labels, keys)
+        is_grade = varies and (is_numeric or len(set(keys)) <= _MAX_GRADE_COUNT)
+        is_score = is_grade and lacks_healthy_rows and (is_uniform or has_row_per_finding)
         if _has_mostly(keys, _PRESENCE_KEYS.__contains__):
             if header in _PRESENCE_HEADERS or has_score_header:
                 # Beside a single class, a `result` column may only repeat the label.
-                is_score = is_multilabel or _varies_within(labels, keys)
+                is_score |= is_multilabel or varies
             else:
-                is_score = "2" not in keys and _varies_within(images, keys)  # Not a counter.
-            if is_score and not _POSITIVE_KEYS.issuperset(keys):
-                score_columns.append(column)
-        elif has_score_header and _has_mostly(keys, _NUMBER.fullmatch):
-            score_columns.append(column)
-        elif _has_mostly(keys, _FRACTION.fullmatch) and _varies_within(images, keys):
+                is_score |= "2" not in keys and _varies_within(images, keys)  # Not a counter.
+        elif has_score_header and is_numeric:
+            is_score = True
+        elif _has_mostly(keys, _FRACTION.fullmatch) and (
+            _varies_within(images, keys) or len({bool(_BELOW_HALF.match(k)) for k in keys if k}) > 1
+        ):
             fraction_columns.append(column)
+        if is_score and not _POSITIVE_KEYS.issuperset(keys):
+            score_columns.append(column)
     # Several columns of fractions are the coordinates of a point or a box.
-    for column in score_columns + (fraction_columns if len(fraction_columns) == 1 else []):
-        examples = sorted(set(named_rows.get_column(column)))[:5]
-        raise ConfigurationError(
-            f"column {table.header[column]!r} has {examples}, "
-            f"which may say whether each row's finding is present; {_ABSENT_FINDINGS_FIX}. "
-            "If the column means something else, delete it"
+    if refused := score_columns + (fraction_columns if len(fraction_columns) == 1 else []):
+        examples = (
+            f"column {table.header[i]!r} has {sorted(set(named_table.get_column(i)))[:3]}"
+            for i in dict.fromkeys(refused)
         )
-
-
-def refuse_uniform_findings(findings: NamedFindings) -> None:
-    """Raise ConfigurationError if all images have rows for the same findings."""
-    labels_by_image = defaultdict(set)
-    for image, label in findings.values():
-        labels_by_image[image].add(label)
-    label_sets = list(labels_by_image.values())
-    if len(label_sets) > 1 and all(len(s) > 1 and s == label_sets[0] for s in label_sets):
         raise ConfigurationError(
-            f"every image has a row for each of {sorted(label_sets[0])[:20]}; "
-            + _ABSENT_FINDINGS_FIX
+            f"{', '.join(examples):.800}, which may say whether each row's finding is present; "
+            "keep only the rows of present findings and a `No Finding` row for each other image. "
+            "If a column means something else, pass --ignore-column HEADER (* for any text)"
         )
 
 
@@ -147,7 +160,7 @@ def _has_mostly(keys: Sequence[str], predicate: Callable[[str], object]) -> bool
     return match_count > _MIN_PRESENCE_CELL_FRACTION * counts.total()
 
 
-def _varies_within(groups: Sequence[str], keys: Sequence[str]) -> bool:
+def _varies_within(groups: Sequence[object], keys: Sequence[str]) -> bool:
     return len(set(zip(groups, keys, strict=True))) > len(set(groups))
 
 

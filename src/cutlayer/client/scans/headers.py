@@ -8,7 +8,7 @@ from pydicom.filereader import read_partial
 from pydicom.tag import Tag
 
 from cutlayer.client.scans.images import DICOM_PREFIX_SIZE, has_dicom_prefix
-from cutlayer.client.scans.views import normalize_view
+from cutlayer.protocol.views import normalize_view
 
 COLUMN_HEADERS_BY_KEYWORD = {
     "SOPInstanceUID": ("sop instance uid", "instance uid", "sop uid"),

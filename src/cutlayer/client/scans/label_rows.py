@@ -5,11 +5,12 @@ from dataclasses import dataclass, field
 
 from cutlayer.client.scans.label_values import Label
 from cutlayer.client.scans.problems import Problem
+from cutlayer.client.scans.views import ViewSelection
 
 
 @dataclass(frozen=True)
 class LabelOptions:
-    """How to read a label file. `blank` and `uncertain` are keys of POLICIES.
+    """How to read a label file. `blank`, `uncertain` and `unreported` are keys of POLICIES.
 
     `aliases` maps the file's names of classes to the task's; "" ignores a finding.
     `conditions` are those of --where, and `reader_rule` is a key of READER_RULES.
@@ -20,13 +21,17 @@ class LabelOptions:
     patient_column: str | None = None
     sheet: str | None = None
     encoding: str = "utf-8"
-    blank: str = "negative"
+    blank: str | None = None
+    blank_rows: str = "unread"
+    unreported: str = "unknown"
     uncertain: str = "unknown"
     aliases: Mapping[str, str] = field(default_factory=dict)
     conditions: Sequence[str] = ()
     ignores_other_findings: bool = False
     reader_column: str | None = None
     reader_rule: str = "any"
+    ignored_columns: Sequence[str] = ()
+    view_aliases: Mapping[str, str] = field(default_factory=dict)
 
 
 @dataclass(slots=True)
@@ -63,7 +68,8 @@ class LabelFile:
     notes: list[str]
     image_header: str
     reader_rule: str
-    task_views: Sequence[str]
+    views: ViewSelection
+    possible_patient_headers: list[str]
 
     @property
     def problems(self) -> list[Problem]:

@@ -1,11 +1,14 @@
 """What the text of one cell means: a class, several findings, or the value of one finding."""
 
+import contextlib
 import difflib
 import functools
 import re
 import unicodedata
 from collections import Counter
 from collections.abc import Mapping, Sequence
+
+import msgspec
 
 from cutlayer.client.scans.problems import RowError
 from cutlayer.protocol.errors import ConfigurationError
@@ -125,16 +128,7 @@ class ClassNames:
                 ignored += [] if matches else [name]
         self._check_ignored_names(ignored)
         pairs = [f"{name} = {classes}" for name, classes in aliased.items()]
-        named_indices = {i for key in names for i in self._other_indices.get(key, [])}
-        named_indices.update(self._indices[key] for key in names.keys() & self._indices.keys())
-        unnamed = [self._names[i] for i in sorted(set(self._indices.values()) - named_indices)]
-        examples_by_subject = {
-            "labels match a wildcard": pairs,
-            "findings are ignored": ignored,
-            "findings are in no row, and count as negative (--alias NAME= makes one unknown)": (
-                unnamed if self._is_multilabel else []
-            ),
-        }
+        examples_by_subject = {"labels match a wildcard": pairs, "findings are ignored": ignored}
         return [
             f"{len(examples)} {subject}: {examples[:_MAX_LISTED_NAME_COUNT]}."
             for subject, examples in examples_by_subject.items()
@@ -172,8 +166,9 @@ class ClassNames:
 
     def find_named_classes(self, text: str) -> list[int]:
         """Return the classes that a cell names, even if it is invalid as a whole."""
-        indices = map(self.find_index, [text, *self.split_findings(text)])
-        return [index for index in indices if index is not None]
+        keys = [normalize_text(text), *self.split_findings(text)]
+        aliased = [index for key in keys for index in self._other_indices.get(key, ())]
+        return [self._indices[key] for key in keys if key in self._indices] + aliased
 
     def means_no_finding(self, text: str) -> bool:
         return normalize_text(text) in _NO_FINDING_NAMES and self.find_index(text) is None
@@ -196,6 +191,8 @@ class ClassNames:
 
     def _split_findings(self, text: str) -> dict[str, str]:
         """Return the distinct names in `text`, by their normalized form."""
+        with contextlib.suppress(msgspec.DecodeError, KeyError):  # An export of Label Studio.
+            text = str(msgspec.json.decode(text, type=dict[str, list[str]])["choices"])
         if text[:1] + text[-1:] in ("[]", "{}") and self.find_index(text) is None:
             quoted_names = [name for _, name in _QUOTED_NAME.findall(text)]
             is_quoted = not _QUOTED_NAME.sub("", text[1:-1]).strip(", \n")

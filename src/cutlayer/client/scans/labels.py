@@ -6,7 +6,7 @@ import gc
 import itertools
 import re
 from collections import Counter
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from pathlib import Path
 
 from cutlayer.client.scans.columns import (
@@ -14,26 +14,29 @@ from cutlayer.client.scans.columns import (
     VIEW_HEADERS,
     find_columns,
     find_file_name_columns,
+    find_possible_patient_headers,
     refuse_further_findings,
     refuse_presence_columns,
-    refuse_uniform_findings,
     require_equal_columns,
 )
 from cutlayer.client.scans.label_rows import LabelFile, LabelOptions, LabelRow, RejectedRow
 from cutlayer.client.scans.label_values import (
     CERTAIN_VALUES,
+    POLICIES,
     POSITIVE,
     UNKNOWN,
     ClassNames,
     Label,
+    compile_wildcards,
     create_finding_values,
     normalize_text,
 )
 from cutlayer.client.scans.problems import Problem, RowError
 from cutlayer.client.scans.row_filter import compile_condition
 from cutlayer.client.scans.table import Cells, Table, read_table
-from cutlayer.client.scans.views import is_accepted_view, normalize_view
+from cutlayer.client.scans.views import ViewSelection
 from cutlayer.protocol.errors import ConfigurationError
+from cutlayer.protocol.views import KNOWN_VIEWS, normalize_view
 
 _RUN_LENGTH_MASK = re.compile(r"(?=.*\d\d)\d+ [1-9]\d*( \d+ [1-9]\d*)*")
 _ROUNDED_NUMBER = re.compile(r"\d([.,]\d+)?[eE]\+\d+")
@@ -66,21 +69,22 @@ def read_labels(
         table = read_table(
             path, options.sheet, parser.is_header, encoding=options.encoding, errors="replace"
         )
-        return _parse_table(parser, table, options, task_views)
+        return _parse_table(parser, table, options, ViewSelection(task_views, options.view_aliases))
     except ConfigurationError as error:
         raise ConfigurationError(f"label file {path}: {error}") from error
 
 
 def _parse_table(
-    parser: "_RowParser", table: Table, options: LabelOptions, task_views: Sequence[str]
+    parser: "_RowParser", table: Table, options: LabelOptions, views: ViewSelection
 ) -> LabelFile:
     previous_image = ""
     truncated_number = max(table.rows, default=0) if table.may_be_truncated else 0
     parser.select_columns(table)
-    table, notes = _select_rows(parser, table, options.conditions, task_views)
+    table, notes = _select_rows(parser, table, options.conditions, views)
     notes += parser.inspect_labels(table)
     image_header = parser.get_cell(table.header, "image")
-    label_file = LabelFile([], [], notes, image_header, options.reader_rule, task_views)
+    patient_headers = parser.list_possible_patient_headers(table)
+    label_file = LabelFile([], [], notes, image_header, options.reader_rule, views, patient_headers)
     for number, cells in table.rows.items():
         image = parser.get_cell(cells, "image")
         previous_image = image or previous_image
@@ -98,13 +102,12 @@ def _parse_table(
 
 
 def _select_rows(
-    parser: "_RowParser", table: Table, conditions: Sequence[str], task_views: Sequence[str]
+    parser: "_RowParser", table: Table, conditions: Sequence[str], views: ViewSelection
 ) -> tuple[Table, list[str]]:
     tests = {f"--where {text!r}": compile_condition(text, table.header) for text in conditions}
-    if task_views:
-        tests[f"the task's views {list(task_views)}"] = lambda cells: is_accepted_view(
-            parser.get_view(cells), task_views
-        )
+    tests[f"the task's views {views.names}"] = lambda cells: (
+        views.is_accepted(parser.get_view(cells)) is not False
+    )
     rows, notes = dict(table.rows), []
     for name, is_selected in tests.items():
         if numbers := [number for number, cells in rows.items() if not is_selected(cells)]:
@@ -122,12 +125,13 @@ class _RowParser:
         self._is_multilabel = is_multilabel
         self._options = options
         self._classes = ClassNames(class_names, is_multilabel, options.aliases)
-        self._values = create_finding_values(options.blank, options.uncertain)
+        self._values = create_finding_values(options.blank or "unknown", options.uncertain)
         self._header: Cells = []
         self._columns: dict[str, int | None] = {}
         self._finding_columns: dict[int, int] = {}
         self._no_finding_columns: list[int] = []
         self._view_columns: list[int] = []
+        self._unreported_indices: set[int] = set()
         self._header_keys: set[str] = set()
         self._parse_label = functools.cache(self._parse_label_cell)
         self._find_named_classes = functools.cache(self._classes.find_named_classes)
@@ -151,7 +155,7 @@ class _RowParser:
             if role == "image" and columns and not name:
                 columns += find_file_name_columns(table, columns[0])
             require_equal_columns(table, columns, role)
-            if role == "label" and not (columns and self._options.label_column):
+            if role == "label" and not (columns and (name or not self._is_multilabel)):
                 self._finding_columns = self._find_finding_columns(header)
             is_optional = role in ("patient", "reader") or (
                 role == "label" and self._finding_columns
@@ -160,21 +164,23 @@ class _RowParser:
                 self._check_encoding("the header", *header)
                 raise ConfigurationError(
                     f"no column is named {name or role!r} among {header[:30]}; "
-                    f"name the right one with --{role}-column"
+                    f"name the right one with --{role}-column. If those are no column names, add "
+                    "a header row, and separate the cells by commas, semicolons or tabs"
                 )
         self._no_finding_columns = [
             column for column, cell in enumerate(header) if self._classes.means_no_finding(cell)
         ]
+        header = self._hide_ignored_columns(header)
         self._view_columns = [i for name in VIEW_HEADERS for i in find_columns(header, [name])]
         self._columns["modality"] = min(find_columns(header, ["modality"]), default=None)
 
     def inspect_labels(self, table: Table) -> list[str]:
         """Prepare for the labels in `table`, and return notes for the user."""
         if (column := self._columns["label"]) is None:
-            return self._describe_finding_columns(table)
-        notes = self._classes.resolve_other_names(
-            Counter(table.get_column(column)), self._options.ignores_other_findings
-        )
+            return self._describe_finding_columns() + self._find_unreported_findings(table, ())
+        texts = Counter(table.get_column(column))
+        notes = self._classes.resolve_other_names(texts, self._options.ignores_other_findings)
+        notes += self._find_unreported_findings(table, texts)
         if self._finding_columns:
             return [
                 f"The labels come from column {table.header[column]!r}, and the "
@@ -191,20 +197,15 @@ class _RowParser:
         """A row that names a class or finding must mean that the image has it."""
         if self._columns["label"] is None:
             return
-        findings = {
-            row.number: (row.image, normalize_text(self.get_cell(table.rows[row.number], "label")))
-            for row in rows
-            if row.finding_count or not self._is_multilabel
-        }
-        has_row_per_finding = max((row.finding_count for row in rows), default=0) == 1
-        refuse_presence_columns(
-            table, findings, self._list_unused_columns(), self._is_multilabel, has_row_per_finding
-        )
-        if has_row_per_finding and len(findings) == len(rows):
-            refuse_uniform_findings(findings)
+        refuse_presence_columns(table, rows, self._list_unused_columns(), self._is_multilabel)
         if self._is_multilabel and not self._options.label_column:
             for column in self._list_unused_columns():
                 refuse_further_findings(table, rows, column, self._classes)
+
+    def list_possible_patient_headers(self, table: Table) -> list[str]:
+        columns = self._list_unused_columns() if self._columns["patient"] is None else []
+        images = table.get_column(self._columns["image"] or 0)
+        return find_possible_patient_headers(table, columns, images)
 
     def find_possible_classes(self, cells: Cells) -> set[int]:
         """Return the classes that a skipped row names, or whose cell is positive or unreadable."""
@@ -224,8 +225,9 @@ class _RowParser:
         return "" if column is None or column >= len(cells) else cells[column]
 
     def get_view(self, cells: Cells) -> str:
-        text = next((cells[i] for i in self._view_columns if i < len(cells) and cells[i]), "")
-        return normalize_view(text, self.get_cell(cells, "modality"))
+        texts = [cells[i] for i in self._view_columns if i < len(cells) and cells[i]] or [""]
+        views = (normalize_view(text, self.get_cell(cells, "modality")) for text in texts)
+        return max(views, key=KNOWN_VIEWS.__contains__)
 
     def refuse_other_header(self, number: int, cells: Cells) -> None:
         """The rows below a header with other columns would be read in the wrong order."""
@@ -260,20 +262,25 @@ class _RowParser:
         label: Label
         finding_count = 0
         if self._columns["label"] is None:
-            label = self._parse_finding_cells(cells)
+            label = self._parse_finding_cells(number, cells)
         elif (parsed := self._parse_label(text)) is None:
             raise RowError("missing_label", f"image {image!r} has no label")
         else:
             label, finding_count = parsed
             if isinstance(label, tuple):
                 self._check_agreement(label, cells)
+        if isinstance(label, tuple) and max(label) == UNKNOWN:
+            raise RowError("missing_label", "every finding is unknown; see --blank, --unreported")
         return LabelRow(number, image, label, patient, finding_count, reader, self.get_view(cells))
 
     def _parse_label_cell(self, text: str) -> tuple[Label, int] | None:
+        if self._is_multilabel and not text and self._options.blank_rows == "healthy":
+            text = "No Finding"
         if self._classes.is_missing(text):
             return None
         if self._is_multilabel:
-            return self._classes.parse_joined_findings(text), self._classes.count_findings(text)
+            label = self._classes.parse_joined_findings(text)
+            return self._apply_unreported(label), self._classes.count_findings(text)
         return self._classes.parse_class(text), 0
 
     def _is_further_header(self, cells: Cells) -> bool:
@@ -295,17 +302,29 @@ class _RowParser:
     def _find_columns(self, header: Cells, role: str) -> list[int]:
         name = self._get_column_option(role)
         groups = [(name,)] if name else HEADER_GROUPS[role]
+        header = header if name else self._hide_ignored_columns(header)
         return next(filter(None, (find_columns(header, names) for names in groups)), [])
+
+    def _hide_ignored_columns(self, header: Cells) -> Cells:
+        keys = set(map(normalize_text, self._options.ignored_columns))
+        return ["" if normalize_text(cell) in keys else cell for cell in header]
 
     def _list_unused_columns(self) -> list[int]:
         finding_columns = self._find_finding_columns(self._header)
         used_columns = {*finding_columns, *self._no_finding_columns, *self._columns.values()}
-        return [column for column in range(len(self._header)) if column not in used_columns]
+        ignored = [compile_wildcards(name) for name in self._options.ignored_columns]
+        return [
+            column
+            for column, cell in enumerate(self._header)
+            if column not in used_columns.union(self._view_columns)
+            and not any(pattern.fullmatch(normalize_text(cell)) for pattern in ignored)
+        ]
 
     def _find_finding_columns(self, header: Cells) -> dict[int, int]:
-        """Map columns to the findings after which they are named."""
-        indices = enumerate(map(self._classes.find_index, header if self._is_multilabel else ()))
-        return {column: index for column, index in indices if index is not None}
+        """Map columns to the findings, or to the two or more classes, that they are named after."""
+        indices = enumerate(map(self._classes.find_index, self._hide_ignored_columns(header)))
+        columns = {column: index for column, index in indices if index is not None}
+        return columns if self._is_multilabel or len(columns) > 1 else {}
 
     def _describe_indices(self, table: Table) -> list[str]:
         """Say how numbers are read. Numbers that start at 1 would shift every class."""
@@ -316,21 +335,30 @@ class _RowParser:
                 f"the labels go from 1 to {class_count}, and the task's classes count from 0; "
                 f"write the class names, or pass --alias 1={self._class_names[0]} and so on"
             )
+        header = self._header[column]
+        named = {self._classes.find_index(word) for word in (header, *re.split(r"[\W_]", header))}
+        if (
+            "1" in keys
+            and named != {None}
+            and (named - {None}, class_count) != ({1}, 2)  # Then 1 means that class either way.
+        ):
+            raise ConfigurationError(
+                f"column {header!r} is named after a class, so its 1 may not mean class 1, "
+                f"{self._class_names[1 % class_count]!r}; pass --alias 1=CLASS --alias 0=CLASS, "
+                "or omit --label-column if each class has a column"
+            )
         pairs = [f"{i} = {name}" for i, name in enumerate(self._class_names) if str(i) in keys]
         note = (
             f"Numbers are read as {', '.join(pairs[:20])}. Change that with --alias NUMBER=CLASS."
         )
         return [note] if pairs else []
 
-    def _describe_finding_columns(self, table: Table) -> list[str]:
+    def _describe_finding_columns(self) -> list[str]:
         indices = list(self._finding_columns.values())
         for index, name in enumerate(self._class_names):
             if indices.count(index) > 1:
                 raise ConfigurationError(f"two columns hold the finding {name!r}; rename one")
-        notes = [
-            f"One column per finding: blank cells count as {self._options.blank} (--blank), "
-            f"and -1 as {self._options.uncertain} (--uncertain)."
-        ]
+        notes = [f"One column per class: -1 counts as {self._options.uncertain} (--uncertain)."]
         if unused := [self._header[i] for i in self._list_unused_columns() if self._header[i]]:
             notes.append(f"Columns that are no finding of the task are ignored: {unused}.")
         if absent := [name for i, name in enumerate(self._class_names) if i not in indices]:
@@ -339,25 +367,29 @@ class _RowParser:
                 f"Findings without a column count as unknown: {absent}. "
                 "Match them with --alias COLUMN=FINDING."
             )
-        filled_columns = {
-            i for cells in table.rows.values() for i, cell in enumerate(cells) if cell
-        }
-        if empty := [self._header[i] for i in self._finding_columns if i not in filled_columns]:
-            notes.append(
-                f"Columns {empty} are blank in every row. Delete them if nobody assessed them."
-            )
-        blank_rows = [
-            number
-            for number, cells in table.rows.items()
-            if not any(cell for i, cell in enumerate(cells) if i in self._finding_columns)
-            and not self._is_marked_healthy(cells)
-        ]
-        if blank_rows and self._options.blank == "negative":
-            notes.append(
-                f"{len(blank_rows)} rows, such as {blank_rows[:3]}, are blank for every finding "
-                "and count as healthy. Delete them if nobody has read those images."
-            )
         return notes
+
+    def _find_unreported_findings(self, table: Table, label_texts: Iterable[str]) -> list[str]:
+        """Record the findings that no cell mentions, which this clinic may never assess."""
+        indices = set(self._finding_columns.values())
+        if self._columns["label"] is not None:
+            indices = {i for name in self._class_names for i in self._find_named_classes(name)}
+        indices -= {i for c, i in self._finding_columns.items() if any(table.get_column(c))}
+        for text in label_texts:
+            indices.difference_update(self._find_named_classes(text))
+        if not (indices and self._is_multilabel):
+            return []
+        self._unreported_indices = indices
+        return [
+            f"No row mentions {[self._class_names[i] for i in sorted(indices)]}, "
+            f"so they count as {self._options.unreported} (--unreported)."
+        ]
+
+    def _apply_unreported(self, label: Sequence[int]) -> tuple[int, ...]:
+        values = list(label)
+        for index in self._unreported_indices:
+            values[index] = POLICIES[self._options.unreported]
+        return tuple(values)
 
     def _check_agreement(self, label: tuple[int, ...], cells: Cells) -> None:
         for column, index in self._finding_columns.items():
@@ -369,25 +401,34 @@ class _RowParser:
                     f"in column {self._header[column]!r}",
                 )
 
-    def _is_marked_healthy(self, cells: Cells) -> bool:
-        """Return whether a column such as `No Finding` is positive."""
-        keys = (normalize_text(cells[i]) for i in self._no_finding_columns if i < len(cells))
-        return POSITIVE in map(CERTAIN_VALUES.get, keys)
-
-    def _parse_finding_cells(self, cells: Cells) -> tuple[int, ...]:
+    def _parse_finding_cells(self, number: int, cells: Cells) -> Label:
         label = [UNKNOWN] * len(self._class_names)
-        blank_key = "0" if self._is_marked_healthy(cells) else ""
+        marks = [CERTAIN_VALUES.get(normalize_text(cells[i])) for i in self._no_finding_columns]
+        is_healthy = POSITIVE in marks
+        if not any(cells[i] for i in (*self._finding_columns, *self._no_finding_columns)):
+            if self._options.blank_rows != "healthy":
+                raise RowError("missing_label", "it is blank for every finding (--blank-rows)")
+            is_healthy = True
+        requires_choice = self._is_multilabel and not self._options.blank
         for column, index in self._finding_columns.items():
-            value = self._values.get(normalize_text(cells[column]) if cells[column] else blank_key)
-            if value is None and _RUN_LENGTH_MASK.fullmatch(cells[column]):
+            cell = cells[column] or ("0" if is_healthy else "")
+            if not cell and requires_choice and index not in self._unreported_indices:
+                raise ConfigurationError(
+                    f"row {number} is blank in column {self._header[column]!r}; pass --blank "
+                    "negative if a blank means absent, or --blank unknown if it means not assessed"
+                )
+            value = self._values.get(normalize_text(cell))
+            if value is None and _RUN_LENGTH_MASK.fullmatch(cell):
                 value = POSITIVE
             if value is None:
                 raise RowError(
                     "invalid_label",
-                    f"column {self._header[column]!r} has {cells[column][:80]!r}; "
+                    f"column {self._header[column]!r} has {cell[:80]!r}; "
                     "expected 1, 0, -1 or a blank",
                 )
             label[index] = value
-        if max(label) == UNKNOWN:
-            raise RowError("missing_label", "every finding is unknown")
-        return tuple(label)
+        if self._is_multilabel:
+            return self._apply_unreported(label)
+        if (count := label.count(POSITIVE)) != 1:
+            raise RowError("invalid_label", f"{count} classes are marked; the task needs one")
+        return label.index(POSITIVE)

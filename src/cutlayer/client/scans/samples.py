@@ -18,12 +18,15 @@ from cutlayer.client.scans.matching import match_images
 from cutlayer.client.scans.patients import PatientIds, assign_patients, normalize_patient_id
 from cutlayer.client.scans.problems import Problem, RowError
 from cutlayer.client.scans.relocation import Matches
-from cutlayer.client.scans.views import describe_views, is_accepted_view
+from cutlayer.protocol.errors import ConfigurationError
 
 
 @dataclass(frozen=True)
 class Sample:
-    """A usable image. `digest` is that of its pixels, and `header_id` its DICOM PatientID."""
+    """A usable image. `digest` is that of its pixels, and `header_id` its DICOM PatientID.
+
+    `file_patient` is the patient that it would have without a patient column.
+    """
 
     name: str
     path: Path
@@ -31,6 +34,7 @@ class Sample:
     digest: str
     patient: str
     header_id: str = ""
+    file_patient: str = ""
 
     @property
     def key(self) -> str:
@@ -52,7 +56,6 @@ class Inventory:
     unlisted_file_count: int
     notes: list[str]
     listed_images: list[ListedImage]
-    view_counts: dict[str, int]
 
     def count_skipped(self) -> dict[str, int]:
         """Count the skipped rows by reason, and the files that no valid row names."""
@@ -75,16 +78,12 @@ def collect_samples(
     headers = cache.read_headers(
         {name: directory.paths[name] for match in matches.values() for name in _list_names(match)}
     )
-    if other_views := {
-        name: header.view
-        for name, header in headers.items()
-        if not is_accepted_view(header.view, label_file.task_views)
-    }:
-        matches = _remove_files(matches, other_views)
-        notes.append(
-            f"Files are left out by the task's views {list(label_file.task_views)}: "
-            f"{dict(Counter(sorted(other_views.values())))}."
-        )
+    stated_views = {name: [header.view] for name, header in headers.items()}
+    for row in label_file.rows:
+        for name in _list_names(matches[row.image]):
+            stated_views[name].append(row.view)
+    other_views, view_notes = label_file.views.find_excluded(stated_views)
+    matches = _remove_files(matches, other_views)
     rows_by_name, problems = _group_rows(label_file, matches)
     rows = _select_one_row_per_image(label_file, rows_by_name, problems, notes)
     results = cache.update([directory.paths[name] for name in rows])
@@ -98,12 +97,18 @@ def collect_samples(
         else:
             images[name] = image
     stated_ids = [PatientIds(rows[name].patient, images[name].patient) for name in images]
+    file_ids = [PatientIds("", image.patient) for image in images.values()]
+    patients, file_patients = (assign_patients(list(images), ids) for ids in (stated_ids, file_ids))
     samples = [
-        Sample(name, directory.paths[name], rows[name].label, images[name].digest, *ids)
-        for name, ids in zip(images, assign_patients(list(images), stated_ids), strict=True)
+        Sample(name, directory.paths[name], rows[name].label, images[name].digest, *ids, other[0])
+        for name, ids, other in zip(images, patients, file_patients, strict=True)
     ]
-    view_counts = Counter(headers[name].view or rows[name].view or "unknown" for name in images)
-    notes += describe_views(view_counts, label_file.task_views) + _describe_samples(samples)
+    if label_file.possible_patient_headers and not all(sample.patient for sample in samples):
+        raise ConfigurationError(
+            f"images have no patient ID, and columns {label_file.possible_patient_headers} may "
+            "hold one; pass --patient-column HEADER, or else --ignore-column HEADER for each"
+        )
+    notes += _describe_samples(samples) + view_notes
     if names := directory.unreadable_directories:
         notes.append(f"{len(names)} directories, such as {names[0]!r}, cannot be read.")
     return Inventory(
@@ -112,7 +117,6 @@ def collect_samples(
         len(directory.paths) - len(rows_by_name) - len(other_views),
         notes,
         _list_images(label_file, matches, images, problems, file_problems),
-        dict(view_counts),
     )
 
 
@@ -150,7 +154,7 @@ def _describe_samples(samples: Sequence[Sample]) -> list[str]:
     if anonymous_count := sum(not sample.patient for sample in samples):
         notes.append(
             f"{anonymous_count} images have no patient ID, so each counts as its own patient. "
-            "Add a patient column, or held-out scores may be too high."
+            "Name a column with --patient-column, or held-out scores may be too high."
         )
     first_names: dict[str, str] = {}
     if copies := [s for s in samples if first_names.setdefault(s.digest, s.name) != s.name]:

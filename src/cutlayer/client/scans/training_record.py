@@ -5,20 +5,25 @@ enter a model file.
 """
 
 from collections.abc import Sequence, Set
+from dataclasses import replace
 from pathlib import Path
 
 import filelock
 import msgspec
 
-from cutlayer.client.scans.samples import Sample
+from cutlayer.client.scans.samples import Sample, split_by_patient
 from cutlayer.client.schedule import compute_sample_id
 from cutlayer.client.tensor_file import read_tensor_file, write_tensor_file
 
 
 class RelatedIds(msgspec.Struct, frozen=True):
-    """For each sample ID, the hashes of the sample's pixels and patient."""
+    """For each sample ID, the hashes of the sample's pixels and patient.
+
+    `is_held_out` overrides the split for the hashes of patients whose IDs have changed.
+    """
 
     by_sample_id: dict[int, frozenset[int]]
+    is_held_out: dict[int, bool] = {}
 
 
 class TrainingRecord:
@@ -27,22 +32,51 @@ class TrainingRecord:
     def __init__(self, state_directory: Path) -> None:
         self._path = state_directory / "related-ids.safetensors"
 
-    def add_samples(self, samples: Sequence[Sample]) -> None:
+    def split_samples(
+        self, samples: Sequence[Sample], fraction: float, trained_ids: Set[int], *, save: bool
+    ) -> tuple[list[Sample], list[Sample]]:
+        """Return the training and the held-out samples. With `save`, add the former.
+
+        A patient column that is read for the first time moves no patient to the other part.
+        """
         with filelock.FileLock(self._path.with_suffix(".lock"), mode=0o600):
             stored = self._read_related_ids()
-            updated = dict(stored)
-            for sample in samples:
+            related_ids, overrides = dict(stored.by_sample_id), dict(stored.is_held_out)
+            if any(
+                _compute_group_id(sample) not in related_ids.get(sample_id, ())
+                for sample in samples
+                if (sample_id := compute_sample_id(sample.key)) in trained_ids
+            ):
+                overrides |= self._find_earlier_split(samples, fraction, trained_ids)
+            held_out_ids = set(map(_compute_group_id, split_by_patient(samples, fraction)[1]))
+            training: list[Sample] = []
+            held_out: list[Sample] = []
+            for sample, group_id in zip(samples, map(_compute_group_id, samples), strict=True):
+                is_held_out = fraction > 0 and overrides.get(group_id, group_id in held_out_ids)
+                (held_out if is_held_out else training).append(sample)
+            for sample in training:
                 sample_id = compute_sample_id(sample.key)
-                updated[sample_id] = _compute_ids(sample).union(updated.get(sample_id, ()))
-            if updated != stored:
-                write_tensor_file(self._path, RelatedIds(updated), {})
+                related_ids[sample_id] = _compute_ids(sample).union(related_ids.get(sample_id, ()))
+            if save and (updated := RelatedIds(related_ids, overrides)) != stored:
+                write_tensor_file(self._path, updated, {})
+        return training, held_out
+
+    def _find_earlier_split(
+        self, samples: Sequence[Sample], fraction: float, trained_ids: Set[int]
+    ) -> dict[int, bool]:
+        """Return False for trained patients, and True for those held out without the column."""
+        earlier_samples = [replace(sample, patient=sample.file_patient) for sample in samples]
+        training_names = {sample.name for sample in split_by_patient(earlier_samples, fraction)[0]}
+        untrained = set(map(_compute_group_id, self.select_untrained(samples, trained_ids)))
+        new = untrained & {_compute_group_id(s) for s in samples if s.name in training_names}
+        return {i: i in untrained for i in map(_compute_group_id, samples) if i not in new}
 
     def select_untrained(self, samples: Sequence[Sample], trained_ids: Set[int]) -> list[Sample]:
         """Return the samples of the patients of whom no image is among `trained_ids`.
 
         The file names count too, since they are the usual `sample_keys` of Trainer.
         """
-        related_ids = self._read_related_ids()
+        related_ids = self._read_related_ids().by_sample_id
         known_ids = set(trained_ids).union(*(related_ids.get(i, ()) for i in trained_ids))
         trained_groups = {
             sample.group
@@ -52,10 +86,14 @@ class TrainingRecord:
         }
         return [sample for sample in samples if sample.group not in trained_groups]
 
-    def _read_related_ids(self) -> dict[int, frozenset[int]]:
+    def _read_related_ids(self) -> RelatedIds:
         if not self._path.exists():
-            return {}
-        return read_tensor_file(self._path, RelatedIds)[0].by_sample_id
+            return RelatedIds({})
+        return read_tensor_file(self._path, RelatedIds)[0]
+
+
+def _compute_group_id(sample: Sample) -> int:
+    return compute_sample_id(sample.group)
 
 
 def _compute_ids(sample: Sample) -> frozenset[int]:

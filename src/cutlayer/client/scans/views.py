@@ -1,48 +1,64 @@
-"""The view of an image, such as PA or lateral, under the names that tables and headers give it."""
+"""The selection of images by view, which training, evaluation and prediction share."""
 
-import functools
-import re
-from collections.abc import Mapping, Sequence
+from collections import Counter
+from collections.abc import Iterable, Mapping, Sequence
 
-from cutlayer.client.scans.label_values import PLACEHOLDER_KEYS, normalize_text
+from cutlayer.client.scans.label_values import PLACEHOLDER_KEYS
+from cutlayer.protocol.errors import ConfigurationError
+from cutlayer.protocol.views import KNOWN_VIEWS, normalize_view
 
-_PATTERNS = {
-    "PA": r"\bpa\b|postero ?anterior",
-    "AP": r"\bap\b|antero ?posterior",
-    "LATERAL": r"^l$|\b(ll|rl|lat|lateral)\b",
-}
-_NON_RADIOGRAPHIC_MODALITIES = ("CT", "MR", "MRI", "US", "NM", "PT", "PET", "XA", "RF")
 _FRONTAL_VIEWS = {"PA", "AP"}
+_UNSTATED_VIEWS = {"", "NONE", *map(normalize_view, PLACEHOLDER_KEYS)}
 
 
-@functools.lru_cache(maxsize=1024)
-def normalize_view(text: str, modality: str = "") -> str:
-    """Return the view in upper case, or "" if it is unknown. That of a slice is its modality."""
-    if modality.upper() in _NON_RADIOGRAPHIC_MODALITIES:
-        return modality.upper()
-    words = " ".join(re.findall(r"[^\W_]+", text.replace(".", "").casefold()))
-    views = [view for view, pattern in _PATTERNS.items() if re.search(pattern, words)]
-    if len(views) > 1 or normalize_text(text) in PLACEHOLDER_KEYS:
-        return ""
-    return views[0] if views else words.upper()
+class ViewSelection:
+    """Selects `task_views`, or frontal films if it is empty. `aliases` are those of --view."""
 
+    def __init__(self, task_views: Sequence[str], aliases: Mapping[str, str]) -> None:
+        self.names = list(task_views or ("PA", "AP"))
+        accepted = set(map(normalize_view, self.names))
+        accepted |= _FRONTAL_VIEWS if "FRONTAL" in accepted else set()
+        accepted |= {"FRONTAL"} if accepted & _FRONTAL_VIEWS else set()
+        self._is_accepted = {view: view in accepted for view in (*KNOWN_VIEWS, "OTHER", *accepted)}
+        self._is_accepted.pop("", None)
+        for word, view in aliases.items():
+            if normalize_view(view) not in self._is_accepted:
+                raise ConfigurationError(
+                    f"--view {word}={view}: {view!r} is not one of {list(self._is_accepted)}"
+                )
+            key = word if word == "*" else normalize_view(word)
+            self._is_accepted[key] = self._is_accepted[normalize_view(view)]
 
-def is_accepted_view(view: str, task_views: Sequence[str]) -> bool:
-    """Return False only if the normalized `view` is known to be none of `task_views`."""
-    if not (view and task_views):
-        return True
-    return any(_expand_view(view) & _expand_view(normalize_view(name)) for name in task_views)
+    def is_accepted(self, view: str) -> bool | None:
+        """Return None if the normalized `view` is unstated or unrecognized."""
+        return self._is_accepted.get(view)
 
+    def find_excluded(self, views: Mapping[str, Iterable[str]]) -> tuple[dict[str, str], list[str]]:
+        """Return the view of each image to leave out, and notes for the user.
 
-def describe_views(view_counts: Mapping[str, int], task_views: Sequence[str]) -> list[str]:
-    """Return a note if the usable images may have views that the task does not expect."""
-    if task_views and "unknown" in view_counts:
-        return [f"{view_counts['unknown']} images have no stated view, and are used."]
-    views = view_counts.keys() - {"unknown"}
-    if not task_views and len(views) > 1 and views - _FRONTAL_VIEWS - {"FRONTAL"}:
-        return [f"The task names no views, so all of {dict(view_counts)} are used."]
-    return []
-
-
-def _expand_view(view: str) -> set[str]:
-    return _FRONTAL_VIEWS if view == "FRONTAL" else {view}
+        `views` has what each image's header and rows state. Raises ConfigurationError if that is
+        only an unrecognized word, which may mean a frontal film as well as any other.
+        """
+        excluded, unstated_count = {}, 0
+        unrecognized: Counter[str] = Counter()
+        for name, stated in views.items():
+            decisions = {self.is_accepted(v): v for v in stated if v not in _UNSTATED_VIEWS}
+            unstated_count += not decisions
+            if decisions.keys() == {None}:
+                decisions = {self.is_accepted("*"): decisions[None]}
+            if False in decisions:
+                excluded[name] = decisions[False]
+            elif True not in decisions:
+                unrecognized.update(decisions.values())
+        if counts := dict(unrecognized.most_common(20)):
+            raise ConfigurationError(
+                f"images have the unrecognized views {counts}, and the task takes {self.names}; "
+                f"for each, pass --view '{min(counts)}={self.names[-1]}' to use its images, or "
+                f"--view '{min(counts)}=other' to leave them out (* stands for all such views)"
+            )
+        notes = []
+        if unstated_count:
+            notes.append(f"{unstated_count} files have no stated view, and count as the task's.")
+        if counts := dict(Counter(sorted(excluded.values()))):
+            notes.append(f"Files are left out by the task's views {self.names}: {counts}.")
+        return excluded, notes

@@ -1,0 +1,87 @@
+"""Tables with several possible readings, under the default options."""
+
+import pytest
+
+from cutlayer.client.scans.labels import LabelOptions, read_labels
+from cutlayer.protocol.errors import ConfigurationError
+
+FINDINGS = ("Edema", "Effusion", "Mass")
+CLASSES = ("normal", "pneumonia")
+
+
+@pytest.fixture
+def read(tmp_path):
+    def read_lines(*lines, class_names=FINDINGS, **options):
+        path = tmp_path / "labels.csv"
+        path.write_text("\n".join(lines) + "\n")
+        label_file = read_labels(
+            path, class_names, class_names == FINDINGS, LabelOptions(**options)
+        )
+        return {row.image: row.label for row in label_file.rows}
+
+    return read_lines
+
+
+def test_blank_cell_needs_a_choice(read):
+    lines = ["image,Edema,Effusion,Mass", "a,1,,0", "b,0,1,0"]
+    with pytest.raises(ConfigurationError, match=r"row 2 is blank in column 'Effusion'.*--blank"):
+        read(*lines)
+    assert read(*lines, blank="negative")["a"] == (1, 0, 0)
+    assert read(*lines, blank="unknown")["a"] == (1, -1, 0)
+
+
+@pytest.mark.parametrize("blank", [None, "negative", "unknown"])
+@pytest.mark.parametrize(
+    "lines",
+    [
+        ("image,Edema,Effusion,Mass", "a,1,1,1", "b,,,"),
+        ("image,label", "a,Edema|Effusion|Mass", "b"),
+    ],
+)
+def test_blank_row_is_healthy_only_on_request(read, lines, blank):
+    assert read(*lines, blank=blank) == {"a": (1, 1, 1)}
+    assert read(*lines, blank=blank, blank_rows="healthy")["b"] == (0, 0, 0)
+
+
+@pytest.mark.parametrize(
+    "lines",
+    [
+        ("image,label,Effusion", "a,Edema,0", "b,No Finding,0"),
+        ("image,No Finding,Edema,Effusion,Mass", "a,,1,0,", "b,1,,,"),
+    ],
+)
+def test_finding_that_no_row_mentions_is_negative_only_on_request(read, lines):
+    assert read(*lines) == {"a": (1, 0, -1), "b": (0, 0, -1)}
+    assert read(*lines, unreported="negative") == {"a": (1, 0, 0), "b": (0, 0, 0)}
+
+
+@pytest.mark.parametrize(
+    ("high", "low", "last_row"),
+    [
+        ("0.97", "0.02", ""),
+        ("97", "2", ""),
+        ("ja", "nein", "c,Mass,ja"),
+        ("0.97", "0.02", "c,No Finding,"),
+        ("97%", "2%", "c,No Finding,"),
+    ],
+)
+def test_score_column_stops_under_any_header(read, high, low, last_row):
+    lines = ["image,finding,abnormality", f"a,Edema,{high}", f"b,Edema,{low}", last_row]
+    with pytest.raises(ConfigurationError, match=r"column 'abnormality'.*--ignore-column"):
+        read(*lines)
+    assert read(*lines, ignored_columns=["abnormality"])["b"][0] == 1
+
+
+def test_one_column_per_class(read):
+    lines = ["path,pneumonia,normal", "a,1,0", "b,,x", "c,1,1", "d,0,0", "e,,"]
+    assert read(*lines, class_names=CLASSES) == {"a": 1, "b": 0}
+
+
+@pytest.mark.parametrize("header", ["normal", "is_normal"])
+def test_indicator_of_a_class_is_not_read_as_an_index(read, header):
+    lines = [f"path,{header},pneumonia", "a,0,1", "b,1,0"]
+    with pytest.raises(ConfigurationError, match="named after a class"):
+        read(*lines, class_names=CLASSES, label_column=header)
+    aliases = {"1": "normal", "0": "pneumonia"}
+    for options in ({"label_column": header, "aliases": aliases}, {"label_column": "pneumonia"}):
+        assert read(*lines, class_names=CLASSES, **options) == {"a": 1, "b": 0}
