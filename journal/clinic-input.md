@@ -303,3 +303,34 @@ had also left the replica marked as current.
 Open risks, from reading the code: each step copies a 34 MB gradient to pageable host memory and the
 node adds it on one thread; the first batch of a new size may take cuDNN longer than the worker's 1 s
 stall limit; and cuBLAS or cuDNN may report a lack of memory as another error.
+
+## Timings up to release 0.4.0
+
+`python benchmarks/clinic_input.py --cpus 0-3 [--count N] [--film FILE] [--task FILE] [--device D]`
+times whole commands, start-up included, against a local server with one CPU worker. The clinic had
+vCPUs of an AMD EPYC machine that was under other load. The films are `RG1_UNCR.dcm` and
+`RG1_J2KR.dcm` of the package `pydicom-data` (1841x1955, 15 bits), hard-linked, so disk reads are not
+included. Ranges are of three runs; the other rows are one run. **The table is of release 0.3.0 or
+earlier**, which waited for each commit and did not augment images.
+
+| Files | Model | vCPUs | First `--check` | Later `--check` | An epoch from the cache |
+|---|---|---|---|---|---|
+| 80,000 PNG, 64x64 | Reference | 4 | 31 s | 12 s | 189 s, **381 samples/s** |
+| 2,000 films, uncompressed | Reference | 4 | 29 s | 4 s | 11.2 s, **160 samples/s** |
+| 200 films, lossless JPEG 2000 | Reference | 4 | 50 s | 4 s | 7.5 s, mostly start-up |
+| 4,000 PNG, 64x64 | ResNet-18 | 4 | 5.5 s | 3 s | **62-70 samples/s** |
+| 4,000 PNG, 64x64 | ResNet-18 | 2 | 6 s | 3 s | **54-61 samples/s** |
+
+With release 0.4.0, `train --check` on 80,000 DICOM files of 96x96 pixels, labelled by 40,000 accession
+numbers, took 54-60 s at first and 17-24 s later (two runs, 4 vCPUs). It reads every header, and decodes the frontal half.
+Full-size films add their decoding time from the table.
+
+Only the first run decodes, so later epochs do not depend on the file format. After each epoch,
+`train` prints its samples/s and the share of the time that it waited for the link and the servers.
+
+| Limit | Effect |
+|---|---|
+| The link | 100 samples/s need about 3 Mbit/s up and 2 down in the default [wire format](../docs/wire-formats.md), and 52 Mbit/s each way in `float32`. |
+| The servers | A clinic waits for each gradient, and for a commit only when 32 steps are pending or an epoch ends. With `overlap_steps`, its head computes meanwhile. Busy servers lengthen the wait. |
+| Memory | In release 0.3.0, a ResNet-18 head with `overlap_steps` took 3.5 GB at a batch size of 128, and 2 GB at 64. |
+| Other programs | At a load average of 30-65 on 32 vCPUs, release 0.3.0's ResNet example fell to 27-37 samples/s. |

@@ -145,3 +145,43 @@ After the shards of 128 rows only 100 ms of CPU are left to distribute, 5 ms a s
 and sending a shard twice probably costs as much. Separate machines have more cores and slower links; they
 were not tried. Nor was sending each contribution's shards straight to their owners, which would
 unload the coordinator's link, but needs a second exchange to agree on the round's contributions.
+
+## Measurements for release 0.4.0
+
+```sh
+python -m benchmarks.large_tails resnet18 --operations --clients 9 --max-pending-steps 4 \
+    --duration 20 --warmup 6 --processes 1     # or resnet50, wide, vit
+```
+
+Each cluster had 3 servers of one worker on loopback, and shared 6 vCPUs (8 for the ViT) of an AMD
+EPYC without native bfloat16 with its load. Five clusters shared one disk. The load is unpaced, so the
+latencies are mostly the workers' queues; [performance](../docs/performance.md) has separate machines.
+
+Contributions were in int8. The ranges are of three runs. Those of the ViT are of two, because its third did not end in 170 s.
+
+| | ResNet-18, last stage | ResNet-50, last stage | `Linear(5000, 5000)` | ViT-Base, 17 tokens |
+|---|---|---|---|---|
+| Tail, MB | 34 | 60 | 100 | 341 |
+| Samples/s | 75-119 | 50-61 | 248-311 | 12-16 |
+| Round, s | 0.47-0.55 | 1.0-1.4 | 1.2-1.4 | 7.0-7.6 |
+| Merge, s | 0.14-0.15 | 0.31-0.38 | 0.26-0.31 | 1.1-1.5 |
+| Gradient latency p50, s | 2.2-3.9 | 3.7-4.4 | 0.8-1.0 | 15 |
+| Gradient latency p99, s | 5.7-6.3 | 9.4-12.4 | 2.6-3.4 | 19-21 |
+| Step latency p50, s | 2.7-4.4 | 4.8-5.9 | 2.4-3.1 | 22-24 |
+| Step latency p99, s | 6.2-6.9 | 11.6-13.0 | 4.8-6.2 | 30-34 |
+| A server's memory when idle, GB | 0.5 | 0.6 | 0.8 | 1.8 |
+| Its peak under load, GB | 1.0-1.1 | 1.6-1.7 | 1.9 | 4.7 |
+| `cutlayer backup`, s | 1.0-1.3 | 1.1-1.4 | 1.5-5.5 | 3.5-3.6 |
+| `cutlayer restore`, s | 1.3-2.2 | 1.5-5.5 | 2.6-7.6 | 5.1-5.5 |
+| Replacing a paused coordinator, s | 1.1-1.3 | 1.1-1.2 | 1.2 | 1.2 |
+| From a start with an empty disk to serving, under load, s | 6-8 | 8-10 | 8-13 | 18-19 |
+
+No run had a violation or a stalled worker. The coordinator's node used 0.8-1.1 cores, and a
+follower's 0.2-0.6.
+
+The merge's duration depends on the tail's shape. These are seconds to compute the update of a 100 MB
+tail from nine contributions, on 6 vCPUs:
+
+| One matrix of 5000x5000 | One of 128x195,312 | 43 of 768x768 | 382 of 256x256 | 1,526 of 128x128 |
+|---|---|---|---|---|
+| 0.15 | 0.3-0.4 | 0.6-0.8 | 1.7-2.3 | 3.4-4.2 |
