@@ -90,7 +90,7 @@ class ClinicSettings(Settings, frozen=True):
     overlap_steps: Tunable[bool] = False
     overlap_above_seconds: Tunable[Limit] = 0.2  # Slower gradients turn `overlap_steps` on.
     wire_format: Tunable[WireFormat] = "int4"  # For Trainer, unless its Client names one.
-    views: Tunable[tuple[str, ...]] = ()  # Such as ("PA", "AP"). Empty means every view.
+    views: Tunable[tuple[str, ...]] = ()  # Such as ("PA", "AP"). Empty means those two.
     head_weights: str | None = None
     # Saves a clinic the backward pass and the gradient's download. It is off because a head that
     # trains adapts to its clinic; turn it on for slow clinics (journal/pretrained-heads.md).
