@@ -190,7 +190,7 @@ were the limit. No run had a violation.
 | `python -m benchmarks.scenario local --servers 5 --clients 300 --duration 420 --peak-rate 2000 --output run` | 48 GB of memory, 69 GB of activations. Unpaced, 3,500 samples/s before the lost majority and 3,300 after. Every remaining clinic ended with 128 cached rows. |
 
 A clinic of the scenario takes about 140 MB, so all 1,010 need more than one such machine.
-`python -m benchmarks.overload` saturates rate-limited links in network namespaces instead of the
+`python -m benchmarks.link_overload` saturates rate-limited links in network namespaces instead of the
 cores. Its 550 clients use 80-84% of the links, before and after a lost majority (three runs at
 `82f52ac`).
 

@@ -13,7 +13,7 @@ import torch
 from cutlayer import InvalidBatchError
 from cutlayer.protocol.task import load_task
 from cutlayer.protocol.tensors import encode_batch, get_max_body_size
-from cutlayer.server.uploads import MAX_BATCHES_PER_CLIENT, MAX_BUFFERED_BYTES
+from cutlayer.server.flow_control import MAX_BATCHES_PER_CLIENT
 from tests.server.raw_http import open_connection, read_reply, send_request, start_upload
 
 ACTIVATIONS = torch.rand(2, 64, 16, 16, generator=torch.Generator().manual_seed(0))
@@ -187,17 +187,3 @@ def test_one_client_cannot_hold_unlimited_uploads(cluster, client_name):
             start_upload(connection, "/v1/steps/1", len(BODY), BODY[:100])
         status, error = read_first_refusal(connections)
     assert (status, "in progress" in error["message"]) == (503, True)
-
-
-def test_overload_pushes_back(cluster, state_directory, client_name):
-    upload_count = MAX_BUFFERED_BYTES // MAX_BODY_SIZE + 2
-    directories = cluster.join_clients(f"{client_name} {index}" for index in range(upload_count))
-    with contextlib.ExitStack() as stack:
-        for directory in directories:
-            connection = stack.enter_context(open_connection(cluster, directory))
-            with contextlib.suppress(OSError):
-                start_upload(connection, "/v1/steps/1", MAX_BODY_SIZE, bytes(MAX_BODY_SIZE - 1))
-        with open_connection(cluster, state_directory) as connection:
-            start_upload(connection, "/v1/steps/1", len(BODY))
-            status, error = read_reply(connection)
-    assert (status, "overloaded" in error["message"]) == (503, True)

@@ -10,12 +10,12 @@ import safetensors.torch
 
 
 class RawStream:
-    def __init__(self, client):
+    def __init__(self, client, timeout=60):
         context = ssl.create_default_context(cafile=client.state_directory / "server-ca.pem")
         context.load_cert_chain(client.state_directory / "identity.pem")
         address = client.get_session().routes[0].address
         connection = http.client.HTTPSConnection(
-            address.host, address.port, context=context, timeout=60
+            address.host, address.port, context=context, timeout=timeout
         )
         connection.putrequest("POST", "/v1/step-stream")
         connection.putheader("Transfer-Encoding", "chunked")

@@ -4,7 +4,10 @@ import ctypes
 import os
 import platform
 
+import psutil
 import torch
+
+MAX_HEAP_GROWTH_BYTES = 128 << 20
 
 _M_TRIM_THRESHOLD = -1
 _M_MMAP_THRESHOLD = -3
@@ -28,3 +31,25 @@ def tune_process(*, uses_one_arena: bool = False, max_heap_buffer_bytes: int = 1
         libc.mallopt(_M_TRIM_THRESHOLD, 1 << 28)
         if uses_one_arena:
             libc.mallopt(_M_ARENA_MAX, 1)
+
+
+class HeapTrimmer:
+    """Keeps resident memory within MAX_HEAP_GROWTH_BYTES of the most that was ever in use.
+
+    A long-lived object, such as a connection, splits the free block of a batch. The next batch
+    then takes new pages, and glibc would keep the old ones (journal/flow-control.md).
+    """
+
+    def __init__(self) -> None:
+        self._libc = ctypes.CDLL(None) if platform.libc_ver()[0] == "glibc" else None
+        self._process = psutil.Process()
+        self._trimmed_size = self._get_private_size()
+
+    def trim_if_grown(self) -> None:
+        if self._libc and self._get_private_size() > self._trimmed_size + MAX_HEAP_GROWTH_BYTES:
+            self._libc.malloc_trim(0)
+            self._trimmed_size = self._get_private_size()
+
+    def _get_private_size(self) -> int:
+        memory = self._process.memory_info()
+        return int(memory.rss - memory.shared)

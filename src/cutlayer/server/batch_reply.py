@@ -59,11 +59,16 @@ class PlainReply:
         self._body_parts = body_parts
 
     async def finish(self, result: api.BatchResult) -> web.StreamResponse:
-        return web.Response(
-            body=b"".join(self._body_parts),
-            content_type="application/octet-stream",
-            headers={api.RESULT_HEADER: msgspec.json.encode(result).decode()},
+        response = web.StreamResponse(
+            headers={api.RESULT_HEADER: msgspec.json.encode(result).decode()}
         )
+        response.content_type = "application/octet-stream"
+        response.content_length = sum(map(len, self._body_parts))
+        with contextlib.suppress(OSError):
+            await response.prepare(self._request)
+            for chunk in _split_parts(self._body_parts, CHUNK_BYTES):
+                await response.write(chunk)
+        return response
 
     async def fail(self, error: CutlayerError) -> web.StreamResponse:
         return create_error_response(self._request, error)
@@ -135,11 +140,15 @@ class StreamReply(PlainReply):
                     await self._pacer.wait(parts_size)
                     return
                 await self.response.write(start)
-                for part in parts:
-                    for offset in range(0, len(part), self._pacer.chunk_size):
-                        chunk = part[offset : offset + self._pacer.chunk_size]
-                        await self.response.write(chunk)
-                        await self._pacer.wait(len(chunk))
+                for chunk in _split_parts(parts, self._pacer.chunk_size):
+                    await self.response.write(chunk)
+                    await self._pacer.wait(len(chunk))
+
+
+def _split_parts(parts: Sequence[memoryview], chunk_size: int) -> Iterator[memoryview]:
+    for part in parts:
+        for offset in range(0, len(part), chunk_size):
+            yield part[offset : offset + chunk_size]
 
 
 def _parse_rate(text: str | None) -> float | None:

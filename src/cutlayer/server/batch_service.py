@@ -2,6 +2,7 @@
 
 import contextlib
 import logging
+import math
 import time
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass, field
@@ -21,18 +22,25 @@ from cutlayer.protocol.tensors import (
     encode_gradient,
     encode_tensor,
     get_max_body_size,
+    read_row_count,
 )
 from cutlayer.replay.admission import Selection
 from cutlayer.server import worker_messages as messages
 from cutlayer.server.cache_worker import WorkerCache
 from cutlayer.server.compute_queue import ComputeQueue
+from cutlayer.server.flow_control import Credit, FlowControl
 from cutlayer.server.node_link import NodeLink, PendingRequest
-from cutlayer.server.uploads import MAX_BUFFERED_BYTES, Upload, UploadBudget, read_body
+from cutlayer.server.uploads import Upload
 from cutlayer.tail.allocation import convert_allocation_failure
 from cutlayer.tail.replica import Replica
 
 MAX_PROGRESS_SILENCE_SECONDS = 0.5
 """A batch advances only while the node runs. After this silence its client gets no frames."""
+MAX_WINDOW_ROW_COUNT = 384
+MAX_WINDOW_BYTES = 192 << 20
+MAX_WINDOW_SECONDS = 2.0
+"""The window's steps are admitted, and a resend of one waits for it, so they must end soon."""
+MIN_WINDOW_ROW_COUNT = 5
 
 ResultT = TypeVar("ResultT")
 
@@ -48,7 +56,7 @@ class Caller:
     was_acknowledged: bool
 
 
-@dataclass
+@dataclass(eq=False)
 class BatchJob:
     """A step, or a prediction if `step_id` is 0.
 
@@ -59,6 +67,7 @@ class BatchJob:
     caller: Caller
     step_id: int
     body_size: int
+    credit: Credit
     upload: Upload
     request: PendingRequest
     started_at: float = field(default_factory=time.monotonic)
@@ -80,25 +89,33 @@ class BatchService:
         self._link = link
         self._queue = queue
         self._cache = cache
-        self._budget = UploadBudget()
+        self._flow = FlowControl(self._get_window_size)
+        self._uncomputed_jobs: set[BatchJob] = set()
+        self._load = messages.Load()
         self._unreported_clients: set[str] = set()
         self.set_limits(settings)
-
-    @property
-    def is_memory_low(self) -> bool:
-        return 2 * self._budget.byte_count > self._budget.max_byte_count
 
     def set_limits(self, settings: TaskSettings) -> None:
         self._settings = settings
         self.max_body_size = get_max_body_size(settings)
-        self._budget.max_byte_count = max(MAX_BUFFERED_BYTES, 2 * self.max_body_size)
+        row_size = 4 * math.prod(settings.activation_shape)
+        self._max_window_size = min(MAX_WINDOW_ROW_COUNT, MAX_WINDOW_BYTES // row_size)
 
     def take_report(self) -> messages.Alive:
         clients, self._unreported_clients = self._unreported_clients, set()
+        load, self._load = self._load, messages.Load()
+        ready_count = sum(not job.upload.is_reading for job in self._uncomputed_jobs)
+        load.waiting_count = max(0, ready_count - 1)
         stage_seconds = self._link.stage_times.take_all()
         return messages.Alive(
-            self._link.request_count, stage_seconds, self._queue.is_overdue, clients
+            self._link.request_count, stage_seconds, self._queue.is_overdue, clients, load
         )
+
+    def refuse_waiting_jobs(self) -> None:
+        """End each wait for credit that can lead to no answer. Call this periodically."""
+        for job in self._uncomputed_jobs:
+            if reason := self._link.unavailable_reason or job.upload.content.exception():
+                self._flow.refuse_waiter(job.credit, str(reason) or "the connection was lost")
 
     def record_caller(self, caller: Caller) -> None:
         """TLS decrypts a batch before any check. The node replaces this worker if it was late."""
@@ -121,31 +138,63 @@ class BatchService:
         is_node_running = self._link.silence_seconds < MAX_PROGRESS_SILENCE_SECONDS
         return is_node_running and not job.upload.has_stalled_since(started_at)
 
-    def open_job(self, caller: Caller, step_id: int, body_size: int) -> BatchJob:
-        upload = Upload(self._budget, caller.identity.name)
-        return BatchJob(caller, step_id, body_size, upload, self._link.open_request())
+    def open_job(
+        self, caller: Caller, step_id: int, body_size: int, content: StreamReader
+    ) -> BatchJob:
+        credit = self._flow.open_credit(caller.identity.name, body_size)
+        upload = Upload(content, is_contended=lambda: credit.pool.upload_waiters)
+        return BatchJob(caller, step_id, body_size, credit, upload, self._link.open_request())
+
+    def mark_answered(self, job: BatchJob) -> None:
+        """The reply is sent, so only the job's rows for the cache remain in memory."""
+        if job.computed_at:
+            job.credit.transfer_seconds += time.monotonic() - job.computed_at
+        self._flow.mark_answered(job.credit, _count_cache_bytes(job))
 
     def close_job(self, job: BatchJob) -> None:
         job.cache_rows = None
-        job.upload.release()
+        self.mark_answered(job)
         self._link.close_request(job.request)
 
     async def compute_tensors(
-        self, job: BatchJob, content: StreamReader, previous: BatchJob | None = None
+        self, job: BatchJob, previous: BatchJob | None = None
     ) -> tuple[Sequence[memoryview], messages.NewVersion]:
         """Read the batch, and return its encoded gradient or outputs, and a committed version.
 
         `previous` is the preceding step of the same stream, which may still be pending.
         """
-        measure = self._link.stage_times.measure
+        self._uncomputed_jobs.add(job)
+        try:
+            with _report_lack_of_memory(errors.UnavailableError, "not applied"):
+                batch = await self._read_batch(job)
+            parts, version = await self._compute_batch(job, batch, previous)
+        finally:
+            self._uncomputed_jobs.remove(job)
+        job.computed_at = time.monotonic()
+        self._record_demand(job)
+        self._flow.release_rows(job.credit, sum(map(len, parts)) + _count_cache_bytes(job))
+        return parts, version
+
+    async def _read_batch(self, job: BatchJob) -> Batch:
         await self._validate(job, partial(self._check_body_size, job.body_size))
-        with measure("upload"), _report_lack_of_memory(errors.UnavailableError, "not applied"):
-            body = await read_body(content, job.body_size, job.upload.add_bytes)
-            job.upload.received_at = None
-            batch = await self._validate(job, partial(self._decode_batch, body, job.step_id))
-            del body
-        job.upload.add_bytes(batch.decoded_size)
-        job.upload.received_at = None
+        await self._flow.reserve_body(job.credit)
+        granted_at = time.monotonic()
+        try:
+            body = await job.upload.read_body(job.body_size)
+        finally:
+            upload_seconds = job.credit.transfer_seconds = time.monotonic() - granted_at
+        labeled = job.step_id > 0
+        row_count = await self._validate(job, partial(read_row_count, body, labeled=labeled))
+        await self._flow.reserve_rows(job.credit, row_count)
+        stage_seconds = self._link.stage_times.seconds
+        stage_seconds["upload"].append(upload_seconds)
+        stage_seconds["credit"].append(time.monotonic() - job.started_at - upload_seconds)
+        dtype = self._queue.input_dtype if labeled else torch.float32
+        return await self._validate(job, partial(decode_batch, body, labeled=labeled, dtype=dtype))
+
+    async def _compute_batch(
+        self, job: BatchJob, batch: Batch, previous: BatchJob | None
+    ) -> tuple[Sequence[memoryview], messages.NewVersion]:
         self._link.send(
             messages.AdmissionRequest(
                 request_id=job.request.request_id,
@@ -158,7 +207,7 @@ class BatchService:
                 previous_request_id=previous.request.request_id if previous else None,
             )
         )
-        with measure("admission"):
+        with self._link.stage_times.measure("admission"):
             admitted = await job.request.receive(messages.Admitted)
         job.entry, job.move_to = admitted.entry, admitted.move_to
         job.reference_scaling = admitted.reference_scaling
@@ -179,23 +228,36 @@ class BatchService:
             self._cache.add_committed_step(job.caller.identity.name, job.step_id, job.cache_rows)
         return version
 
-    async def _validate(self, job: BatchJob, check_batch: Callable[[], ResultT]) -> ResultT:
+    async def _validate(
+        self, job: BatchJob, check_batch: Callable[[TaskSettings], ResultT]
+    ) -> ResultT:
         """A rejection is final, so it needs settings that are at least as new as the request."""
         with contextlib.suppress(errors.InvalidBatchError):
-            return check_batch()
+            return check_batch(self._settings)
         await self.verify_caller(job.caller)
-        return check_batch()
+        return check_batch(self._settings)
 
-    def _check_body_size(self, body_size: int) -> None:
+    def _check_body_size(self, body_size: int, settings: TaskSettings) -> None:
         if body_size > self.max_body_size:
             raise errors.BatchTooLargeError(
                 f"the body has {body_size} bytes; send at most {self.max_body_size}, "
-                f"which holds max_batch_size = {self._settings.max_batch_size} rows"
+                f"which holds max_batch_size = {settings.max_batch_size} rows"
             )
 
-    def _decode_batch(self, body: bytearray, step_id: int) -> Batch:
-        dtype = self._queue.input_dtype if step_id else torch.float32
-        return decode_batch(body, self._settings, labeled=step_id > 0, dtype=dtype)
+    def _get_window_size(self) -> int:
+        row_count = int(MAX_WINDOW_SECONDS / (self._queue.seconds_per_row or math.inf))
+        return max(MIN_WINDOW_ROW_COUNT, min(row_count, self._max_window_size))
+
+    def _record_demand(self, job: BatchJob) -> None:
+        """Scale the rows by how much faster their client would be if it never waited."""
+        credit = job.credit
+        previous_at = credit.account.computed_at or job.started_at
+        compute_seconds = credit.row_count * (self._queue.seconds_per_row or math.inf)
+        pause_seconds = max(0.0, job.started_at - previous_at)
+        active_seconds = pause_seconds + credit.transfer_seconds + compute_seconds
+        slowdown = max(1.0, (job.computed_at - previous_at) / active_seconds)
+        self._load.row_count += credit.row_count
+        self._load.demanded_row_count += slowdown * credit.row_count
 
     async def _train_batch(
         self, job: BatchJob, batch: Batch, previous: BatchJob | None
@@ -213,6 +275,7 @@ class BatchService:
                 job.entry.label_counts,
                 job.entry.input_scaling,
                 job.reference_scaling.expected_rms if job.reference_scaling else 0.0,
+                lag_row_count=job.credit.lag_row_count,
             )
         except BaseException:
             self._link.send(messages.Abandoned(job.request.request_id))
@@ -227,20 +290,26 @@ class BatchService:
     async def _compute_on_committed_weights(
         self, job: BatchJob, batch: Batch
     ) -> tuple[Sequence[memoryview], messages.NewVersion]:
-        row_count = len(batch.activations)
+        row_count, lag_row_count = len(batch.activations), job.credit.lag_row_count
         scaling = job.entry.input_scaling if job.entry.step_id else job.reference_scaling
         if not job.step_id:
             predict = partial(Replica.predict, activations=batch.activations, scaling=scaling)
             outputs, version = await self._queue.run_committed(
-                row_count, predict, is_retryable=True
+                row_count, predict, is_retryable=True, lag_row_count=lag_row_count
             )
             return encode_tensor("outputs", outputs, "float32"), version
         recompute = partial(
             Replica.recompute, batch=batch, label_counts=job.entry.label_counts, scaling=scaling
         )
-        output, version = await self._queue.run_committed(row_count, recompute, is_retryable=True)
+        output, version = await self._queue.run_committed(
+            row_count, recompute, is_retryable=True, lag_row_count=lag_row_count
+        )
         job.loss = output.loss
         return encode_gradient(output.gradient, batch), version
+
+
+def _count_cache_bytes(job: BatchJob) -> int:
+    return sum(row.nbytes for row in job.cache_rows.rows) if job.cache_rows else 0
 
 
 def create_result(job: BatchJob, version: messages.NewVersion) -> api.BatchResult:

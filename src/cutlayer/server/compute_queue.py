@@ -51,6 +51,8 @@ class _Waiter(NamedTuple):
 class ComputeQueue:
     """Turns go by arrival time plus expected cost, so small batches pass large ones briefly.
 
+    A client that is `lag_row_count` rows behind its fair share passes that many rows.
+
     A computation `is_overdue` after OVERDUE_FACTOR times its expected duration. It continues, and
     other requests are refused, so that they fail over (journal/slow-batches.md).
 
@@ -80,7 +82,7 @@ class ComputeQueue:
         self._waiting: list[_Waiter] = []
         self._arrivals = itertools.count()
         self._is_taken = False
-        self._seconds_per_row: float | None = None
+        self.seconds_per_row: float | None = None
         self._runner = runner
         link.on_step_end = self._release_slot
 
@@ -93,6 +95,8 @@ class ComputeQueue:
         label_counts: LabelCounts,
         scaling: InputScaling | None = None,
         reference_rms: float = 0.0,
+        *,
+        lag_row_count: int = 0,
     ) -> tuple[StepOutput, Step]:
         """Take the local step, and hand its gradient to the node."""
         row_count = len(batch.activations)
@@ -102,7 +106,7 @@ class ComputeQueue:
             scaling = self._replica.update_scaling(scaling, batch.activations, reference_rms)
             return self._replica.train(batch, label_counts, slot, accumulate, scaling)
 
-        async with self._take_turn(row_count, is_retryable=True):
+        async with self._take_turn(row_count - lag_row_count, is_retryable=True):
             await self._rebase(row_count)
             request.raise_if_failed()
             with self._slots.lock_open_slot() as (slot, accumulate):
@@ -157,13 +161,18 @@ class ComputeQueue:
             self._slots.has_replay, self._base = False, None
 
     async def run_committed(
-        self, row_count: int, compute: Callable[[Replica], ResultT], *, is_retryable: bool = False
+        self,
+        row_count: int,
+        compute: Callable[[Replica], ResultT],
+        *,
+        is_retryable: bool = False,
+        lag_row_count: int = 0,
     ) -> tuple[ResultT, NewVersion]:
         """Call `compute` with the latest committed weights loaded, and return their version.
 
         With `is_retryable`, raises UnavailableError instead of waiting for an overdue computation.
         """
-        async with self._take_turn(row_count, is_retryable):
+        async with self._take_turn(row_count - lag_row_count, is_retryable):
             while (version := self._link.version).weights != self._committed:
                 self._committed = None
                 if self._replica.has_one_instance:
@@ -216,7 +225,7 @@ class ComputeQueue:
         if self.device_error:
             raise UnavailableError("not applied: this worker's device has failed")
         started_at = self.busy_since = time.monotonic()
-        estimate = self._seconds_per_row
+        estimate = self.seconds_per_row
         try:
             result = await self._watch_computation(compute, estimate and estimate * row_count)
         except torch.OutOfMemoryError as error:
@@ -232,7 +241,7 @@ class ComputeQueue:
             if estimate is not None:
                 # One outlier must not raise the limit by which the next one is overdue.
                 observed = (3 * estimate + min(observed, OVERDUE_FACTOR * estimate)) / 4
-            self._seconds_per_row = observed
+            self.seconds_per_row = observed
         return result
 
     async def _watch_computation(
@@ -272,7 +281,7 @@ class ComputeQueue:
     async def _wait_for_turn(self, row_count: int, is_retryable: bool) -> bool:
         """Return False if the turn is refused."""
         turn: asyncio.Future[bool] = asyncio.get_running_loop().create_future()
-        cost = row_count * (self._seconds_per_row or 0.0)
+        cost = row_count * (self.seconds_per_row or 0.0)
         due_at = time.monotonic() + cost * (1 if is_retryable else BACKGROUND_COST_FACTOR)
         heapq.heappush(self._waiting, _Waiter(due_at, next(self._arrivals), turn, is_retryable))
         try:

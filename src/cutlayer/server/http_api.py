@@ -73,12 +73,12 @@ class HttpApi:
             raise errors.InvalidBatchError("Content-Length is missing; send the body's size")
         is_streamed = api.STREAM_CONTENT_TYPE in request.headers.get("Accept", "")
         reply = (StreamReply if is_streamed else PlainReply)(request)
-        job = self._batches.open_job(caller, step_id, request.content_length)
+        job = self._batches.open_job(caller, step_id, request.content_length, request.content)
         try:
             if job.body_size <= self._batches.max_body_size:
                 _send_continue(request)
             with reply.report_progress(partial(self._batches.has_advanced_since, job)):
-                parts, version = await self._batches.compute_tensors(job, request.content)
+                parts, version = await self._batches.compute_tensors(job)
                 await reply.send_tensors(parts)
                 del parts
                 version = await self._batches.wait_for_commit(job) or version

@@ -16,7 +16,9 @@ IDLE_SECONDS = 3600.0
 SEND_STALL_SECONDS = 30.0
 CLOSE_TIMEOUT_SECONDS = 10.0
 CLOSE_POLL_SECONDS = 0.1
-READ_BUFFER_BYTES = 1 << 20
+READ_BUFFER_BYTES = 128 << 10
+"""aiohttp stops reading a connection that has twice this unread. The rest waits at the client."""
+TLS_BUFFER_BYTES = 64 << 10
 
 logger = logging.getLogger(__name__)
 
@@ -59,7 +61,7 @@ class HttpServer:
         self._unauthenticated.add(handler)
         try:
             set_stall_timeout(connection, SEND_STALL_SECONDS)
-            await loop.connect_accepted_socket(
+            transport, _ = await loop.connect_accepted_socket(
                 lambda: handler,
                 connection,
                 ssl=self._ssl_context,
@@ -69,6 +71,9 @@ class HttpServer:
             connection.close()
             self._unauthenticated.discard(handler)
         else:
+            if handler.connected:
+                transport.set_write_buffer_limits(TLS_BUFFER_BYTES)
+                transport.set_read_buffer_limits(TLS_BUFFER_BYTES)  # type: ignore[attr-defined]
             loop.call_later(FIRST_REQUEST_SECONDS, self._close_if_unauthenticated, handler)
 
     async def close_connections(self) -> None:

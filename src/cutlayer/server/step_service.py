@@ -17,6 +17,7 @@ from cutlayer.server.commit_driver import Answer, CommitDriver
 from cutlayer.server.compute_speed import ComputeSpeed
 from cutlayer.server.receipts import create_receipt, read_receipt
 from cutlayer.server.routing import Gauges, Router
+from cutlayer.server.saturation import LoadMeter
 from cutlayer.server.step_statistics import StepStatistics
 from cutlayer.server.worker_messages import (
     Abandoned,
@@ -45,6 +46,7 @@ class StepService:
     ) -> None:
         self.router = Router(driver.index)
         self._compute_speed = ComputeSpeed()
+        self._load_meter = LoadMeter()
         self._serving_peers: dict[int, Gauges] = {}
         self.is_draining = False
         self._driver = driver
@@ -59,8 +61,10 @@ class StepService:
         driver.on_answer = self._handle_answer
 
     def record_stages(self, worker: WorkerHandle, stage_seconds: dict[str, list[float]]) -> None:
-        self.router.record_stages(worker.index, stage_seconds)
+        waits = [*stage_seconds.get("credit", ()), *stage_seconds.get("queue", ())]
+        self.router.record_stages(worker.index, stage_seconds | {"queue": waits})
         self._compute_speed.record_computations(stage_seconds.get("compute", ()))
+        self._load_meter.record_load(worker.index, worker.load)
 
     def update_gauges(self, elapsed_seconds: float) -> Gauges:
         """Read the peers' loads for the router, and return this server's."""
@@ -76,6 +80,7 @@ class StepService:
         return {
             **self.router.update_gauges(elapsed_seconds, workers, is_coordinator, link_delay),
             **self._compute_speed.get_gauges(time.monotonic()),
+            **self._load_meter.update_gauges(elapsed_seconds),
             "workers": 0 if self.is_draining else len(workers),
         }
 

@@ -2,6 +2,7 @@
 
 import asyncio
 from collections import deque
+from collections.abc import Sequence
 
 from aiohttp import StreamReader, web
 
@@ -18,6 +19,7 @@ from cutlayer.server.uploads import READ_ERRORS
 class StepStream:
     """One task computes the steps in order, and another acknowledges them in the same order.
 
+    A third sends one gradient while the next step arrives, which fills a link in both directions.
     An error is sent after the acknowledgements of all earlier steps, and ends the stream.
     """
 
@@ -35,6 +37,7 @@ class StepStream:
         self._open_jobs: deque[BatchJob] = deque()
         self._idle_timeout: asyncio.Timeout | None = None
         self._has_failed = False
+        self._send_lock = asyncio.Lock()
 
     async def run(self) -> web.StreamResponse:
         await self._reply.send_progress()
@@ -43,14 +46,15 @@ class StepStream:
             acknowledging = tasks.create_task(self._acknowledge_steps())
             with self._reply.report_progress(self._has_advanced_since):
                 try:
-                    await self._compute_steps()
+                    await self._compute_steps(tasks)
                 except CutlayerError as step_error:
                     error = step_error
-                await self._computed_jobs.join()
+                async with self._send_lock:
+                    await self._computed_jobs.join()
             acknowledging.cancel()
         return await self._reply.fail(error) if error else self._reply.response
 
-    async def _compute_steps(self) -> None:
+    async def _compute_steps(self, tasks: asyncio.TaskGroup) -> None:
         previous = None
         while header := await self._wait_for_step():
             step_id, body_size = header
@@ -58,19 +62,22 @@ class StepStream:
                 raise InvalidRequestError(
                     f"step_id is {step_id}; the next in this stream is {previous.step_id + 1}"
                 )
-            if self._batches.is_memory_low:
-                await self._computed_jobs.join()
-            job = self._batches.open_job(self._caller, step_id, body_size)
+            job = self._batches.open_job(self._caller, step_id, body_size, self._content)
             self._open_jobs.append(job)
             try:
-                parts, _ = await self._batches.compute_tensors(job, self._content, previous)
-                await self._reply.send_gradient(self._create_early_result(job), parts)
+                parts, _ = await self._batches.compute_tensors(job, previous)
+                await self._send_lock.acquire()
             except BaseException:
                 self._batches.close_job(self._open_jobs.pop())
                 raise
+            tasks.create_task(self._send_gradient(previous := job, parts))
             del parts
-            job.upload.mark_answered()
-            self._computed_jobs.put_nowait(previous := job)
+
+    async def _send_gradient(self, job: BatchJob, parts: Sequence[memoryview]) -> None:
+        await self._reply.send_gradient(self._create_early_result(job), parts)
+        self._batches.mark_answered(job)
+        self._computed_jobs.put_nowait(job)
+        self._send_lock.release()
 
     def _create_early_result(self, job: BatchJob) -> api.EarlyResult:
         version, is_duplicate = self._link.version, not job.has_trained

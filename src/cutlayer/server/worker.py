@@ -15,7 +15,7 @@ import torch
 
 from cutlayer.protocol.deployment import ServerDirectory
 from cutlayer.protocol.errors import CutlayerError, InvalidBatchError
-from cutlayer.protocol.runtime import tune_process
+from cutlayer.protocol.runtime import HeapTrimmer, tune_process
 from cutlayer.protocol.task import Task, TaskSettings
 from cutlayer.protocol.tensors import Batch
 from cutlayer.server.batch_service import BatchService
@@ -115,6 +115,7 @@ class Worker:
         await self._http_server.close_connections()
 
     async def _report_alive(self) -> None:
+        heap_trimmer = HeapTrimmer()
         while True:
             busy_since = self._queue.busy_since
             if busy_since is not None and time.monotonic() - busy_since > MAX_COMPUTE_SECONDS:
@@ -126,6 +127,8 @@ class Worker:
             if self._link.silence_seconds > MAX_NODE_SILENCE_SECONDS:
                 logger.error("the node was silent for %d s; exiting", MAX_NODE_SILENCE_SECONDS)
                 os._exit(1)
+            self._batches.refuse_waiting_jobs()
+            heap_trimmer.trim_if_grown()
             self._link.send(self._batches.take_report())
             await asyncio.sleep(ALIVE_SECONDS)
             self._link.add_silence(ALIVE_SECONDS)

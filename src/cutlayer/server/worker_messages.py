@@ -27,6 +27,17 @@ class WorkerOptions(msgspec.Struct, frozen=True):
     cache_inbox_descriptor: int
 
 
+class Load(msgspec.Struct):
+    """A worker's computed rows since its last report, and the batches that wait for it now.
+
+    Its clients would have sent `demanded_row_count` rows if none of their batches had waited.
+    """
+
+    row_count: int = 0
+    demanded_row_count: float = 0.0
+    waiting_count: int = 0
+
+
 class Alive(_Message, frozen=True):
     """Sent five times a second by a worker that is ready.
 
@@ -37,6 +48,7 @@ class Alive(_Message, frozen=True):
     stage_seconds: dict[str, list[float]]
     is_overdue: bool
     clients: set[str]
+    load: Load
 
 
 class AdmissionRequest(_Message, frozen=True):

@@ -17,7 +17,7 @@ from cutlayer.server import shared_memory
 from cutlayer.server.cache_process.inbox import create_inbox
 from cutlayer.server.channel import Channel
 from cutlayer.server.processes import stop_child
-from cutlayer.server.worker_messages import Alive, Retire, TaskUpdate, ToNode
+from cutlayer.server.worker_messages import Alive, Load, Retire, TaskUpdate, ToNode
 from cutlayer.server.worker_process import WorkerProcess, spawn_worker
 from cutlayer.tail.model import FlatArray, Layout
 
@@ -61,6 +61,7 @@ class WorkerHandle:
     erasure_deadline: float = math.inf
     unchecked_clients: set[str] = field(default_factory=set)
     request_count: int = 0
+    load: Load = field(default_factory=Load)
     uncomputed_request_ids: set[int] = field(default_factory=set)
 
 
@@ -233,7 +234,7 @@ class WorkerPool:
         worker.heard_at = time.monotonic()
         worker.is_stalled = False
         if isinstance(message, Alive):
-            worker.is_overdue = message.is_overdue
+            worker.is_overdue, worker.load = message.is_overdue, message.load
             worker.unchecked_clients |= message.clients
             # Until the successor is ready, this worker may hold the device memory that it needs.
             if worker.is_retiring and message.request_count:

@@ -1,6 +1,6 @@
 """Overload the servers' links with unpaced clients, before and after a loss of the majority.
 
-    python -m benchmarks.overload [--servers 5] [--clients 550] [--mbit 120] [--queue-ms 200]
+    python -m benchmarks.link_overload [--servers 5] [--clients 550] [--mbit 120] [--queue-ms 200]
 
 It runs in private network namespaces, with a token bucket on each server's link. Batches, deltas
 and cache traffic are an eighth of the reference task's, so that a few cores make the step rate of

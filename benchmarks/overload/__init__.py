@@ -1,0 +1,1 @@
+"""Throughput, fairness and memory of a cluster with more clients than it can serve."""

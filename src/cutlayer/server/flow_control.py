@@ -1,0 +1,173 @@
+"""Decides when a worker reads and decodes each batch. Until then it waits at its client.
+
+A batch takes credit twice, in start-time fair order by rows (journal/flow-control.md):
+
+1. Bytes of a transfer pool, from before its upload until its reply is sent. Transfers that are
+   expected to be slow have their own pool, so they cannot delay the others.
+2. Rows of the compute window, from before its decoding until its reply is encoded.
+"""
+
+import asyncio
+import bisect
+import time
+from collections import defaultdict
+from collections.abc import Callable
+from dataclasses import dataclass, field
+
+from cutlayer.protocol.errors import UnavailableError
+
+POOL_BYTES = 128 << 20
+MAX_CHARGE_SHARE = 0.4
+"""A batch is charged at most this share of a limit, so any two fit, and leave space for others."""
+MAX_BATCHES_PER_CLIENT = 8
+FAST_TRANSFER_SECONDS = 4.0
+INITIAL_FAST_BODY_BYTES = 8 << 20
+MAX_LAG_ROW_COUNT = 512
+"""How many rows a client that got less than its share may catch up on."""
+
+
+@dataclass
+class _Account:
+    """One client. `finish_tag` is the virtual time, in rows, at which its last batch ends."""
+
+    finish_tag: int = 0
+    lag_row_count: int = 0
+    batch_count: int = 0
+    byte_count: int = 0
+    max_fast_body_size: float = INITIAL_FAST_BODY_BYTES
+    computed_at: float | None = None
+
+
+@dataclass
+class _Pool:
+    byte_count: int = 0
+    upload_waiters: list["Credit"] = field(default_factory=list)
+
+
+@dataclass(eq=False)
+class Credit:
+    """What one batch holds. `lag_row_count` is how far its client is behind its fair share."""
+
+    account: _Account
+    pool: _Pool
+    body_size: int
+    start_tag: int
+    row_count: int = 0
+    lag_row_count: int = 0
+    charged_byte_count: int = 0
+    charged_row_count: int = 0
+    transfer_seconds: float = 0.0
+    is_answered: bool = False
+    grant: asyncio.Future[str] | None = None
+
+
+class FlowControl:
+    """Call `open_credit`, `reserve_body`, `reserve_rows` and `release_rows` in turn.
+
+    Always end with `mark_answered`. `get_window_size` returns how many rows may be decoded.
+    """
+
+    def __init__(self, get_window_size: Callable[[], int]) -> None:
+        self._get_window_size = get_window_size
+        self._accounts: defaultdict[str, _Account] = defaultdict(_Account)
+        self._fast_pool, self._slow_pool = _Pool(), _Pool()
+        self._compute_waiters: list[Credit] = []
+        self._row_count = 0
+        self._virtual_time = 0
+
+    def open_credit(self, client: str, body_size: int) -> Credit:
+        account = self._accounts[client]
+        if account.batch_count >= MAX_BATCHES_PER_CLIENT:
+            raise UnavailableError(
+                f"not applied: client {client!r} has {MAX_BATCHES_PER_CLIENT} batches in progress"
+            )
+        account.batch_count += 1
+        pool = self._fast_pool if body_size <= account.max_fast_body_size else self._slow_pool
+        # Only time spent on this worker earns a lag, so neither a pause nor a move does.
+        start_tag = max(account.finish_tag, self._virtual_time - account.lag_row_count)
+        return Credit(account, pool, body_size, start_tag)
+
+    async def reserve_body(self, credit: Credit) -> None:
+        """Wait until the whole body fits, because partial uploads could deadlock."""
+        bisect.insort(credit.pool.upload_waiters, credit, key=lambda each: each.start_tag)
+        await self._wait_for_grant(credit, credit.pool.upload_waiters)
+
+    async def reserve_rows(self, credit: Credit, row_count: int) -> None:
+        account, credit.row_count = credit.account, row_count
+        credit.start_tag = max(credit.start_tag, account.finish_tag)
+        account.finish_tag = credit.start_tag + row_count
+        waiters = self._compute_waiters
+        bisect.insort(waiters, credit, key=lambda each: each.start_tag + each.row_count)
+        await self._wait_for_grant(credit, waiters)
+
+    def release_rows(self, credit: Credit, held_byte_count: int) -> None:
+        """Free the decoded batch and its body. What remains has `held_byte_count` bytes."""
+        credit.account.lag_row_count = self._get_lag(credit.account.finish_tag)
+        credit.account.computed_at = time.monotonic()
+        self._set_charges(credit, held_byte_count, 0)
+        self._grant_credit()
+
+    def mark_answered(self, credit: Credit, held_byte_count: int) -> None:
+        """End the transfer. Its duration chooses the pool of the client's next batch."""
+        account, size = credit.account, credit.body_size
+        if not credit.is_answered:
+            credit.is_answered = True
+            account.batch_count -= 1
+            if credit.transfer_seconds > FAST_TRANSFER_SECONDS:
+                account.max_fast_body_size = size * FAST_TRANSFER_SECONDS / credit.transfer_seconds
+            elif credit.row_count:
+                account.max_fast_body_size = max(account.max_fast_body_size, 2 * size)
+        self._set_charges(credit, held_byte_count, 0)
+        self._grant_credit()
+
+    def refuse_waiter(self, credit: Credit, reason: str) -> None:
+        """If `credit` waits for a grant, raise UnavailableError there."""
+        if credit.grant and not credit.grant.done():
+            credit.grant.set_result(reason)
+
+    async def _wait_for_grant(self, credit: Credit, waiters: list[Credit]) -> None:
+        credit.grant = asyncio.get_running_loop().create_future()
+        self._grant_credit()
+        try:
+            if refusal_reason := await credit.grant:
+                raise UnavailableError(f"not applied: {refusal_reason}")
+        finally:
+            waiters.remove(credit)
+
+    def _grant_credit(self) -> None:
+        for pool in (self._fast_pool, self._slow_pool):
+            for credit in pool.upload_waiters:
+                assert credit.grant
+                if credit.grant.done() or credit.account.byte_count > MAX_CHARGE_SHARE * POOL_BYTES:
+                    continue
+                if pool.byte_count + _limit_charge(credit.body_size, POOL_BYTES) > POOL_BYTES:
+                    break
+                self._set_charges(credit, credit.body_size, 0)
+                credit.grant.set_result("")
+        window_size = self._get_window_size()
+        for credit in self._compute_waiters:
+            assert credit.grant
+            # A reply can exceed its body. Replies leave by themselves, so this cannot deadlock.
+            if credit.grant.done() or credit.pool.byte_count > 2 * POOL_BYTES:
+                continue
+            row_count = _limit_charge(credit.row_count, window_size)
+            if self._row_count + row_count > window_size:
+                break
+            self._set_charges(credit, credit.body_size, row_count)
+            self._virtual_time = max(self._virtual_time, credit.start_tag)
+            credit.lag_row_count = self._get_lag(credit.start_tag)
+            credit.grant.set_result("")
+
+    def _set_charges(self, credit: Credit, byte_count: int, row_count: int) -> None:
+        byte_count = _limit_charge(byte_count, POOL_BYTES)
+        credit.pool.byte_count += byte_count - credit.charged_byte_count
+        credit.account.byte_count += byte_count - credit.charged_byte_count
+        self._row_count += row_count - credit.charged_row_count
+        credit.charged_byte_count, credit.charged_row_count = byte_count, row_count
+
+    def _get_lag(self, tag: int) -> int:
+        return min(max(0, self._virtual_time - tag), MAX_LAG_ROW_COUNT)
+
+
+def _limit_charge(amount: int, limit: int) -> int:
+    return min(amount, int(MAX_CHARGE_SHARE * limit))
