@@ -84,7 +84,7 @@ async def test_slow_readers_do_not_delay_an_equal_batch_on_a_fast_link(body_size
     assert len(worker.computed) == 101 + POOL_BYTES // body_size
     await asyncio.wait_for(worker.send_batch("fast", 32, body_size), 10)
     await asyncio.wait_for(worker.send_batch("new", 32, 2 << 20), 10)
-    assert all([reader.cancel() for reader in readers])
+    assert all(reader.cancel() for reader in readers)
 
 
 async def test_one_slow_client_cannot_fill_a_pool():
@@ -92,7 +92,7 @@ async def test_one_slow_client_cannot_fill_a_pool():
     readers = [worker.start_batch("slow", 1, size, unread_size=size) for _ in range(8)]
     await run_ready_tasks()
     await asyncio.wait_for(worker.send_batch("other", 1, size), 10)
-    assert all([reader.cancel() for reader in readers])
+    assert all(reader.cancel() for reader in readers)
 
 
 async def test_unread_replies_that_exceed_their_bodies_are_bounded():
@@ -100,7 +100,7 @@ async def test_unread_replies_that_exceed_their_bodies_are_bounded():
     readers = [worker.start_batch(index, 64, unread_size=size) for index in range(30)]
     await run_ready_tasks()
     assert 2 * POOL_BYTES < len(worker.computed) * size <= 2 * POOL_BYTES + 2 * size
-    assert all([reader.cancel() for reader in readers])
+    assert all(reader.cancel() for reader in readers)
     await asyncio.wait_for(worker.send_batch("other", 64), 10)
 
 

@@ -1,6 +1,6 @@
 """Decides when a worker reads and decodes each batch. Until then it waits at its client.
 
-A batch takes credit twice, in start-time fair order by rows (journal/flow-control.md):
+A batch takes credit twice, by fair queueing of rows (journal/flow-control.md):
 
 1. Bytes of a transfer pool, from before its upload until its reply is sent. Transfers that are
    expected to be slow have their own pool, so they cannot delay the others.
@@ -35,6 +35,7 @@ class _Account:
     batch_count: int = 0
     byte_count: int = 0
     max_fast_body_size: float = INITIAL_FAST_BODY_BYTES
+    rows_per_byte: float = 0.0
     computed_at: float | None = None
 
 
@@ -46,12 +47,16 @@ class _Pool:
 
 @dataclass(eq=False)
 class Credit:
-    """What one batch holds. `lag_row_count` is how far its client is behind its fair share."""
+    """What one batch holds. `lag_row_count` is how far its client is behind its fair share.
+
+    `finish_tag` is an estimate until the body has arrived.
+    """
 
     account: _Account
     pool: _Pool
     body_size: int
     start_tag: int
+    finish_tag: float = 0.0
     row_count: int = 0
     lag_row_count: int = 0
     charged_byte_count: int = 0
@@ -89,16 +94,15 @@ class FlowControl:
 
     async def reserve_body(self, credit: Credit) -> None:
         """Wait until the whole body fits, because partial uploads could deadlock."""
-        bisect.insort(credit.pool.upload_waiters, credit, key=lambda each: each.start_tag)
+        credit.finish_tag = credit.start_tag + credit.body_size * credit.account.rows_per_byte
         await self._wait_for_grant(credit, credit.pool.upload_waiters)
 
     async def reserve_rows(self, credit: Credit, row_count: int) -> None:
         account, credit.row_count = credit.account, row_count
         credit.start_tag = max(credit.start_tag, account.finish_tag)
-        account.finish_tag = credit.start_tag + row_count
-        waiters = self._compute_waiters
-        bisect.insort(waiters, credit, key=lambda each: each.start_tag + each.row_count)
-        await self._wait_for_grant(credit, waiters)
+        credit.finish_tag = account.finish_tag = credit.start_tag + row_count
+        account.rows_per_byte = row_count / credit.body_size
+        await self._wait_for_grant(credit, self._compute_waiters)
 
     def release_rows(self, credit: Credit, held_byte_count: int) -> None:
         """Free the decoded batch and its body. What remains has `held_byte_count` bytes."""
@@ -127,6 +131,7 @@ class FlowControl:
 
     async def _wait_for_grant(self, credit: Credit, waiters: list[Credit]) -> None:
         credit.grant = asyncio.get_running_loop().create_future()
+        bisect.insort(waiters, credit, key=lambda each: each.finish_tag)
         self._grant_credit()
         try:
             if refusal_reason := await credit.grant:

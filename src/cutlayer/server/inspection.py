@@ -20,6 +20,7 @@ from cutlayer.protocol.records import Identity
 from cutlayer.replay.quota import EMPTY_CACHE_ENTRY, Quota, get_quota
 from cutlayer.server.cache_status import find_exposed_clients, list_cache_warnings
 from cutlayer.server.node import Node
+from cutlayer.server.saturation import list_saturation_warnings
 from cutlayer.tail.model import EXPORT_FORMAT_KEY, EXPORT_FORMAT_VERSION
 
 REPORT_TIMEOUT_SECONDS = 0.5
@@ -78,6 +79,7 @@ class Inspection:
                     f"server {index} ({servers[index].address}) is slow: {slowness.reason}"
                     for index, slowness in sorted(node.driver.get_status().slow_servers.items())
                 ),
+                *list_saturation_warnings(servers, node.get_routing_weights()),
                 *list_cache_warnings(version, cache_reports),
                 *_list_client_warnings(version, lifetime),
             ),
