@@ -2,7 +2,9 @@
 
 import asyncio
 import contextlib
+import os
 import socket
+import stat
 import subprocess
 import sys
 
@@ -57,7 +59,7 @@ class EchoCache:
             directory, channel, self.create_update(5), inbox.receiving_end, tasks
         )
         self.host.attach_listener(self)
-        tasks.create_task(self.host.run())
+        tasks.create_task(self.host.run(lambda: None))
         return self
 
     def create_update(self, number):
@@ -129,6 +131,16 @@ async def test_a_worker_gets_no_keys_from_a_version_before_its_own(directories):
         await asyncio.sleep(0.1)
         cache.node.send(cache.create_update(6))
         assert await messages.get() == b"keys of version 6"
+
+
+async def test_no_row_file_waits_in_the_inbox_where_it_would_outlive_its_worker():
+    inbox = create_inbox()
+    async with run_background_tasks() as tasks:
+        tasks.create_task(CacheLink(inbox.sending_end).run(5))
+        await asyncio.sleep(0)
+        _, descriptors, _, _ = socket.recv_fds(inbox.receiving_end, 256, 8)
+    assert [stat.S_IFMT(os.fstat(each).st_mode) for each in descriptors] == [stat.S_IFSOCK]
+    os.close(*descriptors)
 
 
 def test_no_report_of_a_worker_is_lost_in_a_replacement(directories):

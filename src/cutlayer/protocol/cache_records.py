@@ -103,11 +103,15 @@ class CacheCommand(msgspec.Struct, frozen=True, tag=True, forbid_unknown_fields=
 
 
 class CacheHealth(msgspec.Struct, frozen=True):
-    """Whether a server holds every listed block and its shares, and else whose it lacks."""
+    """Whether a server holds every listed block and its shares, and else whose it lacks.
+
+    `process_failure` says why the cache process is not reporting, and is otherwise empty.
+    """
 
     is_complete: bool = False
     missing_byte_count: int = 0
     incomplete_clients: frozenset[str] = frozenset()
+    process_failure: str = ""
 
 
 class ErasureRequest(msgspec.Struct, frozen=True):

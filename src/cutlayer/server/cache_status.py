@@ -23,7 +23,9 @@ def find_exposed_clients(version: Version, reports: Mapping[int, CacheHealth]) -
 def list_cache_warnings(version: Version, reports: Mapping[int, CacheHealth]) -> Iterator[str]:
     for index, health in sorted(reports.items()):
         name = f"server {index} ({version.servers[index]})"
-        if missing_mib := health.missing_byte_count / 2**20:
+        if health.process_failure:
+            yield f"{name} stores and erases no cached samples: {health.process_failure}"
+        elif missing_mib := health.missing_byte_count / 2**20:
             yield f"{name} is repairing its cache: {missing_mib:.1f} MiB remain"
         elif not health.is_complete:
             yield f"{name} has not verified its cache yet"

@@ -14,6 +14,7 @@ from asyncio.subprocess import DEVNULL, Process
 from collections.abc import Callable, Mapping, Sequence
 from pathlib import Path
 
+NODE_WATCHDOG_SECONDS = 60
 _PR_SET_PDEATHSIG = 1
 _PR_SET_DUMPABLE = 4
 _LIBC = ctypes.CDLL(None)
@@ -41,6 +42,14 @@ def prepare_child() -> None:
     # Ctrl-C reaches the whole process group. The node drains first, and then ends its children.
     signal.signal(signal.SIGINT, signal.SIG_IGN)
     signal.signal(signal.SIGTERM, signal.SIG_IGN)
+
+
+def reset_node_watchdog() -> None:
+    """Have the kernel kill this child unless it calls this again within NODE_WATCHDOG_SECONDS.
+
+    A hung node would not replace it after a leave, and so never erase its memory.
+    """
+    signal.alarm(NODE_WATCHDOG_SECONDS)
 
 
 async def start_child(

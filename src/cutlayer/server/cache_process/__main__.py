@@ -15,7 +15,7 @@ from cutlayer.server.cache_process.host import ProcessHost
 from cutlayer.server.cache_process.messages import NodeUpdate, StartFailure, ToCache
 from cutlayer.server.channel import Channel
 from cutlayer.server.logs import configure_logging
-from cutlayer.server.processes import prepare_child
+from cutlayer.server.processes import prepare_child, reset_node_watchdog
 
 
 async def _run_cache(
@@ -25,10 +25,11 @@ async def _run_cache(
     inbox_descriptor: int,
     handover_descriptor: int,
 ) -> None:
+    """Exit with code 0 only after writing the handover file."""
     node = await Channel[ToCache].open(socket.socket(fileno=channel_descriptor), ToCache)
     update = await node.receive()
     if not isinstance(update, NodeUpdate):
-        return
+        sys.exit(1)
     async with asyncio.TaskGroup() as tasks:
         try:
             host = ProcessHost(
@@ -38,14 +39,14 @@ async def _run_cache(
         except (CutlayerError, OSError) as error:
             node.send(StartFailure(str(error)))
             await node.flush_and_close()
-            return
+            sys.exit(1)
         with open(handover_descriptor, "r+b") as handover_file:
             handover_file.seek(0)
             if handover_file.peek(1):
                 cache.import_state(handover_file.read())
             handover_file.seek(0)
             handover_file.truncate()
-            tasks.create_task(host.run())
+            tasks.create_task(host.run(reset_node_watchdog))
             tasks.create_task(cache.run())
             await host.wait_until_retired()
             handover_file.write(cache.export_state())

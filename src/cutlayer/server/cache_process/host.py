@@ -6,13 +6,18 @@ import itertools
 import logging
 import os
 import socket
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 
 from cutlayer.commit.messages import Command
 from cutlayer.protocol.cache_records import CacheHealth
 from cutlayer.protocol.deployment import ServerDirectory
 from cutlayer.server.cache_host import CacheListener
-from cutlayer.server.cache_process.inbox import PeerConnection, WorkerConnection, receive_connection
+from cutlayer.server.cache_process.inbox import (
+    PeerConnection,
+    WorkerConnection,
+    receive_connection,
+    request_row_file,
+)
 from cutlayer.server.cache_process.messages import (
     CacheReport,
     CommitReply,
@@ -23,7 +28,6 @@ from cutlayer.server.cache_process.messages import (
 )
 from cutlayer.server.cache_process.peer_calls import PeerCalls
 from cutlayer.server.channel import Channel
-from cutlayer.server.row_file import RowFile
 
 WORKER_DRAIN_TIMEOUT_SECONDS = 3.0
 _POLL_SECONDS = 0.01
@@ -58,10 +62,11 @@ class ProcessHost:
         self._worker_tasks: set[asyncio.Task[None]] = set()
         self._is_retiring = asyncio.Event()
 
-    async def run(self) -> None:
+    async def run(self, on_node_message: Callable[[], None]) -> None:
         """Deliver events to the listener until cancelled."""
         asyncio.get_running_loop().add_reader(self._inbox, self._accept_connection)
         while message := await self._node.receive():
+            on_node_message()
             if isinstance(message, NodeUpdate):
                 self._apply_update(message)
             elif not isinstance(message, CommitReply):
@@ -120,19 +125,18 @@ class ProcessHost:
             case PeerConnection(), [descriptor]:
                 connection, answer = socket.socket(fileno=descriptor), self._listener.answer_peer
                 self._tasks.create_task(self._peers.serve_connection(connection, answer))
-            case WorkerConnection(version_number), [descriptor, rows_descriptor]:
-                connection, rows = socket.socket(fileno=descriptor), RowFile(rows_descriptor)
-                task = self._tasks.create_task(self._serve_worker(connection, rows, version_number))
+            case WorkerConnection(version_number), [descriptor]:
+                connection = socket.socket(fileno=descriptor)
+                task = self._tasks.create_task(self._serve_worker(connection, version_number))
                 self._worker_tasks.add(task)
                 task.add_done_callback(self._worker_tasks.remove)
-            case _, descriptors:
+            case _:
                 logger.error("dropped a connection: the cache process is at RLIMIT_NOFILE")
-                for descriptor in descriptors:
-                    os.close(descriptor)
 
-    async def _serve_worker(
-        self, connection: socket.socket, rows: RowFile, version_number: int
-    ) -> None:
+    async def _serve_worker(self, connection: socket.socket, version_number: int) -> None:
+        if (rows := await request_row_file(connection)) is None:
+            connection.close()
+            return
         channel, serial = await Channel[bytes].open(connection, bytes), next(self._worker_serials)
         with contextlib.closing(channel), contextlib.closing(rows):
             # A worker that started after a leave is not replaced for it, and must not get its keys.

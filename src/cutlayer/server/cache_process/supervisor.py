@@ -40,6 +40,7 @@ from cutlayer.server.worker_pool import KILL_SECONDS, START_TIMEOUT_SECONDS
 
 UPDATE_INTERVAL_SECONDS = 0.1
 RESTART_SECONDS = 0.5
+STALL_SECONDS = 5.0
 REPLACEMENT_DELAY_SECONDS = 1.0
 """The old process normally confirms the erasure meanwhile, so that a leave waits for no start."""
 REPLACEMENT_PAUSE_SECONDS = 10.0
@@ -49,7 +50,7 @@ logger = logging.getLogger(__name__)
 
 
 class CacheSupervisor:
-    """Implements `VersionSource`. `health` is the cache's last report. A crash resets it."""
+    """Implements `VersionSource`. `health` is the cache's last report, or its failure."""
 
     def __init__(self, node: Node) -> None:
         self.health = CacheHealth()
@@ -61,7 +62,7 @@ class CacheSupervisor:
         self._has_started = False
         self._confirmed_at = time.monotonic()
         self._replaced_at = -math.inf
-        self._seconds_until_kill = START_TIMEOUT_SECONDS
+        self._silent_seconds, self._max_silent_seconds = 0.0, START_TIMEOUT_SECONDS
         sending_end, self._inbox = node.pool.cache_inbox
         node.peers.on_cache_connection = lambda connection: send_connection(
             sending_end, PeerConnection(), connection.fileno()
@@ -82,15 +83,16 @@ class CacheSupervisor:
         """Run until cancelled. Raises ConfigurationError if the first process cannot start."""
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._watch_majority())
+            tasks.create_task(self._confirm_majority())
             while True:
                 if (exit_code := await self._run_process(tasks)) == 0:
                     logger.info("the cache process was replaced, which erased its memory")
                     continue
                 if exit_code == 1 and not self._has_started:
                     raise ConfigurationError("the cache process failed; its error is above")
-                logger.error("the cache process ended with code %s", exit_code)
                 os.ftruncate(self._handover_descriptor, 0)
-                self.health = CacheHealth()
+                if not self.health.process_failure:
+                    self._record_failure(f"the cache process ended with code {exit_code}")
                 await asyncio.sleep(RESTART_SECONDS)
 
     async def _run_process(self, tasks: asyncio.TaskGroup) -> int | None:
@@ -116,7 +118,7 @@ class CacheSupervisor:
     async def _start_process(self, cache_end: socket.socket) -> Process:
         paths = (self._node.directory.path, self._node.data_directory / "cache")
         descriptors = (cache_end.fileno(), self._inbox.fileno(), self._handover_descriptor)
-        self._seconds_until_kill = START_TIMEOUT_SECONDS
+        self._silent_seconds, self._max_silent_seconds = 0.0, START_TIMEOUT_SECONDS
         return await start_child(
             [sys.executable, "-P", "-m", __package__, *paths, *map(str, descriptors)],
             pass_fds=descriptors,
@@ -126,12 +128,25 @@ class CacheSupervisor:
 
     async def _monitor_process(self, process: Process) -> None:
         """Send updates, and kill a silent `process`. A pause of the node counts as one interval."""
-        while self._seconds_until_kill > 0:
+        while self._silent_seconds < self._max_silent_seconds:
             await asyncio.sleep(UPDATE_INTERVAL_SECONDS)
-            self._seconds_until_kill -= UPDATE_INTERVAL_SECONDS
+            self._silent_seconds += UPDATE_INTERVAL_SECONDS
+            if self._silent_seconds > STALL_SECONDS and not self.health.process_failure:
+                self._record_failure("the cache process has stalled")
             self._send_changes()
-        logger.error("the cache process has stalled")
+        await self._kill_process(process)
+
+    async def _kill_process(self, process: Process) -> None:
+        logger.error("killing the cache process, which does not respond")
+        # A process that is blocked on a failed disk may never exit.
+        os.ftruncate(self._handover_descriptor, 0)
         await stop_child(process)
+
+    def _record_failure(self, reason: str) -> None:
+        if reason != self.health.process_failure:
+            logger.error("%s", reason)
+        self.health = CacheHealth(process_failure=reason)
+        self._node.gauges["cache_complete"] = 0.0
 
     async def _retire_process(self, process: Process, channel: Channel[FromCache]) -> None:
         await self._is_obsolete.wait()
@@ -142,10 +157,23 @@ class CacheSupervisor:
         self._replaced_at = time.monotonic()
         channel.send(Retire())
         await asyncio.sleep(RETIREMENT_TIMEOUT_SECONDS)
-        await stop_child(process)
+        await self._kill_process(process)
+
+    async def _confirm_majority(self) -> None:
+        """Read the commit log while the cache process, which normally does, is not running."""
+        while True:
+            await asyncio.sleep(KEY_RETENTION_SECONDS / 10)
+            if time.monotonic() > self._confirmed_at + KEY_RETENTION_SECONDS / 4:
+                with contextlib.suppress(CutlayerError):
+                    await self._confirm_version(None)
+
+    async def _confirm_version(self, command: Command | None) -> None:
+        """Commit `command`, or read. Either proves that the node knows every earlier tombstone."""
+        started_at = time.monotonic()
+        await (self.submit_command(command) if command else self.read_version())
+        self._confirmed_at = max(self._confirmed_at, started_at)
 
     async def _watch_majority(self) -> None:
-        """The cache reads the commit log every few seconds, which advances `_confirmed_at`."""
         checked_at = self._confirmed_at
         while True:
             await asyncio.sleep(checked_at + KEY_RETENTION_SECONDS - time.monotonic())
@@ -166,26 +194,26 @@ class CacheSupervisor:
             case CommitRequest():
                 tasks.create_task(self._answer_request(message, channel))
             case CacheReport():
-                self._has_started, self._seconds_until_kill = True, KILL_SECONDS
+                self._has_started = True
+                self._silent_seconds, self._max_silent_seconds = 0.0, KILL_SECONDS
                 self._node.gauges.update(message.gauges)
             case HealthReport():
                 self.health = message.health
             case StartFailure() if self._has_started:
-                logger.error("the cache cannot restart: %s", message.reason)
+                self._record_failure(f"the cache cannot restart: {message.reason}")
             case StartFailure():
                 raise ConfigurationError(f"the cache cannot start: {message.reason}")
 
     async def _answer_request(self, request: CommitRequest, channel: Channel[FromCache]) -> None:
-        command, started_at = request.command, time.monotonic()
+        command = request.command
         if isinstance(command, CacheCommand) and command.erasure:
             # This process has held the escrow key that the erasure has just destroyed.
             self._is_obsolete.set()
         try:
-            await (self.submit_command(command) if command else self.read_version())
+            await self._confirm_version(command)
         except CutlayerError as error:
             channel.send(CommitReply(request.request_id, ErrorReply.from_error(error)))
         else:
-            self._confirmed_at = max(self._confirmed_at, started_at)
             self._send_changes()
             channel.send(CommitReply(request.request_id, None))
 

@@ -5,7 +5,7 @@ import contextlib
 import socket
 from collections.abc import Callable
 
-from cutlayer.server.cache_process.inbox import WorkerConnection, send_connection
+from cutlayer.server.cache_process.inbox import WorkerConnection, send_connection, serve_row_file
 from cutlayer.server.channel import Channel
 from cutlayer.server.row_file import RowFile, create_memory_file
 
@@ -47,9 +47,11 @@ class CacheLink:
     async def _connect(self, version_number: int) -> Channel[bytes]:
         own_end, cache_end = socket.socketpair()
         with cache_end:
-            descriptors = (cache_end.fileno(), self._rows_descriptor)
-            while not send_connection(self._inbox, WorkerConnection(version_number), *descriptors):
+            message = WorkerConnection(version_number)
+            while not send_connection(self._inbox, message, cache_end.fileno()):
                 await asyncio.sleep(_RETRY_SECONDS)
+        own_end.setblocking(False)
+        await serve_row_file(own_end, self._rows_descriptor)
         return await Channel.open(own_end, bytes)
 
     def _flush(self) -> None:
