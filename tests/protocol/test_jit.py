@@ -1,6 +1,6 @@
-import runpy
-
-import numba
+import os
+import subprocess
+import sys
 
 SOURCE = """
 from cutlayer.protocol.jit import compile_kernel
@@ -11,13 +11,27 @@ def double_value(value):
 """
 
 
-def test_kernel_works_with_a_damaged_cache_or_without_one(tmp_path, monkeypatch):
-    monkeypatch.setattr(numba.config, "CACHE_DIR", str(tmp_path))
-    (source_file := tmp_path / "kernel.py").write_text(SOURCE)
-    assert runpy.run_path(str(source_file))["double_value"](2) == 4
-    [index_file] = tmp_path.rglob("*.nbi")
-    index_file.write_bytes(b"")
-    assert runpy.run_path(str(source_file))["double_value"](3) == 6
-    # Numba finds no cache directory for this, as in a read-only installation.
+def test_damaged_cache_is_repaired(tmp_path):
+    source = f"{SOURCE}\nprint(double_value(2), sum(double_value.stats.cache_hits.values()))"
+    (source_file := tmp_path / "kernel.py").write_text(source)
+
+    def count_cache_hits():
+        environment = os.environ | {"NUMBA_CACHE_DIR": str(tmp_path / "cache")}
+        output = subprocess.check_output([sys.executable, source_file], env=environment)
+        result, hit_count = map(int, output.split())
+        assert result == 4
+        return hit_count
+
+    assert [count_cache_hits(), count_cache_hits()] == [0, 1]
+    [cache_file] = tmp_path.glob("cache/*/*.nbc")
+    # Pickle does not notice damage within the machine code.
+    for damaged in (cache_file.read_bytes().replace(b"\x7fELF", bytes(4)), b""):
+        cache_file.write_bytes(damaged)
+        assert [count_cache_hits(), count_cache_hits()] == [0, 1]
+    source_file.write_text(f"{source}\nCHANGED_CONSTANT = 1")
+    assert count_cache_hits() == 0
+
+
+def test_kernel_works_without_a_cache_directory():
     exec(SOURCE, namespace := {})
     assert namespace["double_value"](4) == 8

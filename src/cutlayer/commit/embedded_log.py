@@ -7,8 +7,8 @@ from pathlib import Path
 
 import msgspec
 
-from cutlayer.commit.checked_format import decode_checked, encode_checked
 from cutlayer.commit.log import CommitRecord
+from cutlayer.protocol.checked_format import decode_checked, encode_checked
 from cutlayer.protocol.errors import ConfigurationError
 from cutlayer.protocol.files import sync_directory, write_atomically
 

@@ -11,9 +11,9 @@ from collections.abc import Iterable, Mapping, Sequence
 
 import msgspec
 
-from cutlayer.commit.checked_format import decode_checked, encode_checked
 from cutlayer.commit.etcd_gateway import EtcdError, EtcdGateway, MissingRevisionError, cancel_calls
 from cutlayer.commit.log import CommitRecord
+from cutlayer.protocol.checked_format import decode_checked, encode_checked
 
 FORMAT_VERSION = 1
 RECORD_KEY = b"cutlayer/record"

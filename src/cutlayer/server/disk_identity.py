@@ -17,7 +17,7 @@ from typing import Literal
 import filelock
 import msgspec
 
-from cutlayer.commit.checked_format import decode_checked, encode_checked
+from cutlayer.protocol.checked_format import decode_checked, encode_checked
 from cutlayer.protocol.errors import ConfigurationError
 from cutlayer.protocol.files import sync_directory
 from cutlayer.server.etcd_database import has_lost_swap

@@ -10,8 +10,8 @@ import struct
 from collections.abc import Iterable, Iterator
 from pathlib import Path
 
-from cutlayer.commit.checked_format import decode_checked
 from cutlayer.commit.etcd_contents import FORMAT_VERSION, RECORD_KEY
+from cutlayer.protocol.checked_format import decode_checked
 from cutlayer.server.etcd_wal import read_log_suffix, read_protobuf_field
 
 _PAGE_HEADER = struct.Struct("=8xHH4x")  # flags, element count

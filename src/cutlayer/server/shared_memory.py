@@ -7,7 +7,7 @@ from collections.abc import Callable
 
 import numpy as np
 
-from cutlayer.commit.checked_format import decode_checked, encode_checked
+from cutlayer.protocol.checked_format import decode_checked, encode_checked
 from cutlayer.server.row_file import create_memory_file
 from cutlayer.server.worker_messages import WeightsRef
 from cutlayer.tail.model import FlatArray
