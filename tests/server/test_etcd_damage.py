@@ -1,6 +1,7 @@
 """Real etcd members that start without an error on a damaged database."""
 
 import asyncio
+import functools
 import struct
 
 import pytest
@@ -9,7 +10,8 @@ from msgspec.structs import replace
 from cutlayer.commit.etcd_contents import RECORD_KEY, encode_record
 from cutlayer.commit.etcd_gateway import EtcdError, EtcdGateway
 from cutlayer.protocol.errors import OutcomeUnknownError
-from cutlayer.server import disk_identity, etcd_database, etcd_process
+from cutlayer.server import disk_identity, etcd_member, etcd_process
+from cutlayer.server.etcd_cluster import EtcdCluster
 from tests.etcd_harness import INITIAL, EtcdHarness, make_record, swap_until_known, wait_until
 
 PAGE_HEADER = struct.Struct("<QHHI")  # bbolt: page ID, flags, element count, overflow page count
@@ -246,7 +248,7 @@ async def test_offline_check_ignores_a_swap_that_a_snapshot_replaced(harness, mo
     assert not await stop_and_check_first_member(harness)
 
 
-async def test_offline_check_accepts_unknown_formats(harness, monkeypatch):
+async def test_offline_check_accepts_unknown_formats(harness):
     database = harness.get_database_file(0)
     wal_directory = disk_identity.get_wal_directory(harness.data_directories[0])
     damaged = drop_latest_revisions(database.read_bytes())
@@ -256,15 +258,41 @@ async def test_offline_check_accepts_unknown_formats(harness, monkeypatch):
     ):
         database.write_bytes(content)
         assert not disk_identity.has_lost_swap(database, wal_directory)
-
-    read_bucket = etcd_database._Tree.read_bucket
-
-    def add_storage_version(tree, name):
-        yield from read_bucket(tree, name)
-        if name == b"meta":
-            yield b"storageVersion", b"3.6.0"
-
     database.write_bytes(damaged)
     assert disk_identity.has_lost_swap(database, wal_directory)
-    monkeypatch.setattr(etcd_database._Tree, "read_bucket", add_storage_version)
-    assert not disk_identity.has_lost_swap(database, wal_directory)
+
+
+@pytest.mark.parametrize("last_request", ["refused swap", "end of the alarm", "barrier"])
+async def test_offline_check_ignores_a_swap_that_an_alarm_refused(
+    tmp_path, monkeypatch, last_request
+):
+    async def keep_alarm(cluster):
+        pass
+
+    monkeypatch.setattr(EtcdCluster, "reclaim_space", keep_alarm)
+    monkeypatch.setattr(etcd_member, "_PROBE_INTERVAL_SECONDS", 300)
+    # etcd 3.4 stores the index of a refused entry only when it takes a snapshot.
+    flags = (*etcd_process._FIXED_FLAGS, "--snapshot-count=1")
+    monkeypatch.setattr(etcd_process, "_FIXED_FLAGS", flags)
+    async with EtcdHarness(tmp_path, 2) as harness:
+        await harness.start_all()
+        await harness.commit(LATEST.number)
+        call = functools.partial(harness.gateway.call, 0, timeout=30)
+        member_id = (await call("maintenance/status", {}))["header"]["member_id"]
+        alarm = {"memberID": member_id, "alarm": "NOSPACE"}
+        await call("maintenance/alarm", {**alarm, "action": "ACTIVATE"})
+        # The alarm refuses only the transactions of an unverified member, which also put a nonce.
+        harness.members[0].is_verified = False
+        with pytest.raises(OutcomeUnknownError, match="space exceeded"):
+            await harness.log.compare_and_swap(LATEST, make_record(99))
+        if last_request != "refused swap":
+            await call("maintenance/alarm", {**alarm, "action": "DEACTIVATE"})
+        if last_request == "barrier":
+            await harness.wait_until_stored(0)
+        await call("maintenance/defragment", {})  # This commits the open bbolt transaction.
+        await harness.kill(0, 1)
+        wal_directory = disk_identity.get_wal_directory(harness.data_directories[0])
+        assert not disk_identity.has_lost_swap(harness.get_database_file(0), wal_directory)
+        monkeypatch.undo()
+        await harness.start_all()
+        await harness.commit()

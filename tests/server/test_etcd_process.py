@@ -22,14 +22,16 @@ def install_etcd(tmp_path, monkeypatch):
 
 @pytest.mark.parametrize(
     ("version", "is_experimental"),
-    [("3.4.23", True), ("3.5.30", True), ("3.6.0-rc.1", False), ("3.10.1", False)],
+    [("3.4.23", True), ("3.5.30", True), ("3.6.0-rc.1", False), ("3.7.5", False)],
 )
 def test_flag_follows_the_version(install_etcd, version, is_experimental):
     install_etcd(version)
     assert find_etcd_command()[1].startswith("--experimental-") == is_experimental
 
 
-@pytest.mark.parametrize("version", ["3.3.25", "3.4.16", "3.5.5", "3.5.7", "unknown"])
+@pytest.mark.parametrize(
+    "version", ["3.3.25", "3.4.16", "3.5.5", "3.5.7", "3.8.0", "3.10.1", "unknown"]
+)
 def test_unsafe_version_is_refused(install_etcd, version):
     install_etcd(version)
     with pytest.raises(ConfigurationError, match=f"has version {version}; install"):

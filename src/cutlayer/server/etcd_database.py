@@ -2,13 +2,16 @@
 
 etcd replays only the WAL entries after the database's `consistent_index`, and the database has no
 checksums. As leader, such a member would copy its stale commit record to lagging members in a Raft
-snapshot (journal/disk-loss.md). The file is a bbolt B+ tree.
+snapshot (journal/disk-loss.md). The file is a bbolt B+ tree, whose layout is the same in every
+release that `etcd_process.find_etcd_command` accepts.
 """
 
+import logging
 import mmap
 import struct
 from collections.abc import Iterable, Iterator
 from pathlib import Path
+from typing import NamedTuple
 
 from cutlayer.commit.etcd_contents import FORMAT_VERSION, RECORD_KEY
 from cutlayer.protocol.checked_format import decode_checked
@@ -29,6 +32,18 @@ _SWAP = (6, 2, 4)  # txn.success[0].request_txn
 _EXPECTED_VALUE = (*_SWAP, 1, 7)  # compare[0].value
 _NEW_VALUE = (*_SWAP, 2, 2, 2)  # success[0].request_put.value
 _CREATION = (*_SWAP, 3)  # failure[0], which writes the new value if the key is absent
+_ALARM_ACTION, _DEACTIVATE = (10, 1), b"\x02"
+
+logger = logging.getLogger(__name__)
+
+
+class _Database(NamedTuple):
+    """`applied_term` is 0 under etcd 3.4. `record` is the encoded commit record."""
+
+    applied_index: int
+    applied_term: int
+    record: bytes | None
+    has_alarm: bool
 
 
 def has_lost_swap(database_file: Path, wal_directory: Path) -> bool:
@@ -37,7 +52,7 @@ def has_lost_swap(database_file: Path, wal_directory: Path) -> bool:
     Missing evidence and unknown formats give False. journal/etcd.md has the argument.
     """
     try:
-        applied_index, applied_term, record = _read_database(database_file)
+        applied_index, applied_term, record, has_alarm = _read_database(database_file)
     except (
         FileNotFoundError,
         LookupError,
@@ -45,10 +60,17 @@ def has_lost_swap(database_file: Path, wal_directory: Path) -> bool:
         OverflowError,
         RecursionError,
         struct.error,
-    ):
+    ) as error:
+        logger.info("cannot compare %s with etcd's write-ahead log: %r", database_file, error)
         return False  # etcd reads such a file, rebuilds it from the WAL, or crashes on it.
 
     entries = read_log_suffix(wal_directory, record or RECORD_KEY)
+    # During an alarm etcd logs swaps but refuses them. etcd 3.4 can store the end of an alarm
+    # before it stores that entry's index.
+    if has_alarm or any(
+        _ends_alarm(entry.request) for entry in entries if entry.index > applied_index
+    ):
+        return False
     applied = [entry for entry in entries if entry.index <= applied_index]
     # etcd 3.4 stores no term, but it syncs an entry before it applies it.
     if (
@@ -60,6 +82,10 @@ def has_lost_swap(database_file: Path, wal_directory: Path) -> bool:
     return record in _find_impossible_values(entry.request for entry in applied)
 
 
+def _ends_alarm(request: bytes) -> bool:
+    return read_protobuf_field(request, _ALARM_ACTION) == _DEACTIVATE
+
+
 def _find_impossible_values(requests: Iterable[bytes]) -> set[bytes | None]:
     """Return values that RECORD_KEY cannot have after `requests`, whatever it had before them.
 
@@ -68,6 +94,8 @@ def _find_impossible_values(requests: Iterable[bytes]) -> set[bytes | None]:
     impossible: set[bytes | None] = set()
     for request in requests:
         if RECORD_KEY not in request:
+            if _ends_alarm(request):
+                impossible.clear()  # Any earlier swap may have been refused.
             continue
         expected = read_protobuf_field(request, _EXPECTED_VALUE)
         new = read_protobuf_field(request, _NEW_VALUE) or b""
@@ -81,22 +109,24 @@ def _find_impossible_values(requests: Iterable[bytes]) -> set[bytes | None]:
     return impossible
 
 
-def _read_database(database_file: Path) -> tuple[int, int, bytes | None]:
-    """Return the last applied entry's Raft index and term (or 0), and the encoded commit record."""
+def _read_database(database_file: Path) -> _Database:
     with (
         database_file.open("rb") as file,
         mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ) as content,
     ):
         tree = _Tree(content)
         metadata = dict(tree.read_bucket(b"meta"))
-        if version := metadata.get(b"storageVersion"):  # etcd stores it from 3.6.
-            raise ValueError(f"unknown storageVersion {version!r}")
-        index = int.from_bytes(metadata[b"consistent_index"])
-        term = int.from_bytes(metadata.get(b"term", b""))
-        for _, revision in tree.read_bucket(b"key"):
-            if read_protobuf_field(revision, _STORED_KEY) == RECORD_KEY:
-                return index, term, read_protobuf_field(revision, _STORED_VALUE)
-        return index, term, None
+        records = (
+            read_protobuf_field(revision, _STORED_VALUE)
+            for _, revision in tree.read_bucket(b"key")
+            if read_protobuf_field(revision, _STORED_KEY) == RECORD_KEY
+        )
+        return _Database(
+            applied_index=int.from_bytes(metadata[b"consistent_index"]),
+            applied_term=int.from_bytes(metadata.get(b"term", b"")),
+            record=next(records, None),
+            has_alarm=any(tree.read_bucket(b"alarm")),
+        )
 
 
 class _Tree:

@@ -91,12 +91,14 @@ def find_etcd_command() -> list[str]:
         if match := re.search(rb"etcd Version: (\d+)\.(\d+)\.(\d+)", output):
             version = tuple(map(int, match.groups()))
     # Earlier releases can lose writes or diverge after a crash, according to etcd's changelog.
-    # 3.5.6 and 3.5.7 do not speak TLS 1.3.
-    if not binary or version < (3, 4, 22) or (3, 5) <= version < (3, 5, 8):
+    # 3.5.6 and 3.5.7 do not speak TLS 1.3. `etcd_database` and `etcd_wal` parse etcd's files, so
+    # run tests/server/test_etcd_*.py on a new minor release before accepting it.
+    if not binary or not ((3, 4, 22) <= version < (3, 5) or (3, 5, 8) <= version < (3, 8)):
         found = f"{binary} has version {'.'.join(map(str, version)) or 'unknown'}"
         raise ConfigurationError(
-            "a cluster of several servers needs the program `etcd` on PATH, in version 3.4.22, "
-            f"3.5.8 or later, but {found if binary else 'there is none'}; "
+            "a cluster of several servers needs the program `etcd` on PATH, in a version from "
+            "3.4.22 to 3.7 other than 3.5.0 to 3.5.7, "
+            f"but {found if binary else 'there is none'}; "
             "install it, for example with `apt-get install etcd-server`"
         )
     # The CA authenticates a peer. Its source address differs from its certificate behind NAT.
