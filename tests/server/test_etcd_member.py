@@ -198,6 +198,18 @@ async def test_port_in_use_a_kill_and_a_hang_discard_nothing(harness, monkeypatc
     assert harness.get_disk_id(0) == disk_id
 
 
+async def test_hung_member_is_restarted_when_the_quorum_needs_it(harness, monkeypatch):
+    monkeypatch.setattr(etcd_member, "_STALL_TIMEOUT_SECONDS", 2)
+    hung_process, other_process = harness.find_process(0), harness.find_process(1)
+    disk_id = harness.get_disk_id(0)
+    await harness.kill(2)
+    hung_process.suspend()
+    await wait_until(lambda: not hung_process.is_running())
+    await harness.commit()
+    assert other_process.is_running()
+    assert harness.get_disk_id(0) == disk_id
+
+
 async def test_member_with_a_slow_disk_gives_up_the_leadership(harness, monkeypatch):
     write_marker = disk_identity.write_marker
 

@@ -131,6 +131,13 @@ class EtcdCluster:
                 request = {"ID": member.member_id, "peerURLs": [peer_url]}
                 await self._gateway.call(self._own_index, "cluster/member/update", request)
 
+    async def is_own_member_responsive(self) -> bool:
+        """A member that has once committed answers this call even without a quorum."""
+        with contextlib.suppress(EtcdError):
+            await self._get_own_status()
+            return True
+        return False
+
     async def yield_leadership(self) -> bool:
         """Pass the leadership to the peer that commits first. Return False on a follower."""
         status = await self._get_own_status()

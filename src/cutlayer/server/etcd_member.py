@@ -36,6 +36,7 @@ _MONITOR_INTERVAL_SECONDS = 1.0
 _PROBE_INTERVAL_SECONDS = 3.0
 _STABLE_RUN_SECONDS = 30.0
 _CRASH_LIMIT = 3
+_STALL_REPORT_SECONDS = 6.0
 _STALL_TIMEOUT_SECONDS = 20.0
 _SLOW_WRITE_SECONDS = 0.2
 _SLOW_WRITE_COUNT = 3
@@ -259,13 +260,15 @@ class EtcdMember:
         """Complete the founding or joining. Return if the member is stuck or has diverged."""
         join_timeout = self._cluster.join_timeout if self._marker.state == "joining" else 0.0
         deadline = time.monotonic() + _STALL_TIMEOUT_SECONDS + join_timeout
+        committed_at: float | None = None
         while True:
             try:
                 # An upgrade to etcd 3.6 can undo a promotion that a release before 3.5.20 stored.
                 await self._cluster.promote_own_learner()
                 # Only a voter accepts a write, and it has applied the whole log when it answers.
                 await self._cluster.commit_barrier(self._index)
-                deadline = time.monotonic() + _STALL_TIMEOUT_SECONDS
+                committed_at = time.monotonic()
+                deadline = committed_at + _STALL_TIMEOUT_SECONDS
                 if self._marker.state != "member":
                     await self._update_marker(state="member")
                 if await self._has_diverged():
@@ -278,8 +281,13 @@ class EtcdMember:
                 await asyncio.sleep(_PROBE_INTERVAL_SECONDS)
             except EtcdError:
                 self.is_verified = False
-                if time.monotonic() > deadline:
+                now = time.monotonic()
+                if now > min(deadline, (committed_at or now) + _STALL_REPORT_SECONDS):
                     self._set_problem("this server's etcd member commits nothing")
+                if now > deadline:
+                    # The others may lack a quorum only because this member hangs.
+                    if committed_at and not await self._cluster.is_own_member_responsive():
+                        return
                     with contextlib.suppress(EtcdError):
                         await self._cluster.find_quorum_peer()
                         return
