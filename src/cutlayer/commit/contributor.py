@@ -10,8 +10,8 @@ from numpy.typing import NDArray
 
 from cutlayer.commit.actions import Context, Refuse
 from cutlayer.commit.ledger import Step
-from cutlayer.commit.messages import Command, Contribution, FlushNotice
-from cutlayer.commit.schedule import is_flush_due
+from cutlayer.commit.messages import Command, Contribution, FlushNotice, has_urgent_command
+from cutlayer.commit.schedule import MAX_SUBMITTED_COUNT, is_flush_due
 from cutlayer.commit.version import Cursor, Delta, Version
 from cutlayer.protocol.buffers import Buffer
 from cutlayer.protocol.errors import OutcomeUnknownError, UnavailableError
@@ -51,6 +51,10 @@ class Contributor:
     @property
     def has_work(self) -> bool:
         return bool(self._submitted or self._encoding or self._open.request_ids)
+
+    @property
+    def is_urgent(self) -> bool:
+        return has_urgent_command(self._open.commands)
 
     @property
     def is_encoding(self) -> bool:
@@ -136,9 +140,14 @@ class Contributor:
     def flush_if_due(self, coordinator: int) -> None:
         """Submit the open contribution if the round's schedule allows it."""
         now, unproposed_count = self._context.now, self._sequence - self._proposed_sequence
-        is_due = is_flush_due(len(self._submitted), unproposed_count, self._has_new_proposal)
+        if self.is_urgent:
+            is_due = len(self._submitted) < MAX_SUBMITTED_COUNT
+        else:
+            is_due = now >= self._flush_at and is_flush_due(
+                len(self._submitted), unproposed_count, self._has_new_proposal
+            )
         self._coordinator = coordinator
-        if is_due and now >= self._flush_at and self._open.request_ids and not self._encoding:
+        if is_due and self._open.request_ids and not self._encoding:
             self._has_new_proposal = False
             self._flush_contribution()
 

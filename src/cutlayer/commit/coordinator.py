@@ -20,6 +20,7 @@ from cutlayer.commit.messages import (
     FlushRequest,
     Proposal,
     Rejection,
+    has_urgent_command,
 )
 from cutlayer.commit.round import merge_round
 from cutlayer.commit.schedule import (
@@ -70,7 +71,11 @@ class Coordinator:
         if self._round is not None or not self._chain.is_current:
             return False
         sequences = {node: max(queue) for node, queue in self._queues.items() if queue}
-        return self._schedule.is_due(self._context.now, sequences)
+        schedule, now = self._schedule, self._context.now
+        queued = (each for queue in self._queues.values() for each in queue.values())
+        if any(has_urgent_command(each.commands) for each in queued):
+            schedule = schedule.skip_write_delay(now)
+        return schedule.is_due(now, sequences)
 
     def expect_contribution(self, node: int, sequence: int) -> None:
         deadline = self._context.now + self._context.timeouts.transit
@@ -203,6 +208,9 @@ class Coordinator:
             max_gather_seconds=self._context.timeouts.gather,
             contributors=candidate.delta.cursors.keys() - {self._context.index},
         )
+        if any(has_urgent_command(each.commands) for _, each in current.contributions):
+            # Early rounds must not add up to a long delay, and this one may correct the limit.
+            self._schedule = self._schedule.skip_write_delay(self._context.now)
         self._propose(current, candidate)
         self._chain.accept_proposal(self._context.index, candidate, version)
 

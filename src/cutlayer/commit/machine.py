@@ -246,7 +246,8 @@ class CommitMachine:
             self._admission.set_session(coordinator, epoch, self._contributor.incarnation)
             self._contributor.resend_if_due(coordinator, epoch)
             # The coordinator's own contribution does not travel, so it is flushed last.
-            if self._coordinator is None or self._coordinator.is_idle:
+            is_deferred = self._coordinator and not self._coordinator.is_idle
+            if not is_deferred or self._contributor.is_urgent:
                 self._contributor.flush_if_due(coordinator)
         is_flushing = self._contributor.is_encoding or self.context.own_messages
         if self._coordinator and self._coordinator.is_idle and not is_flushing:

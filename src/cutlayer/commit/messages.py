@@ -1,5 +1,7 @@
 """Messages between nodes. Any of them may be lost, delayed, duplicated or reordered."""
 
+from collections.abc import Iterable
+
 import msgspec
 
 from cutlayer.commit.ledger import Step
@@ -11,6 +13,11 @@ from cutlayer.protocol.buffers import Buffer
 from cutlayer.protocol.cache_records import CacheCommand
 
 Command = RegistryCommand | CacheCommand | TaskCommand
+
+
+def has_urgent_command(commands: Iterable[Command]) -> bool:
+    """Whether the write limit must not delay `commands`. It paces steps and cache listings only."""
+    return any(not isinstance(each, CacheCommand) or each.erasure for each in commands)
 
 
 class _Message(msgspec.Struct, frozen=True, tag=True, forbid_unknown_fields=True):

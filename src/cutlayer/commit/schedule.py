@@ -44,6 +44,9 @@ class RoundSchedule:
             announced_until=self.announced_until or deadline,
         )
 
+    def skip_write_delay(self, now: float) -> "RoundSchedule":
+        return replace(self, start_at=min(self.start_at, now))
+
     def get_flush_delay(self, now: float) -> float:
         """Half of the time until the start is left for the contributions' transit."""
         return max(MAX_FLUSH_REQUEST_WAIT_SECONDS, (self.start_at - now) / 2)
