@@ -105,3 +105,9 @@ def test_closing_cancels_the_step_in_flight():
     next(steps)
     steps.close()
     assert client.futures[1].cancelled()
+
+
+@pytest.mark.filterwarnings("ignore:.*torch.jit.script")
+def test_torchscript_head_trains_although_the_task_asks_for_overlap():
+    pipeline = StepPipeline(EchoClient([]), torch.jit.script(nn.Linear(2, 2)), OVERLAP)
+    assert [step.step_id for *_, step in pipeline.run_steps(BATCHES, 1)] == [1, 2, 3]

@@ -6,20 +6,18 @@ import click
 
 from cutlayer.cli.options import admin_option
 from cutlayer.client.admin import Admin
-from cutlayer.protocol.settings import TUNABLE_KEYS, format_value
+from cutlayer.protocol.settings import REQUIRED_SESSION_NAMES, TUNABLE_KEYS, format_value
 
 
 @click.command()
 @click.argument("assignments", metavar="[TABLE.KEY=VALUE]...", nargs=-1)
-@click.option("--yes", "allow_eviction", is_flag=True, help="Confirm an eviction of cached rows.")
+@click.option("--yes", "confirm", is_flag=True, help="Confirm a change that can do harm.")
 @admin_option
-def configure_command(
-    assignments: tuple[str, ...], allow_eviction: bool, admin_directory: Path
-) -> None:
+def configure_command(assignments: tuple[str, ...], confirm: bool, admin_directory: Path) -> None:
     """Change tunable settings of the running cluster, all in one commit.
 
-    Without an assignment, list the committed settings. A change that permanently evicts cached
-    rows, such as a lower replay quota or replay.ratio=0, needs --yes.
+    Without an assignment, list the committed settings. A change needs --yes if it evicts cached
+    rows, lowers a limit on the clinics' batches, or raises a learning rate more than tenfold.
     """
     changes: dict[str, str] = {}
     for assignment in assignments:
@@ -29,10 +27,15 @@ def configure_command(
         if changes.setdefault(key, value) != value:
             raise click.BadParameter(f"{key} is both {changes[key]} and {value}; pass one value")
     with Admin(admin_directory) as admin:
-        if changes:
-            version = admin.configure(changes, allow_eviction=allow_eviction)
-            click.echo(f"As of version {version}:")
+        previous = admin.get_settings()
+        if not changes:
+            for key, setting in previous.items():
+                suffix = "" if key in TUNABLE_KEYS else "  # fixed"
+                click.echo(f"{key} = {format_value(setting)}{suffix}")
+            return
+        click.echo(f"As of version {admin.configure(changes, confirm=confirm)}:")
         settings = admin.get_settings()
-    for key in changes or settings:
-        suffix = "" if key in TUNABLE_KEYS else "  # fixed"
-        click.echo(f"{key} = {format_value(settings[key])}{suffix}")
+    for key in changes:
+        click.echo(f"{key} = {format_value(settings[key])}  # was {format_value(previous[key])}")
+        if key.startswith("clinic.") and key.partition(".")[2] not in REQUIRED_SESSION_NAMES:
+            click.echo(f"Clinics need release 0.4.0 unless {key} has its default.", err=True)

@@ -132,20 +132,22 @@ class AsyncAdmin(Channel):
         self,
         changes: Mapping[str, object],
         *,
+        confirm: bool = False,
         allow_eviction: bool = False,
         timeout: float | None = CONFIGURE_TIMEOUT_SECONDS,
     ) -> int:
         """Commit all `changes` or none, and return a version that has them.
 
-        A string is read as a TOML value. Raises InvalidRequestError for a key that is not tunable,
-        and without `allow_eviction` for a quota that evicts cached rows.
+        A string is read as a TOML value. Raises InvalidRequestError for an invalid key or value,
+        and without `confirm` for a change that can do harm. `allow_eviction` confirms only that
+        cached rows are evicted.
         """
         texts = {
             key: value if isinstance(value, str) else format_value(value)
             for key, value in changes.items()
         }
         seen = await self.call("GET", "/admin/settings", None, SettingsReply, timeout)
-        request = ConfigureRequest(texts, seen.version, allow_eviction)
+        request = ConfigureRequest(texts, seen.version, allow_eviction, confirm)
         return (await self.call("POST", "/admin/settings", request, SettingsReply, timeout)).version
 
     async def export(self, *, timeout: float | None = EXPORT_TIMEOUT_SECONDS) -> bytes:
@@ -202,11 +204,14 @@ class Admin(BlockingWrapper[AsyncAdmin]):
         self,
         changes: Mapping[str, object],
         *,
+        confirm: bool = False,
         allow_eviction: bool = False,
         timeout: float | None = CONFIGURE_TIMEOUT_SECONDS,
     ) -> int:
         return run_blocking(
-            self.async_admin.configure(changes, allow_eviction=allow_eviction, timeout=timeout)
+            self.async_admin.configure(
+                changes, confirm=confirm, allow_eviction=allow_eviction, timeout=timeout
+            )
         )
 
     def export(self, *, timeout: float | None = EXPORT_TIMEOUT_SECONDS) -> bytes:

@@ -9,13 +9,14 @@ from collections.abc import Callable, Generator, Iterable, Iterator
 from concurrent.futures import Future
 
 from torch import Tensor, nn
+from torch.jit import ScriptModule
 
 from cutlayer.client.batch_sender import SendMode
 from cutlayer.client.blocking import wait_for_result
 from cutlayer.client.classifier import run_head
 from cutlayer.client.client import Client
 from cutlayer.client.pending_step import AsyncPendingStep
-from cutlayer.protocol.errors import StepConflictError, StepExpiredError
+from cutlayer.protocol.errors import BatchTooLargeError, StepConflictError, StepExpiredError
 from cutlayer.protocol.task import ClinicSettings
 
 _LATENCY_SAMPLE_COUNT = 3
@@ -59,6 +60,7 @@ class StepPipeline:
         self.wait_seconds = 0.0
         self.first_failed_id = sys.maxsize
         self._next_step_id = 1
+        self._max_row_count = 0
         self._client = client
         self._head = head
         self._settings = settings
@@ -76,15 +78,17 @@ class StepPipeline:
     ) -> _Steps:
         """Yield the activations, the labels and the gradient of each step, and then flush.
 
-        It ends early if another process has used a step ID. After the end, every yielded step
-        before `first_failed_id` is acknowledged. `record_digest` precedes each upload.
+        It ends early if another process has used a step ID, or if the operator has lowered
+        `max_batch_size`. After the end, every yielded step before `first_failed_id` is
+        acknowledged. `record_digest` precedes each upload.
         """
         self.wait_seconds, self.first_failed_id = 0.0, sys.maxsize
-        self._next_step_id = first_step_id
+        self._next_step_id, self._max_row_count = first_step_id, 0
         submissions: deque[_Submission] = deque()
         predictor = WeightPredictor(self._head)
         try:
             for step_id, (images, labels) in enumerate(batches, first_step_id):
+                self._max_row_count = max(self._max_row_count, len(labels))
                 overlaps = self._should_overlap()
                 if not overlaps:
                     yield from self._receive_gradients(submissions, 0)
@@ -107,6 +111,8 @@ class StepPipeline:
                 future.cancel()
 
     def _should_overlap(self) -> bool:
+        if isinstance(self._head, ScriptModule):
+            return False
         is_slow = min(self._latencies) > self._settings.overlap_above_seconds
         # A new head's first updates are large and unpredictable.
         is_safe = self._has_standard_layers and self._next_step_id > _WARMUP_STEP_COUNT
@@ -124,11 +130,16 @@ class StepPipeline:
 
     @contextlib.contextmanager
     def _record_wait(self) -> Iterator[None]:
-        """Add to `wait_seconds`, and turn the error of a used step ID into `first_failed_id`."""
+        """Add to `wait_seconds`, and turn a recoverable error into `first_failed_id`."""
         started_at = time.monotonic()
         try:
             yield
-        except (StepConflictError, StepExpiredError) as error:
+        except (StepConflictError, StepExpiredError, BatchTooLargeError) as error:
+            if isinstance(error, BatchTooLargeError) and (
+                self._max_row_count
+                <= self._client.get_session(timeout=math.inf).task.max_batch_size
+            ):
+                raise
             failed_ids = (self._next_step_id, *error.unapplied_step_ids, *error.unknown_step_ids)
             self.first_failed_id = min(self.first_failed_id, *failed_ids)
         self.wait_seconds += time.monotonic() - started_at

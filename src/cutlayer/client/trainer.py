@@ -152,6 +152,8 @@ class Trainer:
         """Read the ledger into `summary`, store the schedule, and return the next batches."""
         session = self._client.get_session(timeout=math.inf)
         self._label_counts = session.label_counts
+        self._description = msgspec.structs.replace(self._description, task=session.task)
+        batch_size = min(batch_size, session.task.max_batch_size)
         if self._checkpoint.update_count and (scaling := session.get_input_scaling()):
             self._checkpoint = msgspec.structs.replace(
                 self._checkpoint, input_scaling=scaling, is_scaling_current=True

@@ -22,7 +22,7 @@ TUNABLE_KEYS = tuple(
 )
 _INIT_ONLY_KEYS = ("task.initial_weights", "clinic.head_weights")
 _SERVER_ONLY_NAMES = ("precision",)
-_REQUIRED_SESSION_NAMES = (
+REQUIRED_SESSION_NAMES = (
     *("tail", "activation_shape", "class_count", "loss", "initial_weights", "max_batch_size"),
     *("max_activation", "max_label_values", "balance_labels", "class_names"),
     *("head", "image_size", "normalization", "pixel_mean", "pixel_std"),
@@ -36,6 +36,7 @@ class ConfigureRequest(msgspec.Struct, frozen=True):
     changes: dict[str, str]
     seen_version: VersionNumber
     allow_eviction: bool = False
+    confirm: bool = False
 
 
 class SettingsReply(msgspec.Struct, frozen=True):
@@ -98,6 +99,6 @@ def describe_table(table: Settings) -> dict[str, object]:
     return {
         field.name: sys.float_info.max if value == math.inf else value
         for field, value in zip(fields(table), msgspec.structs.astuple(table), strict=True)
-        if field.name in _REQUIRED_SESSION_NAMES
+        if field.name in REQUIRED_SESSION_NAMES
         or (value != field.default and field.name not in _SERVER_ONLY_NAMES)
     }

@@ -17,9 +17,8 @@ from cutlayer.protocol.settings import (
     change_settings,
     list_settings,
 )
-from cutlayer.replay.quota import QuotaPolicy
 from cutlayer.server.node import Node
-from cutlayer.tail.schedule import find_scale_problem
+from cutlayer.server.setting_checks import list_evictions, list_invalid_values, list_risks
 
 POLL_SECONDS = 0.05
 EDIT_CHECK_SECONDS = 5.0
@@ -83,32 +82,28 @@ class Configuration:
 
     async def _configure(self, identity: Identity, request: ConfigureRequest) -> SettingsReply:
         version, task = await self._read_task()
-        changed = _change_task(task, request.changes)
-        if problem := find_scale_problem(changed.settings.merge, self._node.layout):
-            raise InvalidRequestError(problem)
+        previous, changed = list_settings(task.settings), _change_task(task, request.changes)
+        # An invalid value that an earlier release committed must not block other changes.
+        problems = set(list_invalid_values(changed.settings, self._node.layout))
+        if problems := problems - set(list_invalid_values(task.settings, self._node.layout)):
+            raise InvalidRequestError(". ".join(sorted(problems)))
         if task.revision <= request.seen_version:
+            risks = list(list_risks(version, task.settings, changed.settings, self._node.layout))
             if not request.allow_eviction:
-                _check_eviction(version, changed)
+                risks += list_evictions(version, changed.settings)
+            if risks and not request.confirm:
+                raise InvalidRequestError(
+                    f"nothing was changed: {'; '.join(risks)}. To confirm, pass --yes "
+                    "(in Python, confirm=True)"
+                )
             version = await self._driver.submit(SetTask(changed))
             task = version.task or task
         if task.settings != _change_task(task, request.changes).settings:
             raise InvalidRequestError("another request changed the settings; try again")
         details = {"command": "SetTask", "version": version.number, "changes": request.changes}
+        details["previous"] = {key: previous[key] for key in request.changes}
         logger.info("committed an operator's command", extra=details)
         return SettingsReply(version.number, list_settings(task.settings))
-
-
-def _check_eviction(version: Version, task: TaskRecord) -> None:
-    """Raise InvalidRequestError if the quota of `task` would evict cached rows of `version`."""
-    changes = QuotaPolicy(task.settings.replay).update_cache(version.cache, version.clients, ())
-    if row_count := sum(
-        version.cache[name].row_count - (entry.row_count if entry else 0)
-        for name, entry in changes.items()
-    ):
-        raise InvalidRequestError(
-            f"these settings permanently evict {row_count} cached rows of {len(changes)} "
-            "client(s); to confirm, pass --yes (in Python, allow_eviction=True)"
-        )
 
 
 def _change_task(task: TaskRecord, changes: dict[str, str]) -> TaskRecord:

@@ -27,11 +27,10 @@ from cutlayer.protocol.files import sync_directory, write_atomically
 from cutlayer.protocol.public_files import MANIFEST_NAME, PublicFiles, compute_file_digest
 from cutlayer.protocol.records import ServerAddress
 from cutlayer.protocol.task import REFERENCE_TASK_FILE, Task, load_task
-from cutlayer.protocol.views import check_views
 from cutlayer.server.clinic_files import read_public_files
+from cutlayer.server.setting_checks import list_invalid_values
 from cutlayer.tail.model import Layout, build_tail
 from cutlayer.tail.normalization import calibrate_statistics
-from cutlayer.tail.schedule import find_scale_problem
 from cutlayer.tail.validation import report_tail_failure, validate_task
 
 ROLES = ("server", "admin", "client")
@@ -56,10 +55,6 @@ def create_cluster_directory(
         )
     task_file = (task_file or REFERENCE_TASK_FILE).absolute()
     task, task_files = load_task(task_file), _read_task_files(task_file)
-    try:
-        check_views(task.clinic.views)
-    except ValueError as error:
-        raise ConfigurationError(f"task file {task_file}: {error}") from error
     public_files = read_public_files(task, task_file.parent)
     digests = {key: compute_file_digest(content) for key, content in public_files.items()}
     if public_files:
@@ -146,8 +141,8 @@ def _copy_task_files(task_files: Mapping[Path, bytes]) -> Iterator[Path]:
 def _build_initial_weights(task: Task, task_directory: Path, weights_directory: Path) -> bytes:
     tail = build_tail(task, task_directory)
     layout, state = Layout(tail), tail.state_dict()
-    if problem := find_scale_problem(task.merge, layout):
-        raise ConfigurationError(problem)
+    if problems := ". ".join(list_invalid_values(task, layout)):
+        raise ConfigurationError(problems)
     if task.task.initial_weights is not None:
         path = weights_directory / task.task.initial_weights
         try:

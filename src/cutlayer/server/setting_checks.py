@@ -1,0 +1,94 @@
+"""The checks of new settings in `init` and `configure`. See journal/setting-checks.md.
+
+They are not part of the settings' types, because a stored task must open with any value that an
+earlier release accepted.
+"""
+
+import math
+import operator
+from collections.abc import Iterator
+
+from cutlayer.commit.version import Version
+from cutlayer.protocol.task import Task
+from cutlayer.protocol.views import check_views
+from cutlayer.replay.quota import QuotaPolicy
+from cutlayer.tail.model import Layout
+from cutlayer.tail.schedule import find_scale_problem, get_parameter_scale
+
+MAX_UNCONFIRMED_RATE_FACTOR = 10
+MAX_MERGE_INTERVAL_SECONDS = 30
+_BATCH_LIMIT_KEYS = ("task.max_batch_size", "task.max_activation", "task.max_label_values")
+
+
+def list_invalid_values(task: Task, layout: Layout) -> Iterator[str]:
+    """Yield an error message for each value with which no task can train."""
+    merge = task.merge
+    # A merge writes about one byte for each parameter, or more.
+    min_write_rate = layout.parameter_count / 2**20 / MAX_MERGE_INTERVAL_SECONDS
+    ranges = {
+        "task.max_activation": (1, math.inf),
+        "clinic.head_learning_rate_scale": (0, 10),
+        "merge.max_write_mib_per_second": (float(f"{min_write_rate:.1g}"), math.inf),
+        "replay.max_replication_mib_per_second": (0.01, math.inf),
+    }
+    if merge.is_adaptive:
+        ranges |= {
+            "merge.learning_rate": (0, 0.5),
+            "merge.local_learning_rate": (0, 5),
+            "merge.weight_decay": (0, 1),
+        }
+    for key, (minimum, maximum) in ranges.items():
+        if not minimum <= (value := operator.attrgetter(key)(task)) <= maximum:
+            bound = f"at least {minimum:g}" if value < minimum else f"at most {maximum:g}"
+            yield f"{key} is {value:g}; use {bound}"
+    if problem := find_scale_problem(merge, layout):
+        yield problem
+    if merge.learning_rate_scales and (rate := max(_list_merge_rates(task, layout))) > 1:
+        yield (
+            f"merge.learning_rate times merge.learning_rate_scales is up to {rate:g}; use at most 1"
+        )
+    try:
+        check_views(task.clinic.views)
+    except ValueError as error:
+        yield str(error)
+
+
+def list_risks(version: Version, previous: Task, changed: Task, layout: Layout) -> Iterator[str]:
+    """Yield the harm that valid settings can do to the tail and the clients of `version`."""
+    rates = {
+        key: (operator.attrgetter(key)(previous), operator.attrgetter(key)(changed))
+        for key in ("merge.local_learning_rate", "clinic.head_learning_rate_scale")
+    }
+    rates["merge.learning_rate, with its scales,"] = max(
+        zip(_list_merge_rates(previous, layout), _list_merge_rates(changed, layout), strict=True),
+        key=lambda pair: _compute_factor(*pair),
+    )
+    for name, (old, new) in rates.items():
+        if _compute_factor(old, new) > MAX_UNCONFIRMED_RATE_FACTOR:
+            yield f"{name} rises from {old:g} to {new:g}, which can destroy what was trained"
+    for key in _BATCH_LIMIT_KEYS:
+        old, new = map(operator.attrgetter(key), (previous, changed))
+        if new < old and version.batch_count:
+            yield f"{key} falls from {old:g} to {new:g}, which can stop the clients that exceed it"
+
+
+def list_evictions(version: Version, changed: Task) -> Iterator[str]:
+    """Yield a description of the cached rows of `version` that exceed the quota of `changed`."""
+    entries = QuotaPolicy(changed.replay).update_cache(version.cache, version.clients, ())
+    if row_count := sum(
+        version.cache[name].row_count - (entry.row_count if entry else 0)
+        for name, entry in entries.items()
+    ):
+        yield (
+            f"these settings permanently evict {row_count} cached rows of {len(entries)} client(s)"
+        )
+
+
+def _list_merge_rates(task: Task, layout: Layout) -> list[float]:
+    scales = (get_parameter_scale(task.merge, entry.names) for entry in layout.parameters)
+    return [task.merge.learning_rate * scale for scale in scales]
+
+
+def _compute_factor(old_rate: float, new_rate: float) -> float:
+    """A rate of 0 says nothing about the usable size, so leaving it counts as no increase."""
+    return round(new_rate / old_rate, 6) if old_rate else 1.0
