@@ -2,6 +2,9 @@
 
 import csv
 import json
+import os
+import subprocess
+import sys
 
 import pytest
 import torch
@@ -11,9 +14,11 @@ from safetensors.torch import load_file
 
 from cutlayer.bench.cluster import LocalCluster
 from cutlayer.cli.main import main
+from cutlayer.client.scans.dataset import preprocess_pixels
 from cutlayer.protocol.task import load_task
+from cutlayer.tail.graph import build_graph_module
 from tests.examples.test_released_example import run
-from tests.pretrained.test_cutting import VIT_SIZES
+from tests.pretrained.test_cutting import CNN_SIZES, VIT_SIZES
 from tests.scan_files import write_scans
 
 
@@ -69,6 +74,47 @@ def test_classifier_learns_more_slowly_from_larger_features(tmp_path):
         run("split", directory, directory, "--layer", "layernorm", "--findings", "a")
         scales.append(load_task(directory / "task.toml").merge.learning_rate_scales["classifier.*"])
     assert scales[0] == pytest.approx(10 * scales[1], rel=0.1)
+
+
+@pytest.mark.parametrize(
+    ("processor_options", "expected_settings"),
+    [
+        (None, ("per_image", 0.5, 0.25)),
+        ({}, ("fixed", 0.5, 0.5)),
+        ({"image_mean": [0.2, 0.3, 0.7], "image_std": [0.1, 0.2, 0.6]}, ("fixed", 0.4, 0.3)),
+        ({"do_normalize": False}, ("fixed", 0, 1)),
+        ({"do_normalize": False, "do_rescale": False}, ("fixed", 0, 0.004)),
+    ],
+)
+def test_head_gets_the_input_of_the_image_processor(tmp_path, processor_options, expected_settings):
+    torch.manual_seed(0)
+    source = transformers.ResNetModel(transformers.ResNetConfig(embedding_size=8, **CNN_SIZES))
+    source.eval().save_pretrained(tmp_path)
+    pixels = torch.randint(256, (32, 32), dtype=torch.uint8)
+    inputs = torch.layer_norm(pixels.float(), pixels.shape).expand(1, 3, -1, -1)
+    if processor_options is not None:
+        processor = transformers.ViTImageProcessor(do_resize=False, **processor_options)
+        processor.save_pretrained(tmp_path)
+        inputs = processor(pixels.repeat(3, 1, 1).numpy(), return_tensors="pt").pixel_values.float()
+    run("split", tmp_path, tmp_path, "--layer", "encoder", "--findings", "a", "--image-size", 32)
+
+    clinic = load_task(tmp_path / "task.toml").clinic
+    assert (clinic.normalization, clinic.pixel_mean, clinic.pixel_std) == expected_settings
+    head = build_graph_module((tmp_path / "head.json").read_bytes()).eval()
+    head.load_state_dict(load_file(tmp_path / "head.safetensors"))
+    activations = head(preprocess_pixels(257 * pixels.numpy().astype("u2"), clinic)[None])
+    expected = source.embedder(inputs)
+    assert (activations - expected).norm() < 1e-5 * expected.norm()
+
+
+def test_torchvision_that_fails_to_import_is_not_used(tmp_path):
+    (tmp_path / "torchvision.py").write_text("raise RuntimeError('torchvision::nms is missing')")
+    transformers.Dinov2Model(transformers.Dinov2Config(**VIT_SIZES)).save_pretrained(tmp_path)
+    transformers.ViTImageProcessor().save_pretrained(tmp_path)
+    arguments = ["split", tmp_path, tmp_path, "--layer", "layernorm", "--findings", "a"]
+    environment = os.environ | {"PYTHONPATH": str(tmp_path)}
+    subprocess.check_call([sys.executable, "-m", "cutlayer", *arguments], env=environment)
+    assert load_task(tmp_path / "task.toml").clinic.pixel_std == 0.5
 
 
 @pytest.mark.parametrize("device", ["gpu", "cuda:99", "meta"])

@@ -48,8 +48,11 @@ def split_command(
         model,
         class_names,
         is_multilabel=classes is None,
-        image_size=image_size,
-        freeze_head=freeze_head,
+        clinic_settings={
+            "freeze_head": freeze_head,
+            "image_size": image_size,
+            **original.clinic_settings,
+        },
         sample_count=sample_count,
         comment=f"{model_name!r}, cut before {layer} by `cutlayer split`.",
     )

@@ -2,7 +2,7 @@
 
 import math
 import statistics
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from pathlib import Path
 from typing import Any
 
@@ -32,8 +32,7 @@ def write_task(
     class_names: Sequence[str],
     *,
     is_multilabel: bool,
-    image_size: int,
-    freeze_head: bool,
+    clinic_settings: Mapping[str, Any],
     sample_count: int,
     comment: str,
 ) -> None:
@@ -56,8 +55,7 @@ def write_task(
         "clinic": {
             "head": "head.json",
             "head_weights": "head.safetensors",
-            "freeze_head": freeze_head,
-            "image_size": image_size,
+            **clinic_settings,
             "head_learning_rate_scale": _round_setting(0.01 * min(weight_size, 1)),
         },
         "merge": _choose_merge_settings(model, weight_size, is_multilabel, sample_count),
