@@ -236,9 +236,10 @@ def test_export_that_release_0_4_0_may_have_folded_is_recognized(tmp_path):
         is_unscaled({"export_format": "3"})
 
 
-@pytest.mark.parametrize("scale", [0.003, 1, 3.8, 1e4])
-def test_finetune_without_a_stored_gain_chooses_that_of_the_servers(scale, tmp_path):
+@pytest.mark.parametrize(("first_scale", "scale"), [(0.003, 0.003), (1, 3.8), (1e4, 1e4)])
+def test_finetune_without_a_stored_gain_chooses_that_of_the_servers(first_scale, scale, tmp_path):
     network, batch = Network(build_convolutional), create_batch(64, scale=scale)
+    network.train_clients(a=create_batch(64, scale=first_scale))
     network.train_clients(a=batch)
     tail, reloaded = build_convolutional(), build_convolutional().eval()
     tail.load_state_dict(network.export())

@@ -103,20 +103,21 @@ def finetune_head(
     """Train `head` against the frozen `tail` with the task's loss, and return the label counts.
 
     `update_count` and `label_counts` are those of the head's training so far. Both continue, so a
-    class that `dataset` lacks is still predicted. `tail` keeps `input_scaling`, which defaults to
-    the one that the servers would choose for a new client with this head.
+    class that `dataset` lacks is still predicted. `tail` keeps `input_scaling`, or else an
+    estimate from one batch. With `epochs` = 0, the model stays the one that the servers compute.
     """
     loss = description.create_loss()
     loader = DataLoader(dataset, batch_size=description.default_batch_size, shuffle=True)
-    for _, labels in loader:
-        label_counts = loss.add_label_counts(label_counts, labels)
+    if epochs or not label_counts:
+        for _, labels in loader:
+            label_counts = loss.add_label_counts(label_counts, labels)
     counts = torch.tensor(label_counts, dtype=torch.float32)
     shape = description.task.activation_shape
     if input_scaling is None:
         with torch.no_grad():
             activations = run_head(head.eval(), next(iter(loader))[0])
-        input_scaling = InputScaler(tail, shape).update_scaling(None, activations)
-    attach_scaling(tail, input_scaling or InputScaling(), 1 + len(shape))
+        input_scaling = InputScaler(tail, shape).estimate_scaling(activations)
+    attach_scaling(tail, input_scaling, 1 + len(shape))
     optimizer = create_head_optimizer(head.train())
     tail.eval()
     for epoch in range(1, epochs + 1):

@@ -16,7 +16,9 @@ from cutlayer.tail.layer_graph import run_with_hook, trace_layers
 from cutlayer.tail.normalization import CALIBRATION_INPUT_RMS
 from cutlayer.tail.schedule import REFERENCE_BATCH_SIZE
 
-# Within this factor of level 1, a new client gets the gain 1, and no gain changes.
+# Within this factor of level 1, a new client gets the gain 1.
+MAX_INITIAL_LEVEL = 4
+# Within this factor, no gain changes.
 MAX_ORDINARY_LEVEL = 8
 # Within this factor the head is drifting, and the gain follows by GAIN_STEP for each full batch.
 MAX_DRIFT_LEVEL = 32
@@ -64,7 +66,8 @@ class InputScaler:
         if not 0 < (rms := _compute_rms(activations)) < math.inf:
             return scaling
         if scaling is None:
-            return _fit_scaling(rms, reference_rms or self._find_expected_rms(activations, rms))
+            expected_rms = reference_rms or self._find_expected_rms(activations, rms)
+            return _fit_scaling(rms, expected_rms, MAX_INITIAL_LEVEL)
         if not scaling.expected_rms:  # Release 0.4.0 left the clients of some tails unscaled.
             return scaling
         level = rms * scaling.gain / scaling.expected_rms
@@ -79,7 +82,14 @@ class InputScaler:
         row_count += scaling.mismatch_row_count
         if row_count < MISMATCH_BATCH_COUNT * REFERENCE_BATCH_SIZE:
             return replace(scaling, mismatch_row_count=row_count)
-        return _fit_scaling(rms, scaling.expected_rms)
+        return _fit_scaling(rms, scaling.expected_rms, MAX_INITIAL_LEVEL)
+
+    def estimate_scaling(self, activations: Tensor) -> InputScaling:
+        """Return the likeliest scaling of a head that may have drifted since its first batch."""
+        rms = _compute_rms(activations)
+        if not (self.graph.norm_names and 0 < rms < math.inf):
+            return InputScaling()
+        return _fit_scaling(rms, self._find_expected_rms(activations, rms), MAX_ORDINARY_LEVEL)
 
     def _get_first_statistics(self) -> tuple[Tensor, Tensor]:
         layer = self._tail.get_submodule(self.graph.norm_names[0])
@@ -117,10 +127,10 @@ class InputScaler:
         return rms  # The statistics do not depend on the input's scale.
 
 
-def _fit_scaling(rms: float, expected_rms: float) -> InputScaling:
+def _fit_scaling(rms: float, expected_rms: float, max_unscaled_level: float) -> InputScaling:
     """Both stored values are coarse, so that neither identifies the batch that has this `rms`."""
     expected_rms = 2.0 ** (round(4 * math.log2(expected_rms)) / 4)
-    if _is_within(rms / expected_rms, MAX_ORDINARY_LEVEL):
+    if _is_within(rms / expected_rms, max_unscaled_level):
         return InputScaling(expected_rms=expected_rms)
     gain = min(MAX_GAIN, 2.0 ** round(math.log2(expected_rms / rms)))
     return InputScaling(gain, expected_rms=expected_rms)
