@@ -16,6 +16,7 @@ from tqdm import tqdm
 from cutlayer.client.head_rules import adjust_logits
 from cutlayer.client.task_description import TaskDescription
 from cutlayer.protocol.errors import ConfigurationError
+from cutlayer.protocol.formats.masking import is_relu_output
 from cutlayer.tail.losses import MultilabelLoss
 
 
@@ -126,6 +127,8 @@ def run_head(head: nn.Module, images: Tensor, weights: dict[str, Tensor] | None 
         activations: Tensor = functional_call(head, weights, images)
     else:
         activations = head(images)
+    if not activations.is_cpu and is_relu_output(activations):
+        return activations.cpu().relu()  # Only a ReLU's direct output gets a masked gradient.
     return activations.cpu()
 
 
