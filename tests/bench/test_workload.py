@@ -7,8 +7,8 @@ from cutlayer.bench.counting import tail as counting
 from cutlayer.bench.history import Phase
 from cutlayer.bench.pacer import Pacer
 from cutlayer.bench.workload import BatchSource, GradientInspector
+from cutlayer.protocol.formats.dense import quantize_int8
 from cutlayer.protocol.task import load_task
-from cutlayer.protocol.tensors import quantize_int8
 
 TASK = load_task(counting.COUNTING_TASK_FILE).task
 

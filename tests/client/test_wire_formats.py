@@ -1,5 +1,7 @@
 """The compact wire formats against a real server, and the choice of a format."""
 
+import json
+
 import pytest
 import torch
 from click.testing import CliRunner
@@ -8,7 +10,8 @@ from torch.utils.data import TensorDataset
 from cutlayer import Client, StepConflictError, Trainer
 from cutlayer.bench.cluster import LocalCluster
 from cutlayer.cli.main import main
-from cutlayer.client import async_client
+from cutlayer.client import async_client, session
+from cutlayer.client.connection import decode_message
 from cutlayer.protocol.task import load_task
 from cutlayer.protocol.tensors import decode_batch, encode_batch
 from tests.scan_files import write_scans
@@ -96,3 +99,35 @@ def test_train_command_sends_masked_int4_by_default(
     assert result.exit_code == 0, result.output
     assert {each.wire_format for each in sent_batches} == {expected}
     assert all(each.gradient_mask is not None for each in sent_batches)
+
+
+def test_token_task_trains_with_bounded_error_and_names_bfloat16_to_older_clients(
+    tmp_path, monkeypatch
+):
+    (tmp_path / "token_tail.py").write_text(
+        "from torch import nn\n"
+        "build = lambda: nn.Sequential(nn.LayerNorm(64), nn.Flatten(), nn.Linear(16384, 2))\n"
+    )
+    (tmp_path / "task.toml").write_text(
+        '[task]\ntail = "token_tail:build"\nactivation_shape = [256, 64]\nclass_count = 2\n'
+    )
+    session_bodies = []
+
+    def record_session(body, message_type):
+        session_bodies.append(json.loads(body))
+        return decode_message(body, message_type)
+
+    monkeypatch.setattr(session, "decode_message", record_session)
+    activations = torch.randn(4, 256, 64, generator=torch.Generator().manual_seed(0))
+    activations[0, :, 0], labels = 2000, torch.arange(4) % 2
+    with LocalCluster(tmp_path / "cluster", 1, tmp_path / "task.toml") as cluster:
+        invitation = cluster.admin.invite(["clinic"])["clinic"]
+        with Client.join(invitation, tmp_path / "state", wire_format="int4") as client:
+            assert client.get_session().clinic.wire_format == "int4"
+            client.train_step(activations, labels)
+            with Client(tmp_path / "state") as exact_client:
+                exact_client.train_step(activations, labels, step_id=2)
+                expected = exact_client.train_step(activations, labels, step_id=2).gradient
+            gradient = client.train_step(activations, labels, step_id=1).gradient
+    assert (gradient - expected).norm() < 0.4 * expected.norm()
+    assert session_bodies[-1]["clinic"]["wire_format"] == "bfloat16"

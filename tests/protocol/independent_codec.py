@@ -27,11 +27,24 @@ def read_sparse_tensor(tensors, name, shape):
     return np.array([next(values) if bit else 0 for bit in bits], np.float32).reshape(shape)
 
 
+def read_adaptive_tensor(tensors, name, shape):
+    levels = iter(np.frombuffer(zstandard.decompress(bytes(tensors[f"{name}_levels"])), np.int8))
+    scales = [2.0 ** (each - 127) if each else 0 for each in tensors[f"{name}_exponents"].tolist()]
+    outliers, values = iter(tensors[f"{name}_outliers"]), []
+    for row, line, column in np.ndindex(*shape[:2], math.prod(shape[2:])):
+        scale = min(scales[row], scales[shape[0] + line], scales[shape[0] + shape[1] + column])
+        level = int(next(levels))
+        values.append(next(outliers) if level == -128 else level * scale)
+    return np.array(values, np.float32).reshape(shape)
+
+
 def read_activations(body):
     request = safetensors.numpy.load(body)
     shape = request["activations_shape"].tolist()
     if "activations_bitmap" in request:
         return read_sparse_tensor(request, "activations", shape)
+    if "activations_levels" in request:
+        return read_adaptive_tensor(request, "activations", shape)
     scales, offsets = request["activations_scale"], request["activations_offset"]
     activations, codes = np.zeros(shape, np.float32), read_codes(request["activations_codes"])
     for index in list_indices(shape):
@@ -45,6 +58,8 @@ def read_gradient(reply_body, request_body):
     shape = request["activations_shape"].tolist()
     if "gradient_bitmap" in reply:
         return read_sparse_tensor(reply, "gradient", shape)
+    if "gradient_levels" in reply:
+        return read_adaptive_tensor(reply, "gradient", shape)
     activation_codes = read_codes(request["activations_codes"])
     codes, outliers = read_codes(reply["gradient_codes"]), iter(reply["gradient_outliers"])
     gradient = np.zeros(shape, np.float32)

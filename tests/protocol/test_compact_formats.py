@@ -63,7 +63,7 @@ ACTIVATIONS = draw_normal(SHAPE).relu()
 GRADIENT = draw_normal(SHAPE, 1) ** 5
 
 
-@settings(deadline=None, derandomize=True, max_examples=200)
+@settings(deadline=None, derandomize=True, max_examples=400)
 @given(
     shape=st.lists(st.sampled_from([1, 2, 3, 7]), min_size=2, max_size=5),
     exponent=st.integers(-25, 25),
@@ -85,6 +85,8 @@ def test_round_trip_follows_the_specification(shape, exponent, threshold, wire_f
     assert decoded.is_contiguous()
     is_zero = activations == 0
     assert not batch.activations[is_zero].any()
+    if batch.wire_format == "adaptive":
+        return  # It has no mask, and test_error_bounds.py checks its errors.
     if is_masked:
         gradient[is_zero] = 0
         assert not decoded[is_zero].any()

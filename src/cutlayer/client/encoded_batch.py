@@ -25,7 +25,8 @@ class EncodedBatch:
 
     @property
     def max_gradient_size(self) -> int:
-        return get_max_tensor_body_size(tuple(self.shape))
+        # An "adaptive" value can have a level and an exponent besides its float32.
+        return get_max_tensor_body_size(tuple(self.shape)) + 2 * self.shape.numel()
 
     def exceeds_limits(self, task: TaskSettings) -> bool:
         return self.shape[0] > task.max_batch_size or len(self.body) > get_max_body_size(task)

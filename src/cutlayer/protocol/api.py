@@ -10,7 +10,7 @@ import msgspec
 from cutlayer.protocol.cache_records import CacheHealth
 from cutlayer.protocol.public_files import PublicFiles
 from cutlayer.protocol.records import ClientName, ClientState, InputScaling, ServerAddress
-from cutlayer.protocol.task import ClinicSettings, TaskSettings
+from cutlayer.protocol.task import ClinicSettings, TaskSettings, WireFormat
 
 API_PREFIX = "/v1"
 RECEIPT_HEADER = "Cutlayer-Receipt"
@@ -119,6 +119,12 @@ class SessionReply(msgspec.Struct, frozen=True):
     public_files: PublicFiles = PublicFiles()
     input_gain: float | None = None
     input_channels: bytes = b""
+    wire_format: WireFormat | None = None  # Overrides that of `clinic`, which 0.4.0 follows.
+
+    def __post_init__(self) -> None:
+        if self.wire_format:
+            clinic = msgspec.structs.replace(self.clinic, wire_format=self.wire_format)
+            msgspec.structs.force_setattr(self, "clinic", clinic)
 
     def get_input_scaling(self) -> InputScaling | None:
         """Return None after a leave, which erases the scaling, or from a server of 0.4.0."""

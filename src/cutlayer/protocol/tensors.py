@@ -1,9 +1,10 @@
 """Batches and replies as safetensors bodies, and the validation of a received batch."""
 
+import functools
 import importlib
 import math
 from dataclasses import dataclass
-from typing import get_args
+from typing import Literal, cast, get_args
 
 import numpy as np
 import torch
@@ -18,8 +19,9 @@ from cutlayer.protocol.batch_checks import (
     check_shape,
 )
 from cutlayer.protocol.errors import InvalidBatchError
-from cutlayer.protocol.formats import sparse
-from cutlayer.protocol.formats.fields import Fields, get_vector
+from cutlayer.protocol.formats import dense
+from cutlayer.protocol.formats.codec import Codec
+from cutlayer.protocol.formats.fields import MASK_FLAG, Fields, get_vector
 from cutlayer.protocol.formats.masking import is_relu_output
 from cutlayer.protocol.task import TaskSettings
 from cutlayer.protocol.task import WireFormat as WireFormat
@@ -32,11 +34,21 @@ from cutlayer.protocol.tensor_body import (
     serialize_tensors,
 )
 
-_WIRE_FORMATS: dict[str, WireFormat] = {"F32": "float32", "BF16": "bfloat16", "I8": "int8"}
-_MASK_FLAG = "mask_gradient"
-_COMPACT_NAMES = {
-    "sparse": {"activations_shape", "activations_bitmap", "activations_values"},
-    "int4": {"activations_shape", "activations_codes", "activations_scale", "activations_offset"},
+Encoding = WireFormat | Literal["adaptive"]
+"""The form of one body. The wire format "int4" uses one of `_INT4_STEP_ENCODINGS` for each."""
+
+_INT4_STEP_ENCODINGS: tuple[Encoding, ...] = ("int4", "adaptive", "sparse")
+_DENSE_ENCODINGS: dict[str, Encoding] = {"BF16": "bfloat16", "I8": "int8"}
+_DENSE_CODECS = {
+    "float32": dense.DenseCodec(torch.float32),
+    "bfloat16": dense.DenseCodec(torch.bfloat16),
+    "int8": dense.DenseCodec(torch.int8),
+}
+# The first name identifies the encoding. Each also has `activations_shape`.
+_COMPACT_NAMES: dict[Encoding, tuple[str, ...]] = {
+    "int4": ("activations_codes", "activations_scale", "activations_offset"),
+    "adaptive": ("activations_levels", "activations_exponents", "activations_outliers"),
+    "sparse": ("activations_bitmap", "activations_values"),
 }
 _MAX_FLOAT = torch.finfo(torch.bfloat16).max
 _NO_GRADIENT_BODY = b"".join(serialize_tensors({"no_gradient": np.empty(0, np.float32)}))
@@ -46,13 +58,13 @@ _NO_GRADIENT_BODY = b"".join(serialize_tensors({"no_gradient": np.empty(0, np.fl
 class Batch:
     """A validated batch. `digest` covers the names, types, shapes and data of its tensors.
 
-    The reply omits the gradient where `gradient_mask`, which is in the wire format's order, is 0.
+    The reply omits the gradient where `gradient_mask`, which is in the encoding's order, is 0.
     `decoded_size` is the number of bytes that the batch holds in addition to its body.
     """
 
     activations: Tensor
     labels: Tensor | None
-    wire_format: WireFormat
+    wire_format: Encoding
     digest: bytes
     gradient_mask: Array | None = None
     decoded_size: int = 0
@@ -60,7 +72,8 @@ class Batch:
 
 def load_kernels() -> None:
     """Load the kernels of "int4" now. Its first use would otherwise block for up to seconds."""
-    importlib.import_module("cutlayer.protocol.formats.int4")
+    for encoding in _INT4_STEP_ENCODINGS:
+        _load_codec(encoding)
 
 
 def encode_batch(
@@ -77,23 +90,18 @@ def encode_batch(
     Raises InvalidBatchError for a batch that no task accepts.
     """
     check_argument("activations", activations, (torch.float32,))
-    tensors: dict[str, Tensor | Array] = {}
-    if wire_format in _COMPACT_NAMES and activations.dim() > 1:
-        # The rows of "int4" share their scales, and a prediction must not depend on other rows.
-        if wire_format == "int4" and labels is not None:
-            from cutlayer.protocol.formats import int4
-
-            tensors |= int4.encode_activations(activations.detach().cpu().resolve_neg())
-        else:
-            tensors |= sparse.encode_tensor("activations", _make_contiguous(activations))
+    values = activations.detach().cpu().resolve_neg()
+    encoding, tensors = next(
+        (encoding, dict(encoded))
+        for encoding in _list_encodings(wire_format, values, is_step=labels is not None)
+        if (encoded := _load_codec(encoding).encode_activations(values))
+    )
+    if encoding in _COMPACT_NAMES:
         tensors["activations_shape"] = np.array(activations.shape, np.int64)
-        is_masked = is_rectified or is_relu_output(activations)
-        tensors[_MASK_FLAG] = np.array([is_masked], np.uint8)
-    else:
-        tensors |= _compress("activations", activations, wire_format)
+        tensors[MASK_FLAG] = np.array([is_rectified or is_relu_output(activations)], np.uint8)
     if labels is not None:
         check_argument("labels", labels, (torch.int64, torch.float32))
-        tensors["labels"] = _make_contiguous(labels)
+        tensors["labels"] = labels.detach().cpu().resolve_neg().contiguous()
     return b"".join(serialize_tensors(tensors))
 
 
@@ -116,24 +124,15 @@ def decode_batch(
     labels = tensors["labels"].tensor if labeled else None
     if labels is not None:
         check_labels(labels, shape[0], task)
-    wire_format, mask, magnitude_bound = _get_compact_format(tensors), None, math.inf
-    if wire_format == "int4":
-        from cutlayer.protocol.formats import int4
-
-        activations, codes, magnitude_bound = int4.decode_activations(tensors, shape, dtype)
-        mask = codes if _is_masked(tensors) else None
-    elif wire_format == "sparse":
-        activations = sparse.decode_tensor("activations", tensors, shape)
-        mask = (activations.numpy() != 0).view(np.uint8) if _is_masked(tensors) else None
-    else:
-        activations = _decompress("activations", tensors)
-        wire_format = _WIRE_FORMATS[tensors["activations"].dtype_name]
+    encoding = _get_encoding(tensors)
+    codec = _load_codec(encoding)
+    activations, mask, magnitude_bound = codec.decode_activations(tensors, shape, dtype)
     if magnitude_bound > min(task.max_activation, _MAX_FLOAT):
         check_magnitude(activations, task)
-    decoded_size = 0 if wire_format == "float32" else activations.nbytes
+    decoded_size = 0 if encoding == "float32" else activations.nbytes
     decoded_size += 0 if mask is None else mask.nbytes
     digest = _compute_digest(tensors)
-    return Batch(activations, labels, wire_format, digest, mask, decoded_size)
+    return Batch(activations, labels, encoding, digest, mask, decoded_size)
 
 
 def read_row_count(body: bytes | bytearray, task: TaskSettings, *, labeled: bool) -> int:
@@ -151,18 +150,9 @@ def encode_gradient(gradient: Tensor | None, batch: Batch) -> list[memoryview]:
     """
     if gradient is None:
         return [memoryview(_NO_GRADIENT_BODY)]
-    if batch.wire_format == "int4":
-        from cutlayer.protocol.formats import int4
-
-        return serialize_tensors(int4.encode_gradient(gradient, batch.gradient_mask, batch.digest))
-    if batch.wire_format != "sparse":
-        return encode_tensor("gradient", gradient.float(), batch.wire_format)
-    gradient = _make_contiguous(gradient.float())
-    if batch.gradient_mask is not None:
-        # The product of floats would be -0.0 for half of them, which "sparse" preserves.
-        bits = gradient.numpy().view(np.int32) * batch.gradient_mask
-        gradient = torch.from_numpy(bits.view(np.float32))
-    return serialize_tensors(sparse.encode_tensor("gradient", gradient))
+    codec = _load_codec(batch.wire_format)
+    tensors = codec.encode_gradient(gradient.detach().cpu(), batch.gradient_mask, batch.digest)
+    return serialize_tensors(tensors)
 
 
 def decode_gradient(reply_body: bytes | bytearray, request_body: bytes) -> Tensor:
@@ -170,18 +160,12 @@ def decode_gradient(reply_body: bytes | bytearray, request_body: bytes) -> Tenso
 
     A frozen head gets zeros. Raises InvalidBatchError if the reply is malformed.
     """
-    if reply_body == _NO_GRADIENT_BODY:
-        return torch.zeros(_get_activation_shape(parse_tensors(request_body)))
-    if "activations" in parse_tensors(request_body):
-        return decode_tensor("gradient", reply_body)
-    request, reply = parse_tensors(request_body), parse_tensors(reply_body)
+    request = parse_tensors(request_body)
     shape = _get_activation_shape(request)
-    if _get_compact_format(request) == "sparse":
-        return sparse.decode_tensor("gradient", reply, shape)
-    from cutlayer.protocol.formats import int4
-
-    mask = int4.decode_activation_codes(request, shape) if _is_masked(request) else None
-    return int4.decode_gradient(reply, shape, mask)
+    if reply_body == _NO_GRADIENT_BODY:
+        return torch.zeros(shape)
+    codec = _load_codec(_get_encoding(request))
+    return codec.decode_gradient(parse_tensors(reply_body), request, shape)
 
 
 def compute_batch_digest(body: bytes) -> bytes:
@@ -202,8 +186,8 @@ def get_max_body_size(task: TaskSettings) -> int:
 
 
 def get_max_tensor_body_size(shape: tuple[int, ...]) -> int:
-    """Return the size in bytes of the largest body with one tensor of `shape`, in any format."""
-    value_count, scale_count = math.prod(shape), math.prod(_get_scale_shape(shape))
+    """Return the size in bytes of the largest request with activations of `shape` alone."""
+    value_count, scale_count = math.prod(shape), math.prod(dense.get_scale_shape(shape))
     int8_size = value_count + 4 * scale_count
     sparse_size = 4 * value_count + value_count // 8
     int4_size = value_count + 8 * math.prod(shape[1:2])
@@ -213,36 +197,43 @@ def get_max_tensor_body_size(shape: tuple[int, ...]) -> int:
 
 def encode_tensor(name: str, tensor: Tensor, wire_format: WireFormat) -> list[memoryview]:
     """Return the parts of a dense reply. They may share memory with the float32 `tensor`."""
-    return serialize_tensors(_compress(name, tensor, wire_format))
+    return serialize_tensors(_DENSE_CODECS[wire_format].encode_tensor(name, tensor.detach().cpu()))
 
 
 def decode_tensor(name: str, body: bytes | bytearray) -> Tensor:
     """Return the float32 tensor of a reply body. Raises InvalidBatchError if it is malformed."""
-    tensors = parse_tensors(body)
-    if name not in tensors:
-        raise InvalidBatchError(f"the body has tensors {sorted(tensors)}; expected {name!r}")
-    return _decompress(name, tensors)
+    return dense.decode_tensor(name, parse_tensors(body))
 
 
-def quantize_int8(tensor: Tensor) -> tuple[Tensor, Tensor]:
-    """Return int8 values and float32 scales whose product approximates `tensor`.
-
-    There is one scale per row and channel, or per row below three dimensions. A non-finite
-    value makes its scale non-finite, so it cannot pass for a finite one.
-    """
-    scale_shape = _get_scale_shape(tuple(tensor.shape))
-    groups = tensor.reshape(
-        math.prod(scale_shape), math.prod(tensor.shape[_get_group_rank(tensor.dim()) :])
-    )
-    scale = groups.abs().amax(dim=1, keepdim=True).div_(127)
-    values = (groups / scale.clamp(min=torch.finfo(torch.float32).tiny)).round_()
-    return values.to(torch.int8).reshape(tensor.shape), scale.reshape(scale_shape)
+@functools.cache
+def _load_codec(encoding: Encoding) -> Codec:
+    """A module is imported on first use, since its compiled kernels take time and memory."""
+    if encoding in _DENSE_CODECS:
+        return _DENSE_CODECS[encoding]
+    return cast(Codec, importlib.import_module(f"cutlayer.protocol.formats.{encoding}"))
 
 
-def _get_compact_format(tensors: Fields) -> WireFormat | None:
-    if "activations_codes" in tensors:
-        return "int4"
-    return "sparse" if "activations_bitmap" in tensors else None
+def _list_encodings(
+    wire_format: WireFormat, activations: Tensor, *, is_step: bool
+) -> tuple[Encoding, ...]:
+    """Return the encodings to try in order. The last one accepts all values."""
+    if wire_format not in get_args(WireFormat):
+        raise InvalidBatchError(
+            f"wire_format is {wire_format!r}; use one of {get_args(WireFormat)}"
+        )
+    if wire_format == "int4":
+        # The rows of a lossy batch share their scales, and a prediction must not depend on others.
+        return _INT4_STEP_ENCODINGS if is_step and activations.dim() > 1 else ("sparse",)
+    return (wire_format,)
+
+
+def _get_encoding(request: Fields) -> Encoding:
+    """Identify a request by its tensors. The default is "float32", whose checks then apply."""
+    for encoding, names in _COMPACT_NAMES.items():
+        if names[0] in request:
+            return encoding
+    dtype_name = request["activations"].dtype_name if "activations" in request else ""
+    return _DENSE_ENCODINGS.get(dtype_name, "float32")
 
 
 def _get_activation_shape(tensors: Fields) -> tuple[int, ...]:
@@ -256,63 +247,18 @@ def _get_activation_shape(tensors: Fields) -> tuple[int, ...]:
     return tuple(sizes.tolist())
 
 
-def _is_masked(tensors: Fields) -> bool:
-    return _MASK_FLAG in tensors and bool(get_vector(tensors, _MASK_FLAG, "U8", 1)[0])
-
-
 def _check_names(tensors: Fields, labeled: bool) -> None:
     names, optional_name = {"activations"}, "activations_scale"
-    if compact_format := _get_compact_format(tensors):
-        names, optional_name = _COMPACT_NAMES[compact_format], _MASK_FLAG
+    if compact_names := _COMPACT_NAMES.get(_get_encoding(tensors)):
+        names, optional_name = {"activations_shape", *compact_names}, MASK_FLAG
     expected_names = sorted(names | {"labels"} if labeled else names)
     if sorted(tensors.keys() - {optional_name}) != expected_names:
         raise InvalidBatchError(f"the body has tensors {sorted(tensors)}; send {expected_names}")
 
 
-def _get_group_rank(rank: int) -> int:
-    return 2 if rank > 2 else 1
-
-
-def _get_scale_shape(shape: tuple[int, ...]) -> tuple[int, ...]:
-    group_rank = _get_group_rank(len(shape))
-    return shape[:group_rank] + (1,) * (len(shape) - group_rank)
-
-
-def _make_contiguous(tensor: Tensor) -> Tensor:
-    return tensor.detach().cpu().resolve_neg().contiguous()
-
-
-def _compress(name: str, tensor: Tensor, wire_format: WireFormat) -> dict[str, Tensor]:
-    if wire_format not in get_args(WireFormat):
-        raise InvalidBatchError(
-            f"wire_format is {wire_format!r}; use one of {get_args(WireFormat)}"
-        )
-    tensor = _make_contiguous(tensor)
-    if wire_format == "int8":
-        values, scale = quantize_int8(tensor)
-        return {name: values, f"{name}_scale": scale}
-    return {name: tensor.bfloat16() if wire_format == "bfloat16" else tensor}
-
-
-def _decompress(name: str, tensors: Fields) -> Tensor:
-    values, scale = tensors[name], tensors.get(f"{name}_scale")
-    if values.dtype_name not in _WIRE_FORMATS:
-        raise InvalidBatchError(f"{name} has dtype {values.dtype_name}; send float32")
-    if values.dtype_name != "I8":
-        if scale is not None:
-            raise InvalidBatchError(f"{name} has dtype {values.dtype_name}; omit {name}_scale")
-        return values.tensor.float()
-    scale_shape = _get_scale_shape(tuple(values.shape))
-    if scale is None or scale.dtype_name != "F32" or scale.shape != scale_shape:
-        raise InvalidBatchError(
-            f"{name} has dtype int8; send a float32 {name}_scale of shape {scale_shape} with it"
-        )
-    return values.tensor.float().mul_(scale.tensor)
-
-
 def _compute_digest(parsed: Fields) -> bytes:
     digest = xxhash.xxh3_128()
-    for name in sorted(parsed.keys() - {_MASK_FLAG}):
+    for name in sorted(parsed.keys() - {MASK_FLAG}):
         dtype_name, shape, data, _ = parsed[name]
         digest.update(f"{name}:{dtype_name}:{shape}".encode())
         digest.update(data)

@@ -2,7 +2,7 @@
 
 import time
 
-from msgspec.structs import asdict
+from msgspec.structs import asdict, replace
 
 from cutlayer.commit.ledger import EMPTY_ENTRY, authenticate_client, find_reference_scaling
 from cutlayer.commit.registry import Enroll, Invite, RenewCertificate
@@ -10,6 +10,7 @@ from cutlayer.commit.version import Version
 from cutlayer.protocol import api
 from cutlayer.protocol.certificates import get_request_fingerprint
 from cutlayer.protocol.errors import AuthenticationError, InvalidRequestError
+from cutlayer.protocol.formats.layout import has_features_last
 from cutlayer.protocol.invitation import check_client_name, digest_secret
 from cutlayer.protocol.operations import RenewalRequest
 from cutlayer.protocol.records import Identity, InvitationRecord
@@ -122,4 +123,7 @@ class Enrollment:
             input_channels=scaling.channels if scaling else b"",
         )
         tables = {"task": describe_table(reply.task), "clinic": describe_table(reply.clinic)}
+        if reply.clinic.wire_format == "int4" and has_features_last(reply.task.activation_shape):
+            reply = replace(reply, wire_format="int4")
+            tables["clinic"]["wire_format"] = "bfloat16"
         return asdict(reply) | tables

@@ -1,1 +1,1 @@
-"""The compact wire formats. docs/wire-formats.md specifies them."""
+"""One codec for each encoding of activations and gradients. See docs/wire-formats.md."""

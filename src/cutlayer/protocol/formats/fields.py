@@ -7,6 +7,8 @@ from cutlayer.protocol.tensor_body import Array, ParsedTensor
 
 Fields = Mapping[str, ParsedTensor]
 
+MASK_FLAG = "mask_gradient"
+
 
 def get_vector(fields: Fields, name: str, dtype_name: str, length: int | None = None) -> Array:
     """Return `fields[name]`. Raises InvalidBatchError unless it has that type and `length`."""
@@ -22,3 +24,8 @@ def get_vector(fields: Fields, name: str, dtype_name: str, length: int | None = 
             f"expected {dtype_name} and ({'N' if length is None else length},)"
         )
     return field.array
+
+
+def is_masked(request: Fields) -> bool:
+    """Return whether the reply omits the gradient at the zeros of the request's activations."""
+    return MASK_FLAG in request and bool(get_vector(request, MASK_FLAG, "U8", 1)[0])

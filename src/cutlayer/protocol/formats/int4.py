@@ -1,4 +1,4 @@
-"""The lossy format "int4": 4-bit codes, compressed with Zstandard (journal/wire-formats.md).
+"""The lossy encoding "int4": 4-bit codes for rectified feature maps (journal/wire-formats.md).
 
 Importing this module loads its compiled kernels, or compiles them on a machine's first use.
 """
@@ -7,15 +7,17 @@ import math
 
 import numpy as np
 import torch
-import zstandard
 from torch import Tensor
 from zstandard import ZstdCompressionParameters
 
 from cutlayer.protocol.bfloat16 import Array, view_as_array
 from cutlayer.protocol.errors import InvalidBatchError
+from cutlayer.protocol.formats import frames, spreads
 from cutlayer.protocol.formats import int4_kernels as kernels
-from cutlayer.protocol.formats.fields import Fields, get_vector
+from cutlayer.protocol.formats.codec import DecodedActivations, Shape
+from cutlayer.protocol.formats.fields import Fields, get_vector, is_masked
 from cutlayer.protocol.formats.int4_kernels import ESCAPE_CODE, MAX_CODE, MIN_SCALE
+from cutlayer.protocol.formats.layout import has_features_last
 
 # The activations' scale, in standard deviations within a channel, pooled over all channels.
 ACTIVATION_SCALE_RATIO = 0.35
@@ -23,94 +25,106 @@ ACTIVATION_SCALE_RATIO = 0.35
 MAX_CHANNEL_SCALE_RATIO = 2.0
 # The gradient's scale, relative to its root mean square. The relative error is at most half of it.
 GRADIENT_SCALE_RATIO = 0.45
-# Smaller rows get smaller scales: fewer errors average out, and their bytes cost little.
-REFERENCE_ROW_SIZE = 16384
+# Limits of the mean absolute error, relative to the spread (journal/bounded-wire-error.md).
+MAX_CHANNEL_ERROR_RATIO = 0.3
+MAX_ROW_OR_POSITION_ERROR_RATIO = 0.45
 
 _MAX_BFLOAT16_LEVEL = 64  # At larger offsets bfloat16 would merge adjacent codes.
-# Activations repeat where an image is flat. Gradients do not, so they get the smallest match table.
-_ACTIVATION_COMPRESSION = ZstdCompressionParameters(compression_level=1, min_match=7, hash_log=16)
-_GRADIENT_COMPRESSION = ZstdCompressionParameters(compression_level=1, min_match=7, hash_log=6)
+_MIN_FEATURE_MAP_RANK = 4
 
 
-def encode_activations(activations: Tensor) -> dict[str, Array]:
-    """Encode float32 `activations` on the CPU. The bytes depend on the values alone.
-
-    A non-finite value makes an offset non-finite, so it cannot pass for a finite one.
-    """
+def encode_activations(activations: Tensor) -> dict[str, Array] | None:
+    """Return None unless `activations` is a non-negative feature map that 15 levels preserve."""
+    if activations.dim() < _MIN_FEATURE_MAP_RANK:
+        return None
     values = _get_channels_last_array(activations)
     row_count, position_count, channel_count = values.shape
     minima = np.full(channel_count, np.inf, np.float32)
     maxima = -minima
     sums, square_sums = np.zeros((2, channel_count))
     kernels.measure_activations(values, minima, maxima, sums, square_sums)
-    codes = np.empty(values.shape, np.uint8)
-    code_sums, counts = np.zeros((2, channel_count), np.int64)
-    with np.errstate(all="ignore"):
-        means = sums / (row_count * position_count)
-        variances = np.maximum(square_sums / (row_count * position_count) - means * means, 0)
-        ranges = maxima.astype(np.float64) - minima
-        scales = _choose_scales(variances, ranges, _get_size_factor(values))
+    if minima.min() < 0 or not np.isfinite(sums).all():
+        return None
+    means = sums / (row_count * position_count)
+    variances = np.maximum(square_sums / (row_count * position_count) - means * means, 0)
+    ranges = maxima.astype(np.float64) - minima
+    codes, decoded_values = np.empty(values.shape, np.uint8), np.empty_like(values)
+    for size_factor in (spreads.get_size_factor(values), 0):  # With 0, all 15 levels are used.
+        scales = _choose_scales(variances, ranges, size_factor)
+        code_sums, counts = np.zeros((2, channel_count), np.int64)
         kernels.quantize_activations(values, minima, 1 / scales, codes, code_sums, counts)
         # These offsets preserve each channel's mean.
         offsets = ((sums - (code_sums - counts) * scales) / counts.clip(1)).astype(np.float32)
-    return {
-        "activations_codes": _compress_codes(codes.reshape(-1), _ACTIVATION_COMPRESSION),
-        "activations_scale": scales,
-        "activations_offset": offsets,
-    }
+        kernels.dequantize_activations(codes, scales, offsets, decoded_values)
+        if _is_error_bounded(values, decoded_values):
+            return {
+                "activations_codes": _compress_codes(codes.reshape(-1), frames.MATCH_CODING),
+                "activations_scale": scales,
+                "activations_offset": offsets,
+            }
+    return None
 
 
-def decode_activations(
-    tensors: Fields, shape: tuple[int, ...], dtype: torch.dtype
-) -> tuple[Tensor, Array, float]:
-    """Return channels-last activations, their codes, and an upper bound of their magnitude.
+def _is_error_bounded(values: Array, decoded_values: Array) -> bool:
+    """Each slice counts equally whatever its magnitude, so that large ones cannot hide others."""
+    errors = spreads.measure_distances(values, decoded_values)
+    ratios = np.minimum(errors / np.maximum(spreads.measure_spreads(values), MIN_SCALE), 1)
+    row_count, _, channel_count = values.shape
+    return bool(
+        ratios[:row_count].max() <= MAX_ROW_OR_POSITION_ERROR_RATIO
+        and ratios[row_count:-channel_count].mean() <= MAX_ROW_OR_POSITION_ERROR_RATIO
+        and ratios[-channel_count:].mean() <= MAX_CHANNEL_ERROR_RATIO
+    )
 
-    The caller has checked `shape`. `dtype` is float32 or bfloat16; large offsets always give
-    float32. Raises InvalidBatchError.
-    """
-    scales = get_vector(tensors, "activations_scale", "F32", shape[1])
-    offsets = get_vector(tensors, "activations_offset", "F32", shape[1])
+
+def decode_activations(request: Fields, shape: Shape, dtype: torch.dtype) -> DecodedActivations:
+    """Return channels-last activations of `dtype`, or of float32 if their offsets are large."""
+    scales = get_vector(request, "activations_scale", "F32", shape[1])
+    offsets = get_vector(request, "activations_offset", "F32", shape[1])
     max_scale = kernels.find_max_magnitude(scales)
     bound = kernels.find_max_magnitude(offsets) + (MAX_CODE - 1) * max_scale
     if not math.isfinite(bound):
         raise InvalidBatchError("activations contains NaN or infinity; send finite values only")
-    codes = decode_activation_codes(tensors, shape)
+    if has_features_last(shape[1:]) and (offsets < -scales).any():
+        raise InvalidBatchError(
+            f"activations of shape {shape} has 4-bit codes with scales along axis 1, which corrupt "
+            'token features; upgrade cutlayer to 0.5.0, or use wire_format "bfloat16". A restart '
+            "of `cutlayer train` selects that format by default"
+        )
+    codes = _decompress_codes(request, "activations_codes", math.prod(shape))
     if bound > _MAX_BFLOAT16_LEVEL * max_scale:
         dtype = torch.float32
     activations = _create_channels_last_tensor(shape, dtype)
     values = _get_channels_last_array(activations)
     kernels.dequantize_activations(codes.reshape(values.shape), scales, offsets, values)
-    return activations, codes, bound * (1 + torch.finfo(dtype).eps)
-
-
-def decode_activation_codes(tensors: Fields, shape: tuple[int, ...]) -> Array:
-    """Return one code for each activation. It is 0 exactly where the client's value was zero."""
-    return _decompress_codes(tensors, "activations_codes", math.prod(shape))
+    mask = codes if is_masked(request) else None
+    return DecodedActivations(activations, mask, bound * (1 + torch.finfo(dtype).eps))
 
 
 def encode_gradient(gradient: Tensor, mask: Array | None, seed: bytes) -> dict[str, Array]:
-    """Encode a finite float32 or bfloat16 `gradient` where the codes in `mask` are not 0."""
     values = _get_channels_last_array(gradient)
     mask = np.ones(values.shape, np.uint8) if mask is None else mask.reshape(values.shape)
-    ratio = GRADIENT_SCALE_RATIO * _get_size_factor(values)
+    ratio = GRADIENT_SCALE_RATIO * spreads.get_size_factor(values)
     scale = kernels.choose_gradient_scale(values, mask, ratio)
     codes, outliers = kernels.quantize_gradient(values, mask, scale, int.from_bytes(seed[:7]))
     return {
-        "gradient_codes": _compress_codes(codes, _GRADIENT_COMPRESSION),
+        "gradient_codes": _compress_codes(codes, frames.ENTROPY_CODING),
         "gradient_outliers": outliers,
         "gradient_scale": np.array([scale], np.float32),
     }
 
 
-def decode_gradient(tensors: Fields, shape: tuple[int, ...], mask: Array | None) -> Tensor:
-    """Return the float32 gradient. Raises InvalidBatchError."""
-    mask = np.ones(math.prod(shape), np.uint8) if mask is None else mask.reshape(math.prod(shape))
-    [scale] = get_vector(tensors, "gradient_scale", "F32", 1)
-    codes = _decompress_codes(tensors, "gradient_codes", int(np.count_nonzero(mask)))
+def decode_gradient(reply: Fields, request: Fields, shape: Shape) -> Tensor:
+    if is_masked(request):
+        mask = _decompress_codes(request, "activations_codes", math.prod(shape))
+    else:
+        mask = np.ones(math.prod(shape), np.uint8)
+    [scale] = get_vector(reply, "gradient_scale", "F32", 1)
+    codes = _decompress_codes(reply, "gradient_codes", int(np.count_nonzero(mask)))
     levels = np.empty(len(codes) + 1, np.int16)
     kernels.decode_levels(codes, levels)
     indices = np.flatnonzero(codes == ESCAPE_CODE)
-    levels[indices] = get_vector(tensors, "gradient_outliers", "I16", len(indices))
+    levels[indices] = get_vector(reply, "gradient_outliers", "I16", len(indices))
     gradient = _create_channels_last_tensor(shape, torch.float32)
     kernels.dequantize_gradient(levels, mask, scale, _get_channels_last_array(gradient).reshape(-1))
     return gradient.contiguous()  # A head's backward pass may call `view`.
@@ -123,11 +137,7 @@ def _choose_scales(variances: Array, ranges: Array, size_factor: float) -> Array
     return np.asarray(np.maximum(scales, ranges / MAX_CODE).clip(MIN_SCALE), np.float32)
 
 
-def _get_size_factor(values: Array) -> float:
-    return math.sqrt(min(1, values.size / len(values) / REFERENCE_ROW_SIZE))
-
-
-def _create_channels_last_tensor(shape: tuple[int, ...], dtype: torch.dtype) -> Tensor:
+def _create_channels_last_tensor(shape: Shape, dtype: torch.dtype) -> Tensor:
     return torch.empty_permuted(shape, (0, *range(2, len(shape)), 1), dtype=dtype, device="cpu")
 
 
@@ -140,20 +150,11 @@ def _get_channels_last_array(tensor: Tensor) -> Array:
 def _compress_codes(codes: Array, parameters: ZstdCompressionParameters) -> Array:
     data = np.empty((len(codes) + 1) // 2, np.uint8)
     kernels.pack_codes(codes, data)
-    frame = zstandard.ZstdCompressor(compression_params=parameters).compress(data.data)
-    return np.frombuffer(frame, np.uint8)
+    return frames.compress_array(data, parameters)
 
 
 def _decompress_codes(tensors: Fields, name: str, code_count: int) -> Array:
-    frame, expected_size = get_vector(tensors, name, "U8").data, (code_count + 1) // 2
-    try:
-        if (size := zstandard.frame_content_size(frame)) != expected_size:
-            raise InvalidBatchError(
-                f"{name} declares a content size of {size} bytes; expected {expected_size}"
-            )
-        data = zstandard.ZstdDecompressor().decompress(frame, allow_extra_data=False)
-    except zstandard.ZstdError as error:
-        raise InvalidBatchError(f"{name} is not one valid Zstandard frame: {error}") from error
+    data = frames.decompress_field(tensors, name, (code_count + 1) // 2)
     codes = np.empty(code_count, np.uint8)
-    kernels.unpack_codes(np.frombuffer(data, np.uint8, expected_size), codes)
+    kernels.unpack_codes(data, codes)
     return codes

@@ -18,6 +18,7 @@ MIN_SCALE = float(np.finfo(np.float32).tiny)
 
 
 _MAX_LEVEL = 32000
+_MAX_MEAN_SQUARE_RATIO = 4
 _MAX_SCALE = float(np.finfo(np.float32).max) / _MAX_LEVEL
 _FLOAT_TYPES = ("f4", "u2")
 _READ_ONLY_BYTES = "Array(u1, 1, 'C', readonly=True)"
@@ -89,7 +90,11 @@ def choose_gradient_scale(values: Array, mask: Array, ratio: float) -> float:
                 value = convert_to_float(values[row, position, channel]) * np.float32(is_present)
                 sums[channel] += np.float64(value) * value
                 counts[channel] += is_present
-    scale = np.sqrt(sums.sum()) * max(ratio / np.sqrt(max(counts.sum(), 1)), 1 / _MAX_LEVEL)
+    mean_square = sums.sum() / max(counts.sum(), 1)
+    if mean_square > 0:  # A few large channels must not set the scale of all the others.
+        median = np.median((sums / counts)[sums > 0])
+        mean_square = min(mean_square, _MAX_MEAN_SQUARE_RATIO * median)
+    scale = max(ratio * np.sqrt(mean_square), np.sqrt(sums.sum()) / _MAX_LEVEL)
     return float(min(max(scale, MIN_SCALE), _MAX_SCALE))
 
 

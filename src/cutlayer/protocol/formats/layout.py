@@ -1,0 +1,10 @@
+"""Recognizes the tasks that the "int4" encoder of release 0.4.0 corrupts. It imports no torch."""
+
+
+def has_features_last(activation_shape: tuple[int, ...]) -> bool:
+    """Return whether the shape resembles (tokens, features) or (side, side, features)."""
+    match activation_shape:
+        case (height, width, feature_count):
+            return height == width < feature_count
+        case _:
+            return len(activation_shape) == 2
