@@ -69,6 +69,7 @@ def _parse_device(_: click.Context, __: click.Parameter, name: str) -> torch.dev
     except (RuntimeError, AssertionError, ImportError) as error:
         reason = str(error).partition("\n")[0]
         raise click.BadParameter(f"{name!r} is unusable ({reason:.200}); use cpu") from error
+    torch.backends.cudnn.allow_tf32 = False  # A head must give the same activations on a CPU.
     return torch.device(name)
 
 

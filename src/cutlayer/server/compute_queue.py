@@ -230,7 +230,9 @@ class ComputeQueue:
             result = await self._watch_computation(compute, estimate and estimate * row_count)
         except torch.OutOfMemoryError as error:
             logger.error("%d rows did not fit the device; lower --workers: %s", row_count, error)
-            raise UnavailableError("not applied: this worker's device is out of memory") from None
+            raise UnavailableError(
+                "not applied: this worker's device is out of memory, or a CUDA library failed"
+            ) from None
         except torch.AcceleratorError as error:
             self.device_error = error
             raise InvalidBatchError(f"the device failed on this batch: {error!r}") from error

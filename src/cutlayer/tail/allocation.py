@@ -10,6 +10,13 @@ import torch
 _ALLOCATION_FAILURE = re.compile(
     r"can't allocate memory|bad_alloc|could not (create|execute) a primitive$"
 )
+# So do the CUDA libraries (ATen/cuda/Exceptions.h), under many names: they allocate handles and
+# workspaces outside torch's allocator. Statuses that concern the arguments are not listed.
+_CUDA_RESOURCE_FAILURE = re.compile(
+    r"\bCU[A-Z_]+_(ALLOC_FAILED|NOT_INITIALIZED|INTERNAL_ERROR|EXEC(UTION)?_FAILED|MAPPING_ERROR"
+    r"|ARCH_MISMATCH|INSUFFICIENT_RESOURCES|SUBLIBRARY_)|CUDA (driver )?error: out of memory"
+    r"|[Uu]nable to find (an engine|a valid cuDNN algorithm)"
+)
 
 
 @contextmanager
@@ -19,6 +26,11 @@ def convert_allocation_failure() -> Iterator[None]:
         yield
     except (MemoryError, RuntimeError) as error:
         is_converted = isinstance(error, torch.OutOfMemoryError)
+        if not is_converted and _CUDA_RESOURCE_FAILURE.search(str(error)):
+            # A library call also fails after a device-side assertion, which this raises instead.
+            for index in filter(torch.cuda.memory_reserved, range(torch.cuda.device_count())):
+                torch.cuda.synchronize(index)
+            raise torch.OutOfMemoryError(repr(error)) from error
         if isinstance(error, MemoryError) or (
             not is_converted and _ALLOCATION_FAILURE.search(str(error))
         ):

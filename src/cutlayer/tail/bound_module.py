@@ -53,6 +53,8 @@ class BoundModule:
         self.input_scaler = InputScaler(self.module, task.task.activation_shape)
         self.layout = layout = Layout(self.module)
         self.flat = torch.from_numpy(layout.flatten_state(self.module.state_dict())).to(device)
+        if device.type != "cpu":
+            _configure_cudnn(self.module)
         self.module.to(device)
         # Batch statistics cancel these. Frozen ones would divide their steps by a small deviation.
         redundant_names = find_redundant_biases(self.module, self.input_scaler.graph)
@@ -179,6 +181,15 @@ def uses_bfloat16(settings: TaskSettings, device: torch.device) -> bool:
     if device.type == "cuda":
         return torch.cuda.get_device_capability(device) >= (8, 0)
     return device.type == "cpu" and bool(torch.cpu.get_capabilities().get("avx512_bf16"))
+
+
+def _configure_cudnn(tail: nn.Module) -> None:
+    """Make this process compute on a GPU what the other servers compute on a CPU."""
+    torch.backends.cudnn.allow_tf32 = False
+    # cuDNN's recurrent layers have no backward pass in evaluation mode, which replay uses, and
+    # `flatten_parameters` would move their weights out of `flat`.
+    if any(isinstance(layer, nn.RNNBase) for layer in tail.modules()):
+        torch.backends.cudnn.enabled = False
 
 
 def _combine_gradients(tensor: Tensor, gradient: Tensor | None, packed: Tensor | None) -> Tensor:
