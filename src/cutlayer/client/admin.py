@@ -152,7 +152,7 @@ class AsyncAdmin(Channel):
 
     async def export(self, *, timeout: float | None = EXPORT_TIMEOUT_SECONDS) -> bytes:
         """Return the latest committed tail's state_dict as safetensors."""
-        return await self.call("GET", "/admin/export", None, bytes, timeout)
+        return await self.download("/admin/export", timeout)
 
 
 def _check_names(names: list[str]) -> None:

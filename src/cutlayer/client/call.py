@@ -45,6 +45,11 @@ class Call:
     may_be_applied: bool = False
     problems_by_server: dict[str, str] = field(default_factory=dict)
     is_warning_due: bool = True
+    timer: asyncio.Timeout | None = None
+
+    def restart_timeout(self) -> None:
+        if self.timer and self.timer.when() is not None and not self.timer.expired():
+            self.timer.reschedule(asyncio.get_running_loop().time() + self.timeout)
 
     def describe_problems(self) -> str:
         problems = sorted(self.problems_by_server.items())
@@ -92,7 +97,9 @@ async def limit_call(
     # A caller that chose a short timeout gets the error instead of a warning.
     call.is_warning_due = call.timeout > _MAX_QUIET_TIMEOUT_SECONDS
     try:
-        async with asyncio.timeout(None if math.isinf(call.timeout) else call.timeout):
+        async with asyncio.timeout(
+            None if math.isinf(call.timeout) else call.timeout
+        ) as call.timer:
             yield call
     except TimeoutError:
         raise create_timeout_error(call) from None

@@ -24,6 +24,7 @@ from cutlayer.client.connection import (
     decode_message,
     describe_error,
 )
+from cutlayer.client.download import Download
 from cutlayer.client.router import CertificateValidityError, Router
 from cutlayer.protocol.api import DEFAULT_FAILURE_SECONDS
 from cutlayer.protocol.buffers import has_buffer
@@ -33,6 +34,7 @@ from cutlayer.protocol.public_files import FILES_PATH, compute_file_digest
 
 _MAX_UNUSABLE_REPLIES_PER_SERVER = 3
 _MAX_SILENCE_SECONDS = 20.0
+_MAX_DOWNLOAD_SIZE = 1 << 32
 _TRANSFER_SHARE = 0.5
 _FAILOVER_FACTOR = 2.0
 _CONTROL_SILENCE_SECONDS = 5.0
@@ -165,17 +167,35 @@ class Channel:
 
     async def download_file(self, digest: str, timeout: float | None) -> bytes:
         """Return the task's public file with `digest`. A damaged copy causes a failover."""
+        return await self.download(f"{FILES_PATH}/{digest}", timeout, digest)
 
-        def verify_reply(reply: Reply) -> bytes:
-            if compute_file_digest(reply.body) != digest:
+    async def download(self, path: str, timeout: float | None, digest: str = "") -> bytes:
+        """GET a long reply, resuming after a disconnect. Each new byte restarts `timeout`."""
+
+        async def run_attempt(attempt: Attempt) -> bytes:
+            request = Request("GET", path, b"", download.get_headers(), _MAX_DOWNLOAD_SIZE)
+            if offset := len(download.content):
+                attempt = Attempt(attempt.connection, call, silence_factor=1.0)
+            try:
+                exchange = attempt.connection.continue_download(request, download)
+                await self.watch_exchange(attempt, request, exchange)
+            except CONNECTION_ERRORS as error:
+                if len(download.content) != offset and not isinstance(error, _StalledError):
+                    self.move_to(attempt.connection.index)  # Only this server knows the ETag.
+                raise
+            content = bytes(download.content)
+            if digest and compute_file_digest(content) != digest:
+                download.clear_content()
                 raise BadReplyError(
                     f"public-files/{digest} is damaged; the operator must replace it"
                 )
-            return reply.body
+            return content
 
-        request = Request("GET", f"{FILES_PATH}/{digest}", b"", {}, 1 << 32)
-        async with limit_call(f"GET {request.path}", timeout) as call, self.lock:
-            return await self.send(request, verify_reply, call, is_read_only=True)
+        async with limit_call(f"GET {path}", timeout) as call, self.lock:
+            download = Download(call.restart_timeout, is_immutable=bool(digest))
+            if self.wait_until_idle:
+                await self.wait_until_idle(call)
+            return await self.retry(run_attempt, call)
 
     async def send(
         self,
@@ -260,7 +280,7 @@ class Channel:
         if self._connection is not None and (self._connection.is_aborted or next_index is not None):
             await self.close()
         if self._connection is None:
-            if failed_index is None:
+            if failed_index in (None, next_index):
                 first_index = self.router.shuffle_indexes()[0] if next_index is None else next_index
                 delays = self.router.schedule_probes(first_index)
             else:

@@ -13,6 +13,7 @@ import time
 import urllib.request
 from collections.abc import Awaitable, Callable, Container, Mapping
 from dataclasses import dataclass, field
+from http import HTTPStatus
 from typing import TypeVar
 
 import aiohttp
@@ -20,6 +21,7 @@ import msgspec
 from aiohttp.abc import AbstractStreamWriter
 from aiohttp.http_writer import StreamWriter
 
+from cutlayer.client.download import Download
 from cutlayer.protocol.api import (
     API_PREFIX,
     FRAME_HEADER,
@@ -40,6 +42,7 @@ MAX_MESSAGE_SIZE = 1 << 16
 """Limit in bytes of an error, a health reply or a RESULT frame."""
 
 _TRANSIENT_STATUSES = (408, 429, 502, 503, 504)
+_RANGE_STATUSES = (HTTPStatus.PARTIAL_CONTENT, HTTPStatus.REQUESTED_RANGE_NOT_SATISFIABLE)
 _UPLOAD_CHUNK_SIZE = 1 << 18
 _READ_BUFFER_SIZE = 1 << 22
 _NO_LINGER = struct.pack("HH" if sys.platform == "win32" else "ii", 1, 0)
@@ -210,10 +213,22 @@ class Connection:
                 return await self._read_frames(response.content, request.max_reply_size)
             return Reply(await self._read_body(response.content, request.max_reply_size))
 
+    async def continue_download(self, request: Request, download: Download) -> None:
+        """Complete `download`, whose headers `request` has. It raises like `exchange`."""
+        async with await self.open_response(request, None) as response:
+            if response.status != HTTPStatus.PARTIAL_CONTENT:
+                download.clear_content(response.headers.get("ETag", ""))
+            if not response.ok:
+                raise BadReplyError(f"{request.path} is shorter than the part received before")
+            while chunk := await self._read_chunk(response.content, request.max_reply_size):
+                download.add_chunk(chunk)
+                if len(download.content) > request.max_reply_size:
+                    raise BadReplyError(f"the reply exceeds {request.max_reply_size} bytes")
+
     async def open_response(
         self, request: Request, body: RequestBody | None
     ) -> aiohttp.ClientResponse:
-        """Return a response with status 200, which the caller closes. It raises like `exchange`."""
+        """Return the response, which the caller closes. It raises like `exchange`."""
         headers = dict(request.headers)
         if request.is_streamed:
             headers["Accept"] = STREAM_CONTENT_TYPE
@@ -229,7 +244,8 @@ class Connection:
             allow_redirects=False,
         )
         self.received_at = time.monotonic()
-        if response.status != 200:
+        is_range_reply = "Range" in headers and response.status in _RANGE_STATUSES
+        if response.status != HTTPStatus.OK and not is_range_reply:
             async with response:
                 raise await self._read_error(response, request)
         return response
@@ -266,14 +282,18 @@ class Connection:
             await writer.write(chunk)
             await self._pacer.wait(len(chunk))
 
+    async def _read_chunk(self, stream: aiohttp.StreamReader, max_size: int) -> bytes:
+        if chunk := await stream.read(min(max_size, self._pacer.chunk_size)):
+            self.received_at = time.monotonic()
+            await self._pacer.wait(len(chunk))
+        return chunk
+
     async def _read_up_to(self, stream: aiohttp.StreamReader, size: int) -> bytearray:
         """Return `size` bytes, or fewer at the end of the reply."""
         chunks = []
-        while size and (chunk := await stream.read(min(size, self._pacer.chunk_size))):
+        while size and (chunk := await self._read_chunk(stream, size)):
             chunks.append(chunk)
             size -= len(chunk)
-            self.received_at = time.monotonic()
-            await self._pacer.wait(len(chunk))
         return bytearray().join(chunks)
 
     async def _read_exactly(self, stream: aiohttp.StreamReader, size: int) -> bytearray:

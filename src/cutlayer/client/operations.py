@@ -56,7 +56,7 @@ async def set_server_address(admin: AsyncAdmin, index: int, address: ServerAddre
 
 
 async def create_backup(admin: AsyncAdmin, timeout: float = EXPORT_TIMEOUT_SECONDS) -> bytes:
-    backup = await admin.call("GET", "/admin/backup", None, bytes, timeout)
+    backup = await admin.download("/admin/backup", timeout)
     await admin.store_membership()
     return backup
 

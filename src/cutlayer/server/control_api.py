@@ -1,13 +1,15 @@
 """Routes the HTTP requests that are not batches. Workers forward them to the node."""
 
+import asyncio
 import logging
+import secrets
 from collections.abc import Awaitable, Callable
 from typing import Any, NamedTuple
 
 import msgspec
 
 from cutlayer.protocol.api import API_PREFIX
-from cutlayer.protocol.buffers import has_buffer
+from cutlayer.protocol.buffers import Buffer, has_buffer
 from cutlayer.protocol.errors import (
     AuthenticationError,
     CutlayerError,
@@ -20,6 +22,9 @@ from cutlayer.server.worker_messages import ControlReply, ControlRequest, Failed
 
 Handler = Callable[[Identity, Any], Awaitable[object]]
 
+MIN_RETENTION_SECONDS = 120.0
+SLOW_LINK_BYTES_PER_SECOND = 250_000
+
 logger = logging.getLogger(__name__)
 
 
@@ -27,6 +32,12 @@ class _Route(NamedTuple):
     role: Role
     handler: Handler
     request_type: type | None
+
+
+class _RetainedReply(NamedTuple):
+    etag: str
+    body: Buffer
+    expiry: asyncio.TimerHandle
 
 
 def require_role(identity: Identity, role: Role) -> None:
@@ -37,8 +48,11 @@ def require_role(identity: Identity, role: Role) -> None:
 
 
 class ControlApi:
+    """Keeps each path's last binary reply, such as a backup, so that its download can resume."""
+
     def __init__(self) -> None:
         self._routes: dict[tuple[str, str], _Route] = {}
+        self._retained_replies: dict[tuple[Role, str], _RetainedReply] = {}
 
     def add_route(
         self, method: str, path: str, role: Role, handler: Handler, request_type: type | None = None
@@ -52,6 +66,10 @@ class ControlApi:
         self._routes[method, API_PREFIX + path] = _Route(role, handler, request_type)
 
     async def answer(self, request: ControlRequest) -> ControlReply | Failed:
+        key, offset = (request.identity.role, request.path), request.offset
+        retained = self._retained_replies.get(key)
+        if retained and retained.etag == request.resumed_etag and offset < len(retained.body):
+            return self._retain_reply(request, retained.etag, retained.body, offset)
         try:
             result = await self._call_handler(request)
         except CutlayerError as error:
@@ -60,10 +78,22 @@ class ControlApi:
             logger.exception("%s %r failed", request.method, request.path)
             return Failed(request.request_id, ErrorReply("error", "internal error; see the log"))
         if isinstance(result, bytes | memoryview):
-            return ControlReply(request.request_id, "application/octet-stream", result)
+            return self._retain_reply(request, f'"{secrets.token_hex(16)}"', result, 0)
         if isinstance(result, str):
             return ControlReply(request.request_id, "text/plain", result.encode())
         return ControlReply(request.request_id, "application/json", msgspec.json.encode(result))
+
+    def _retain_reply(
+        self, request: ControlRequest, etag: str, body: Buffer, offset: int
+    ) -> ControlReply:
+        """Return `body` from `offset`, and keep it until a slow link can have carried that."""
+        key, remainder = (request.identity.role, request.path), memoryview(body)[offset:]
+        if previous := self._retained_replies.get(key):
+            previous.expiry.cancel()
+        seconds = MIN_RETENTION_SECONDS + len(remainder) / SLOW_LINK_BYTES_PER_SECOND
+        expiry = asyncio.get_running_loop().call_later(seconds, self._retained_replies.pop, key)
+        self._retained_replies[key] = _RetainedReply(etag, body, expiry)
+        return ControlReply(request.request_id, "application/octet-stream", remainder, etag, offset)
 
     async def _call_handler(self, request: ControlRequest) -> object:
         if not request.path.startswith(f"{API_PREFIX}/"):

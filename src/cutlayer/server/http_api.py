@@ -24,6 +24,7 @@ MAX_ADMIN_BODY_BYTES = 4 << 30
 
 _STEP_PATH = re.compile(rf"{api.API_PREFIX}/steps/(.*)", re.DOTALL)
 _FILE_PATH = re.compile(f"{api.API_PREFIX}{FILES_PATH}/({DIGEST_PATTERN})")
+_OPEN_RANGE = re.compile("bytes=([0-9]{1,18})-")
 _PREDICTION_PATH = f"{api.API_PREFIX}/predictions"
 _STREAM_PATH = f"{api.API_PREFIX}/step-stream"
 
@@ -101,7 +102,13 @@ class HttpApi:
             path = request.path.encode(errors="replace").decode()
             self._link.send(
                 messages.ControlRequest(
-                    pending.request_id, identity, request.method, path, body, _get_receipt(request)
+                    pending.request_id,
+                    identity,
+                    request.method,
+                    path,
+                    body,
+                    _get_receipt(request),
+                    *_get_resumption(request),
                 )
             )
             reply = await pending.receive(messages.ControlReply)
@@ -109,6 +116,12 @@ class HttpApi:
             self._link.close_request(pending)
         response = web.StreamResponse()
         response.content_type, response.content_length = reply.content_type, len(reply.body)
+        if reply.etag:
+            response.headers["ETag"] = reply.etag
+        if reply.offset:
+            size = reply.offset + len(reply.body)
+            response.set_status(web.HTTPPartialContent.status_code)
+            response.headers["Content-Range"] = f"bytes {reply.offset}-{size - 1}/{size}"
         with contextlib.suppress(ConnectionError):
             await response.prepare(request)
             async for chunk in split_chunks([reply.body]):
@@ -141,6 +154,13 @@ def _get_certificate(request: web.BaseRequest) -> bytes | None:
 def _get_receipt(request: web.BaseRequest) -> str:
     receipt = request.headers.get(api.RECEIPT_HEADER, "")
     return receipt if receipt.isascii() else ""
+
+
+def _get_resumption(request: web.BaseRequest) -> tuple[str, int]:
+    """Return the ETag and the offset of a resumed download. HTTP lets a server ignore a range."""
+    etag = request.headers.get("If-Range", "")
+    match = _OPEN_RANGE.fullmatch(request.headers.get("Range", ""))
+    return (etag, int(match[1])) if match and etag.isascii() else ("", 0)
 
 
 def _parse_step_id(text: str) -> int:

@@ -80,6 +80,8 @@ class ControlRequest(_Message, frozen=True):
     path: str
     body: Buffer
     receipt: str
+    resumed_etag: str = ""
+    offset: int = 0
 
 
 class Admitted(_Message, frozen=True):
@@ -138,6 +140,8 @@ class ControlReply(_Message, frozen=True):
     request_id: int
     content_type: str
     body: Buffer
+    etag: str = ""
+    offset: int = 0
 
 
 ToNode = Alive | AdmissionRequest | Computed | Abandoned | ControlRequest
