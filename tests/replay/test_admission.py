@@ -3,6 +3,7 @@ import pytest
 
 from cutlayer.protocol.cache_records import BlockRef
 from cutlayer.protocol.task import TaskSettings
+from cutlayer.replay import admission
 from cutlayer.replay.admission import Demand, RowCollector
 from cutlayer.replay.block_queue import BlockQueue, QueuedBlock, is_block_accepted
 from cutlayer.replay.rows import RowCodec
@@ -140,3 +141,21 @@ def test_queue_serves_newcomers_first_and_then_in_order_of_arrival():
         queued.is_sending = True
         order.append(queued.client)
     assert order == ["new", "new", "a", "b"]
+
+
+def test_waiting_rows_are_bounded_and_first_blocks_have_a_reserve(monkeypatch):
+    codec = RowCodec(TaskSettings("", (4,), 14), (14,))
+    monkeypatch.setattr(admission, "MAX_COLLECTED_BYTES", 500 * codec.dtype.itemsize)
+    collector, demand = (
+        RowCollector(codec, False, np.random.default_rng(0)),
+        Demand(128, 128, 0, True),
+    )
+    batch = np.zeros((128, 4), np.float32), np.zeros(128, int)
+    for client in map(str, range(12)):
+        selection = collector.select_rows(client, *batch, sample_count=128, demand=demand)
+        collector.add_step(client, 1, selection, demand=demand, now=0)
+    row_counts = [0] * 12
+    for index in range(12):
+        while taken := collector.take_block(str(index), demand, now=0):
+            row_counts[index] += len(taken[1])
+    assert row_counts == [128, 122, *[32] * 7, 26, 0, 0]

@@ -18,6 +18,8 @@ REFRESH_PROBABILITY = 0.05
 NEWCOMER_SAMPLE_COUNT = 512
 """Up to this many samples a client's rows are all admitted, because its head changes fast."""
 RARE_PREVALENCE = 1 / 16
+MAX_COLLECTED_BYTES = 512 << 20
+"""Bounds a worker's rows that await a block. Half of it is reserved for clients' first blocks."""
 _RARE_ROWS_PER_FINDING = 2
 _MIN_REFRESH_ROW_COUNT = 8
 _DISCARD_SECONDS = 300.0
@@ -57,6 +59,7 @@ class _Candidate:
     rows: deque[Rows]
     step_id: int = 0
     seen_at: float = 0.0
+    is_limited: bool = False
     sample_count: int = 0
     positive_counts: NDArray[np.int64] = field(default_factory=lambda: np.zeros(1, np.int64))
     rare_rows: dict[int, deque[Rows]] = field(default_factory=dict)
@@ -127,8 +130,12 @@ class RowCollector:
             return
         candidate = self._candidates.setdefault(client, _Candidate(deque()))
         candidate.step_id, candidate.seen_at = step_id, now
+        capacity = _get_capacity(demand)
+        if selection.rows:
+            capacity = min(capacity, self._get_memory_capacity(candidate, demand))
         candidate.rows.extend(selection.rows)
-        while len(candidate.rows) > _get_capacity(demand):
+        candidate.is_limited = len(candidate.rows) > capacity
+        while len(candidate.rows) > capacity:
             candidate.rows.popleft()
         for finding, row in selection.rare_rows:
             latest = candidate.rare_rows.setdefault(finding, deque(maxlen=_RARE_ROWS_PER_FINDING))
@@ -144,8 +151,8 @@ class RowCollector:
     def take_block(self, client: str, demand: Demand, now: float) -> tuple[int, Rows] | None:
         """Return the step ID and the rows of a block that is due.
 
-        A partial block is due once its client is idle. The timeout grows with the client's block
-        count, so that a slow client with small batches does not fragment its quota.
+        A partial block is due once it cannot grow, or its client is idle. The timeout grows with
+        the client's block count, so that slow small batches do not fragment its quota.
         """
         candidate = self._candidates.get(client)
         if candidate is None:
@@ -156,7 +163,7 @@ class RowCollector:
             self.discard_client(client)
             return None
         required_count = block_size
-        if idle_seconds > 1 + demand.block_count:
+        if idle_seconds > 1 + demand.block_count or candidate.is_limited:
             required_count = 1 if demand.missing_row_count else _MIN_REFRESH_ROW_COUNT
         if not demand.is_accepting or len(candidate.rows) < min(block_size, required_count):
             return None
@@ -167,6 +174,15 @@ class RowCollector:
         rare = self._select_rare_rows(candidate)[: max(1, len(recent) // 2)]
         rows = list({id(row): row for row in (*rare, *reversed(recent))}.values())
         return candidate.step_id, np.concatenate(rows[:block_size])
+
+    def _get_memory_capacity(self, candidate: _Candidate, demand: Demand) -> int:
+        """Return how many rows MAX_COLLECTED_BYTES lets `candidate` hold."""
+        max_count = MAX_COLLECTED_BYTES // self._codec.dtype.itemsize
+        own_count = len(candidate.rows)
+        free_count = max_count - sum(len(each.rows) for each in self._candidates.values())
+        has_no_block = demand.missing_row_count == demand.row_limit
+        reserved_count = min(_get_block_size(demand), own_count + free_count) * has_no_block
+        return max(own_count, reserved_count, own_count + free_count - max_count // 2)
 
     def _select_rare_rows(self, candidate: _Candidate) -> list[Rows]:
         """Return the latest positives of the rare findings, newest and then rarest first."""
