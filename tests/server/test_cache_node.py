@@ -196,12 +196,15 @@ async def test_stale_server_sends_no_key_of_a_client_that_has_left(create_cluste
     node.is_connected = False
     cluster.commit(SetClientState("a", "left", 1.0))
     node.is_connected = True
+    assert node.version.clients["a"].state == "active"
     node.add_block("a")
+    # Each erasure rotates an escrow key, which would void the copies of a block in transit.
+    await wait_until(lambda: not cache_erasure.build_report(cluster.version, "a").pending_servers)
     node.add_block("b")
     await cluster.wait_until_readable("b")
-    # The leave rotates the escrow keys, which can repeat the copies of b's block.
+    # A peer that sees b's listing before its copy may also request that block or its shares.
     requests = cluster.peer_requests
-    assert len(requests) >= 2
+    assert [each["client"] for each in requests if each["type"] == "StoreBlock"] == ["b", "b"]
     for request in requests:
         assert {request.get("client"), *request.get("owners", {}).values()} - {None} == {"b"}
 

@@ -6,11 +6,13 @@ from tests.simulation.cache.planted_bugs import PLANTED_BUGS
 from tests.simulation.cache.world import World
 from tests.simulation.checker import ViolationError
 
-# The search for a schedule that shows a planted bug starts at a seed that has shown it.
-FIRST_SEEDS = {
+# The schedule that shows each planted bug. The unmodified code runs all of them, so that the suite
+# fails on the real bug too. `python -m tests.simulation.cache --plant NAME` lists other seeds.
+BUG_SEEDS = {
     "seal-no-share": 7,
     "list-after-a-disk-changed": 1,
     "list-with-a-minority": 19,
+    "healthy-before-repair": 0,
     "healthy-before-verification": 8,
     "lost-on-a-majority-of-replies": 4,
     "rotate-without-opening-shares": 23,
@@ -18,10 +20,11 @@ FIRST_SEEDS = {
     "erase-without-rotation": 8,
     "store-after-the-tombstone": 66,
     "keep-keys-without-a-majority": 13,
+    "fetch-no-block": 0,
 }
 
 
-@pytest.mark.parametrize("seed", [*range(6), 22, 49])
+@pytest.mark.parametrize("seed", sorted({*range(6), 22, 49, *BUG_SEEDS.values()}))
 def test_schedule_keeps_rows_and_erases_keys(seed):
     world = World(seed)
     world.run()
@@ -37,12 +40,7 @@ def test_a_seed_determines_its_schedule():
 
 @pytest.mark.parametrize("name", PLANTED_BUGS)
 def test_planted_bug_violates_its_invariant(name):
-    bug, violations = PLANTED_BUGS[name], set()
-    seeds = iter(range(FIRST_SEEDS.get(name, 0), 200))
-    with bug.plant():
-        while bug.check not in violations and (seed := next(seeds, None)) is not None:
-            try:
-                World(seed).run()
-            except ViolationError as violation:
-                violations.add(violation.check)
-    assert bug.check in violations
+    bug = PLANTED_BUGS[name]
+    with bug.plant(), pytest.raises(ViolationError) as violation:
+        World(BUG_SEEDS[name]).run()
+    assert violation.value.check == bug.check
