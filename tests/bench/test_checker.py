@@ -66,6 +66,15 @@ def test_clients_outside_the_history_are_no_violation():
     assert list_promises(events) == set()
 
 
+def test_client_without_an_answer_during_a_hang_is_a_violation():
+    events = create_events() | {"hang": Fault("hang-node", (0,), 20, 35, 1.0)}
+    for second in range(15, 40):
+        events[second] = create_call("b", second, second, 5, outcome="unavailable")
+        assert list_promises(events) == ({"P8"} if second >= 30 else set())
+    events["hang"] = replace(events["hang"], finished_at=29)
+    assert list_promises(events) == set()
+
+
 PLANTED_DEFECTS = {
     "weights count a batch twice": ("final_a", {"cells": (2, 1, 0, 0)}, "P1"),
     "ledger counts a batch twice": ("final_b", {"sample_count": 32}, "P1"),

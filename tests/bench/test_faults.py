@@ -9,11 +9,13 @@ import pytest
 
 from cutlayer.bench.checker import check_history
 from cutlayer.bench.client_faults import FaultyClient
+from cutlayer.bench.cluster import wait_until
 from cutlayer.bench.counting.tail import COUNTING_TASK_FILE
-from cutlayer.bench.fault_kinds import CLIENT_FAULTS, EXCLUSION_FAULTS
+from cutlayer.bench.fault_kinds import CLIENT_FAULTS, EXCLUSION_FAULTS, HANG_FAULTS
 from cutlayer.bench.history import ACKNOWLEDGED, Call, Exclusion, FinalEntry, History, Participant
 from cutlayer.bench.link import Link
 from cutlayer.bench.load import read_final_entries
+from cutlayer.bench.processes import get_process_roles
 from cutlayer.bench.recorded_client import RETRYABLE_OUTCOMES, RecordedClient
 from cutlayer.bench.run import ClusterSettings, start_local_cluster
 from cutlayer.bench.window_faults import FaultyWindowClient
@@ -120,7 +122,9 @@ async def test_step_sent_to_every_server_trains_once(recording):
     assert entry.cells[:11] == (1,) * 10 + (0,)
 
 
-@pytest.mark.parametrize("kind", ["crash-in-merge", "pause", "wipe", "stale-majority"])
+@pytest.mark.parametrize(
+    "kind", ["crash-in-merge", "pause", "wipe", "stale-majority", *HANG_FAULTS]
+)
 async def test_server_fault_under_load_loses_and_repeats_nothing(recording, kind):
     clients = [recording.add_client() for _ in range(4)]
     window_clients = [recording.add_client() for _ in range(2)]
@@ -144,6 +148,32 @@ async def test_server_fault_under_load_loses_and_repeats_nothing(recording, kind
     assert {call.outcome for call in last_calls} == {ACKNOWLEDGED}
     recording.events.append(injection.result())
     recording.check()
+
+
+@pytest.mark.parametrize(
+    ("role", "warning"),
+    [
+        ("node", "is unreachable"),
+        ("worker", "has no worker"),
+        ("cache", "the cache process has stalled"),
+        ("etcd", "etcd member commits nothing"),
+    ],
+)
+def test_status_names_a_server_with_a_hung_process(counting_cluster, role, warning):
+    cluster, _ = counting_cluster
+    roles = get_process_roles(cluster.list_processes(2))
+    process = next(process for process in roles if roles[process] == role)
+
+    def is_reported():
+        status = cluster.wait_until_available()
+        return not status.servers[2].healthy and warning in "".join(status.warnings)
+
+    process.suspend()
+    try:
+        wait_until(is_reported)
+    finally:
+        process.resume()
+    cluster.wait_until_healthy()
 
 
 async def test_clients_join_while_the_coordinator_fails(recording, tmp_path):

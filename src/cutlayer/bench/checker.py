@@ -1,7 +1,7 @@
 """Checks a history against the promises of docs/guarantees.md.
 
-Only `_check_refusal` compares two clocks. The other checks rest on step IDs and versions, so
-histories from many machines can be merged.
+Only `_check_refusal` and `_check_failover` compare two clocks. The other checks rest on step IDs
+and versions, so histories from many machines can be merged.
 """
 
 import itertools
@@ -10,6 +10,7 @@ from collections import Counter, defaultdict
 from collections.abc import Iterator, Sequence
 from typing import NamedTuple
 
+from cutlayer.bench.fault_kinds import HANG_FAULTS
 from cutlayer.bench.history import (
     ABANDONED,
     ACKNOWLEDGED,
@@ -32,6 +33,8 @@ from cutlayer.protocol.errors import (
 
 _TIMEOUT_SLACK_SECONDS = 3.0
 _REFUSAL_SECONDS = 3.0
+_FAILOVER_SECONDS = 10.0
+"""Less than any hang lasts, and more than a few client faults in a row cost."""
 _NOT_APPLIED_OUTCOMES = {UnavailableError.code, StepConflictError.code}
 _EXPECTED_OUTCOMES = {ACKNOWLEDGED, ABANDONED, UnavailableError.code, OutcomeUnknownError.code}
 
@@ -57,6 +60,7 @@ def check_history(history: History) -> list[Violation]:
         violations += _check_step_ids(batches)
         violations += _check_order(batches)
         violations += _check_refusal(batches, history.select(Fault))
+        violations += _check_failover(batches, history.select(Fault))
         if participant.name in final_entries:
             violations += _check_final_entry(batches, final_entries[participant.name])
         else:
@@ -138,6 +142,19 @@ def _check_refusal(batches: Batches, faults: Sequence[Fault]) -> Iterator[Violat
                 is_late = fault.started_at + _REFUSAL_SECONDS < call.started_at
                 if is_late and call.started_at < (call.gradient_at or 0) < fault.finished_at:
                     yield Violation("P8", f"a gradient was returned during {fault}: {call}")
+
+
+def _check_failover(batches: Batches, faults: Sequence[Fault]) -> Iterator[Violation]:
+    """While one process hangs, no client's consecutive calls go without a final answer for long."""
+    for fault in (each for each in faults if each.kind in HANG_FAULTS):
+        waiting_since = math.inf
+        for call in sorted(itertools.chain(*batches), key=lambda call: call.finished_at):
+            waiting_since = max(min(waiting_since, call.started_at), fault.started_at)
+            if min(call.finished_at, fault.finished_at) > waiting_since + _FAILOVER_SECONDS:
+                yield Violation("P8", f"no answer for {_FAILOVER_SECONDS} s during {fault}: {call}")
+                break
+            if call.outcome not in (UnavailableError.code, OutcomeUnknownError.code):
+                waiting_since = math.inf
 
 
 def _classify_batches(batches: Batches, last_step_id: int) -> tuple[list[Call], list[Call]]:

@@ -6,11 +6,13 @@ from cutlayer.protocol.errors import ConfigurationError
 
 NETWORK_FAULTS = ("partition", "partition-one-way", "partition-pair", "partition-all", "black-hole")
 SINGLE_SERVER_FAULTS = ("kill-all", "pause-majority", "kill-child", "pause-child", "crash-in-merge")
+HANG_FAULTS = ("hang-node", "hang-worker", "hang-cache", "hang-etcd")
 SERVER_FAULTS = (
     *("kill", "kill-majority", "pause", "wipe", "restore", "corrupt", "stale-majority"),
     *("crash-in-recovery", "clock-jump"),
     *SINGLE_SERVER_FAULTS,
     *NETWORK_FAULTS,
+    *HANG_FAULTS,
 )
 LINK_FAULTS = ("cut-upload", "cut-download", "silent-link", "late-original")
 CLIENT_FAULTS = (*LINK_FAULTS, "client-crash", "resend", "conflict", "every-server")

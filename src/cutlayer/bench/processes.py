@@ -37,6 +37,18 @@ def list_process_tree(pid: int) -> list[psutil.Process]:
         return []
 
 
+def get_process_roles(tree: Sequence[psutil.Process]) -> dict[psutil.Process, str]:
+    """Name each live process of a server's `tree` "node", "worker", "cache" or "etcd"."""
+    roles = dict.fromkeys(tree[:1], "node")
+    for child in tree[1:]:
+        with contextlib.suppress(psutil.NoSuchProcess):
+            if "cutlayer.server.cache_process" in (command := child.cmdline()):
+                roles[child] = "cache"
+            elif command:
+                roles[child] = "etcd" if "etcd" in child.name() else "worker"
+    return roles
+
+
 def has_exited(process: psutil.Process) -> bool:
     """Return whether all threads of `process` have exited, so that its ports are released."""
     try:

@@ -7,6 +7,7 @@ import sys
 import time
 from collections import Counter
 from collections.abc import Callable, Iterator, Sequence
+from functools import partialmethod
 from pathlib import Path
 from typing import NamedTuple
 
@@ -16,18 +17,23 @@ from cutlayer.bench import crash_points
 from cutlayer.bench.cluster import LocalCluster, wait_until
 from cutlayer.bench.history import Fault
 from cutlayer.bench.network import Endpoints, PrivateNetwork
+from cutlayer.bench.processes import get_process_roles, has_exited
 from cutlayer.protocol.errors import ConfigurationError, UnavailableError
 
 _CRASH_TIMEOUT_SECONDS = 15.0
+_NODE_HANG_SECONDS = 15.0
 _SLOW_RECOVERY_SECONDS = 20.0
 _RECOVERY_TIMEOUT_SECONDS = 120.0
 _CLOCK_OFFSETS = ("-400d", "-1h", "-10", "+10", "+1h", "+400d")
 
 
 class Injected(NamedTuple):
+    """The fault is held at least until `may_end` returns true."""
+
     servers: Sequence[int]
     detail: str = ""
     has_majority: bool = True
+    may_end: Callable[[], bool] | None = None
 
 
 Injection = Iterator[Injected]
@@ -73,10 +79,12 @@ class ServerFaults:
             with contextlib.contextmanager(inject)() as injected:
                 started_at = time.time()
                 time.sleep(hold_seconds)
+                if injected.may_end:
+                    wait_until(injected.may_end)
                 finished_at = time.time()
         except (UnavailableError, TimeoutError) as error:
             return Fault(kind, (), time.time(), time.time(), None, detail=str(error)[:200])
-        servers, detail, has_majority = injected
+        servers, detail, has_majority, _ = injected
         recovery_seconds = None
         while recovery_seconds is None and time.time() < finished_at + _RECOVERY_TIMEOUT_SECONDS:
             for index in self._servers:
@@ -153,6 +161,24 @@ class ServerFaults:
         yield injected
         with contextlib.suppress(psutil.NoSuchProcess):
             child.resume()
+
+    def _hang_process(self, role: str) -> Injection:
+        """A child stays stopped until its node kills it. Nothing supervises a node."""
+        (index,) = self._choose_servers(1)
+        roles = get_process_roles(self._cluster.list_processes(index))
+        process = self._random.choice([each for each in roles if roles[each] == role])
+        process.suspend()
+        if role == "node":
+            resume_at = time.monotonic() + _NODE_HANG_SECONDS
+            yield Injected([index], may_end=lambda: time.monotonic() > resume_at)
+            process.resume()
+        else:
+            yield Injected([index], may_end=lambda: has_exited(process))
+
+    _inject_hang_node = partialmethod(_hang_process, "node")
+    _inject_hang_worker = partialmethod(_hang_process, "worker")
+    _inject_hang_cache = partialmethod(_hang_process, "cache")
+    _inject_hang_etcd = partialmethod(_hang_process, "etcd")
 
     def _drop_packets(self, injected: Injected, *pairs: tuple[Endpoints, Endpoints]) -> Injection:
         assert self._network

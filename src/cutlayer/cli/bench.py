@@ -53,7 +53,7 @@ _series_option = click.option("--series", is_flag=True, help="Add per-second fig
 @click.option("--admin", type=click.Path(path_type=Path), help="Use this cluster instead.")
 @click.option("--clients", "client_count", type=_COUNT, default=32)
 @click.option(
-    "--duration", type=_Number(1, 1e6), help="Seconds per rate.  [default: 20; --faults: 240]"
+    "--duration", type=_Number(1, 1e6), help="Seconds per rate.  [default: 20; --faults: 330]"
 )
 @click.option("--warmup", type=_Number(0, 1e6), default=5, help="Seconds before each rate.")
 @click.option(
@@ -126,7 +126,7 @@ def bench_command(
     """Measure throughput and latency, and check every reply. Exits 1 on a violation."""
     options["cpus"] = None if server_cpus is None else parse_cpu_list(server_cpus)
     options = {name: value for name, value in options.items() if value is not None}
-    options.setdefault("duration", 240.0 if has_all_faults else 20.0)
+    options.setdefault("duration", 330.0 if has_all_faults else 20.0)
     if has_all_faults or faults:
         server_count = 0 if admin else options.setdefault("server_count", 3)
         server_faults, options["client_faults"] = fault_kinds.select_faults(faults, server_count)

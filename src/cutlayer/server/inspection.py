@@ -132,7 +132,9 @@ class Inspection:
             servers.append(
                 api.ServerStatus(
                     address=str(address),
-                    healthy=weights[index] > 0 and bool(has_cache),
+                    healthy=weights[index] > 0
+                    and bool(has_cache)
+                    and not (report and report.problem),
                     coordinator=index == status.coordinator,
                     version=heartbeat.number if heartbeat else 0,
                     digest=heartbeat.digest.hex() if heartbeat else "",
