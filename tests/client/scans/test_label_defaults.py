@@ -62,6 +62,8 @@ def test_finding_that_no_row_mentions_is_negative_only_on_request(read, lines):
         ("97", "2", ""),
         ("ja", "nein", "c,Mass,ja"),
         ("0.97", "0.02", "c,No Finding,"),
+        ("9.7E-01", "2.0E-02", "c,No Finding,"),
+        ("0.97", "0.02", "c,No Finding,\nd,Mass,0.9\ne,Mass,#DIV/0!"),
         ("97%", "2%", "c,No Finding,"),
     ],
 )

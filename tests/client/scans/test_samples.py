@@ -19,8 +19,9 @@ from cutlayer.client.scans.samples import (
     collect_samples,
     split_by_patient,
 )
-from cutlayer.client.scans.training_record import TrainingRecord
+from cutlayer.client.scans.training_record import RelatedIds, TrainingRecord
 from cutlayer.client.schedule import compute_sample_ids
+from cutlayer.client.tensor_file import read_tensor_file, write_tensor_file
 from cutlayer.protocol.errors import ConfigurationError, FormatVersionError
 from tests.scan_files import write_dicom, write_png, write_report
 
@@ -167,8 +168,10 @@ def test_new_patient_column_keeps_the_holdout(tmp_path, has_header_ids):
     training, held_out = record.split_samples(before, 0.3, set(), save=True)
     trained_patients = {int(sample.name) // 2 for sample in training}
     expected = [s.name for s in held_out if int(s.name) // 2 not in trained_patients]
-    after = [replace(sample, patient=f"M{i // 2}") for i, sample in enumerate(before)]
-    for _ in range(3):
+    path = tmp_path / "related-ids.safetensors"  # Reduce it to what release 0.4.0 wrote.
+    write_tensor_file(path, RelatedIds(read_tensor_file(path, RelatedIds)[0].by_sample_id), {})
+    for prefix in ("M", "M", "respelled-"):
+        after = [replace(sample, patient=f"{prefix}{i // 2}") for i, sample in enumerate(before)]
         trained_ids = set(compute_sample_ids(sample.key for sample in training))
         training, held_out = record.split_samples(after, 0.3, trained_ids, save=True)
         assert [sample.name for sample in held_out] == expected != []

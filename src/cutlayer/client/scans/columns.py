@@ -1,5 +1,6 @@
 """Checks that the columns of a label file have only one reading."""
 
+import math
 import re
 from collections import Counter
 from collections.abc import Callable, Sequence
@@ -14,6 +15,7 @@ from cutlayer.client.scans.label_values import (
     create_finding_values,
     normalize_text,
 )
+from cutlayer.client.scans.row_filter import parse_quantity
 from cutlayer.client.scans.table import Cells, Table
 from cutlayer.protocol.errors import ConfigurationError
 
@@ -42,13 +44,10 @@ _PRESENCE_HEADERS = ("present", "presence", "positive", "value", "result", "stat
 _FINDING_VALUES = create_finding_values(blank="unknown", uncertain="unknown")
 _POSITIVE_KEYS = {"present", "pos", *(k for k, v in _FINDING_VALUES.items() if v == POSITIVE)}
 _PRESENCE_KEYS = {"absent", "neg", *_POSITIVE_KEYS, *_FINDING_VALUES}
-_MIN_PRESENCE_CELL_FRACTION = 0.9
+_MIN_MATCHING_CELL_FRACTION = 0.75
 _SCORE_HEADER = re.compile(
     r"prob(a|s?$)|conf(idence|$)|likelihood|certainty|logit|^(p|value|(ai|model|pred.*)?score)$"
 )
-_NUMBER = re.compile(r"[-+]?(\d+([.,]\d*)?|[.,]\d+)([eE]-?\d+)? ?%?")
-_FRACTION = re.compile(r"[01]|0?[.,]\d+|[\d.,]+(e-?\d+|%)")
-_BELOW_HALF = re.compile(r"0$|0?[.,][0-4]|.*e-|[1-4]?\d([.,]\d*)?%")
 _IDENTIFIER = re.compile(r"[^\W\d]+[ -]?\d+|\d{5,}")
 _MAX_GRADE_COUNT = 5
 _MAX_MEAN_IMAGES_PER_PATIENT = 20
@@ -65,7 +64,7 @@ def find_columns(header: Sequence[str], names: Sequence[str]) -> list[int]:
 def find_file_name_columns(table: Table, image_column: int) -> list[int]:
     """Return the columns of file names, if `image_column` holds what may be row numbers."""
     cells = list(filter(None, table.get_column(image_column)))
-    if 2 * sum(bool(_NUMBER.fullmatch(cell)) for cell in cells) <= len(cells):
+    if 2 * sum(_is_number(cell) for cell in cells) <= len(cells):
         return []
     return [
         column
@@ -122,12 +121,14 @@ def refuse_presence_columns(
         header = normalize_text(table.header[column])
         if not (is_uniform or has_row_per_finding or header in _PRESENCE_HEADERS):
             continue
-        keys = list(map(normalize_text, named_table.get_column(column)))
+        cells = named_table.get_column(column)
+        keys = list(map(normalize_text, cells))
         has_score_header = has_row_per_finding and bool(_SCORE_HEADER.search(header))
-        is_numeric, varies = _has_mostly(keys, _NUMBER.fullmatch), _varies_within(labels, keys)
+        is_numeric, varies = _has_mostly(cells, _is_number), _varies_within(labels, keys)
         is_grade = varies and (is_numeric or len(set(keys)) <= _MAX_GRADE_COUNT)
         is_score = is_grade and lacks_healthy_rows and (is_uniform or has_row_per_finding)
-        if _has_mostly(keys, _PRESENCE_KEYS.__contains__):
+        fractions = {n for n in map(_parse_number, set(cells) if is_numeric else ()) if 0 < n < 1}
+        if not fractions and _has_mostly(keys, _PRESENCE_KEYS.__contains__):
             if header in _PRESENCE_HEADERS or has_score_header:
                 # Beside a single class, a `result` column may only repeat the label.
                 is_score |= is_multilabel or varies
@@ -135,10 +136,10 @@ def refuse_presence_columns(
                 is_score |= "2" not in keys and _varies_within(images, keys)  # Not a counter.
         elif has_score_header and is_numeric:
             is_score = True
-        elif _has_mostly(keys, _FRACTION.fullmatch) and (
-            _varies_within(images, keys) or len({bool(_BELOW_HALF.match(k)) for k in keys if k}) > 1
-        ):
-            fraction_columns.append(column)
+        elif fractions and _has_mostly(cells, lambda cell: 0 <= _parse_number(cell) <= 1):
+            sides = {_parse_number(cell) < 0.5 for cell in set(cells) if _is_number(cell)}
+            if len(sides) > 1 or _varies_within(images, keys):
+                fraction_columns.append(column)
         if is_score and not _POSITIVE_KEYS.issuperset(keys):
             score_columns.append(column)
     # Several columns of fractions are the coordinates of a point or a box.
@@ -154,10 +155,23 @@ def refuse_presence_columns(
         )
 
 
+def _parse_number(text: str) -> float:
+    """Return NaN unless `text` is a number or a percentage."""
+    try:
+        number, _, unit = parse_quantity(text)
+    except ValueError:
+        return math.nan
+    return number / {"": 1, "%": 100}.get(unit, math.nan)
+
+
+def _is_number(text: str) -> bool:
+    return not math.isnan(_parse_number(text))
+
+
 def _has_mostly(keys: Sequence[str], predicate: Callable[[str], object]) -> bool:
     counts = Counter(filter(None, keys))
     match_count = sum(count for key, count in counts.items() if predicate(key))
-    return match_count > _MIN_PRESENCE_CELL_FRACTION * counts.total()
+    return match_count > 0 and match_count >= _MIN_MATCHING_CELL_FRACTION * counts.total()
 
 
 def _varies_within(groups: Sequence[object], keys: Sequence[str]) -> bool:

@@ -3,6 +3,7 @@
 import math
 import operator
 import re
+import unicodedata
 from collections.abc import Callable
 
 from cutlayer.client.scans.label_values import PLACEHOLDER_KEYS, compile_wildcards, normalize_text
@@ -13,7 +14,7 @@ _CONDITION = re.compile(r"(.+?)(!=|<=|>=|==?|<|>)(.*)")
 _COMPARISONS = {"<": operator.lt, "<=": operator.le, ">": operator.gt, ">=": operator.ge}
 # "1,234" does not match, since its comma may separate thousands or decimals.
 _QUANTITY = re.compile(
-    r"(>=?|≥)?(?![-+]?[1-9]\d{0,2},\d{3}(?!\d))([-+]?\d*[.,]?\d+(?:e[-+]?\d+)?)(\+)?(\D*)"
+    r"(>=?|≥)?(?![-+]?[1-9]\d{0,2},\d{3}(?!\d))([-+]?(?:\d*[.,])?\d+(?:e[-+]?\d+)?)(\+)?(\D*)"
 )
 _DICOM_AGE = re.compile(r"\d{3}[dwm]")
 _AGE_UNIT = re.compile(r"y|yo|yrs?|(year|month|week|day)s?")
@@ -47,17 +48,17 @@ def compile_condition(condition: str, header: Cells) -> Callable[[Cells], bool]:
 
 
 def _compare_quantities(cell: str, relation: str, value: str) -> bool:
-    (*bounds, unit), (limit, _, limit_unit) = _parse_quantity(cell), _parse_quantity(value)
+    (*bounds, unit), (limit, _, limit_unit) = parse_quantity(cell), parse_quantity(value)
     results = {_COMPARISONS[relation](bound, limit) for bound in bounds}
     if unit != limit_unit or len(results) > 1:
         raise ValueError(f"{cell!r} cannot be compared with {value!r}; write both in one form")
     return True in results
 
 
-def _parse_quantity(text: str) -> tuple[float, float, str]:
+def parse_quantity(text: str) -> tuple[float, float, str]:
     """Return the lowest and highest value, which differ for `90+`, and the unit. Ages are years."""
-    key = "".join(text.split()).casefold().replace("\N{MINUS SIGN}", "-")
-    if not (match := _QUANTITY.fullmatch(key)):
+    key = "".join(unicodedata.normalize("NFKC", text).split()).casefold()
+    if not (match := _QUANTITY.fullmatch(key.replace("\N{MINUS SIGN}", "-"))):
         raise ValueError(f"{text!r} is no number or is ambiguous; write it like 1234.5")
     number, unit = float(match[2].replace(",", ".")), match[4]
     if _DICOM_AGE.fullmatch(match[0]) or _AGE_UNIT.fullmatch(unit):

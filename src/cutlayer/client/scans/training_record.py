@@ -20,10 +20,12 @@ class RelatedIds(msgspec.Struct, frozen=True):
     """For each sample ID, the hashes of the sample's pixels and patient.
 
     `is_held_out` overrides the split for the hashes of patients whose IDs have changed.
+    `held_out_ids` are the samples of the latest holdout. Release 0.4.0 wrote neither.
     """
 
     by_sample_id: dict[int, frozenset[int]]
     is_held_out: dict[int, bool] = {}
+    held_out_ids: frozenset[int] = frozenset()
 
 
 class TrainingRecord:
@@ -37,7 +39,7 @@ class TrainingRecord:
     ) -> tuple[list[Sample], list[Sample]]:
         """Return the training and the held-out samples. With `save`, add the former.
 
-        A patient column that is read for the first time moves no patient to the other part.
+        New or respelled patient IDs move no patient to the other part.
         """
         with filelock.FileLock(self._path.with_suffix(".lock"), mode=0o600):
             stored = self._read_related_ids()
@@ -47,29 +49,26 @@ class TrainingRecord:
                 for sample in samples
                 if (sample_id := compute_sample_id(sample.key)) in trained_ids
             ):
-                overrides |= self._find_earlier_split(samples, fraction, trained_ids)
-            held_out_ids = set(map(_compute_group_id, split_by_patient(samples, fraction)[1]))
+                earlier_ids = stored.held_out_ids or _find_holdout_of_files(samples, fraction)
+                untrained = self.select_untrained(samples, trained_ids)
+                trained_groups = set(map(_compute_group_id, set(samples).difference(untrained)))
+                overrides |= dict.fromkeys(trained_groups, False)
+                for sample in untrained:
+                    if compute_sample_id(sample.key) in earlier_ids:
+                        overrides[_compute_group_id(sample)] = True
+            held_out_groups = set(map(_compute_group_id, split_by_patient(samples, fraction)[1]))
             training: list[Sample] = []
             held_out: list[Sample] = []
             for sample, group_id in zip(samples, map(_compute_group_id, samples), strict=True):
-                is_held_out = fraction > 0 and overrides.get(group_id, group_id in held_out_ids)
+                is_held_out = fraction > 0 and overrides.get(group_id, group_id in held_out_groups)
                 (held_out if is_held_out else training).append(sample)
             for sample in training:
                 sample_id = compute_sample_id(sample.key)
                 related_ids[sample_id] = _compute_ids(sample).union(related_ids.get(sample_id, ()))
-            if save and (updated := RelatedIds(related_ids, overrides)) != stored:
+            held_out_ids = frozenset(compute_sample_id(sample.key) for sample in held_out)
+            if save and (updated := RelatedIds(related_ids, overrides, held_out_ids)) != stored:
                 write_tensor_file(self._path, updated, {})
         return training, held_out
-
-    def _find_earlier_split(
-        self, samples: Sequence[Sample], fraction: float, trained_ids: Set[int]
-    ) -> dict[int, bool]:
-        """Return False for trained patients, and True for those held out without the column."""
-        earlier_samples = [replace(sample, patient=sample.file_patient) for sample in samples]
-        training_names = {sample.name for sample in split_by_patient(earlier_samples, fraction)[0]}
-        untrained = set(map(_compute_group_id, self.select_untrained(samples, trained_ids)))
-        new = untrained & {_compute_group_id(s) for s in samples if s.name in training_names}
-        return {i: i in untrained for i in map(_compute_group_id, samples) if i not in new}
 
     def select_untrained(self, samples: Sequence[Sample], trained_ids: Set[int]) -> list[Sample]:
         """Return the samples of the patients of whom no image is among `trained_ids`.
@@ -90,6 +89,12 @@ class TrainingRecord:
         if not self._path.exists():
             return RelatedIds({})
         return read_tensor_file(self._path, RelatedIds)[0]
+
+
+def _find_holdout_of_files(samples: Sequence[Sample], fraction: float) -> set[int]:
+    """Return the IDs of the samples that are held out if no patient column is read."""
+    _, held_out = split_by_patient([replace(s, patient=s.file_patient) for s in samples], fraction)
+    return {compute_sample_id(sample.key) for sample in held_out}
 
 
 def _compute_group_id(sample: Sample) -> int:
