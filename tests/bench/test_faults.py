@@ -128,6 +128,10 @@ async def test_step_sent_to_every_server_trains_once(recording):
 async def test_server_fault_under_load_loses_and_repeats_nothing(recording, kind):
     clients = [recording.add_client() for _ in range(4)]
     window_clients = [recording.add_client() for _ in range(2)]
+    if kind in HANG_FAULTS:
+        # A call that times out fails over in any case.
+        clients += [recording.add_client(timeout=60) for _ in range(5)]
+        window_clients += [recording.add_client(timeout=60) for _ in range(5)]
     injection = asyncio.create_task(asyncio.to_thread(recording.faults.run_fault, kind, 1.5))
 
     async def train_until_recovery(client):

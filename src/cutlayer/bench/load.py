@@ -28,6 +28,7 @@ from cutlayer.protocol.task import TaskSettings
 from cutlayer.protocol.tensors import WireFormat
 
 _MIN_CLIENTS_PER_PROCESS = 4
+_LONG_TIMEOUT_SECONDS = 60.0
 _FINAL_STATUS_SECONDS = 60.0
 
 
@@ -52,6 +53,10 @@ class LoadSettings:
     timeout: float | None = None
     seed: int = 0
 
+    def get_timeout(self, row: int) -> float | None:
+        """Every fifth client's timeout outlasts each fault, so it must fail over without one."""
+        return self.timeout and (self.timeout if row % 5 < 4 else _LONG_TIMEOUT_SECONDS)
+
     def plan_phases(self) -> tuple[float, list[Phase]]:
         """Return the starting time, and one phase for each rate, which follows a warm-up."""
         start = self.start_at or time.time()
@@ -75,7 +80,8 @@ class LoadGenerator:
         self._directory = directory
         rows = range(settings.first_client, settings.first_client + settings.client_count)
         self._participants = [
-            Participant(f"{settings.name_prefix}{row}", row, settings.timeout) for row in rows
+            Participant(f"{settings.name_prefix}{row}", row, settings.get_timeout(row))
+            for row in rows
         ]
         self._processes: list[subprocess.Popen[bytes]] = []
 
