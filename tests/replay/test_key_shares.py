@@ -5,13 +5,14 @@ from pathlib import Path
 import pytest
 
 from cutlayer.protocol.errors import FormatVersionError
-from cutlayer.replay.key_shares import ShareStore, combine_shares, create_key, get_threshold
+from cutlayer.protocol.quorum import get_majority
+from cutlayer.replay.key_shares import ShareStore, combine_shares, create_key
 
 
 @pytest.mark.parametrize("server_count", [1, 2, 3, 4, 5])
 def test_every_majority_rebuilds_the_key_and_every_share(server_count):
     key = create_key(server_count)
-    for indices in itertools.combinations(range(server_count), get_threshold(server_count)):
+    for indices in itertools.combinations(range(server_count), get_majority(server_count)):
         rebuilt = combine_shares(key.key_id, {i: key.shares[i] for i in indices}, server_count)
         assert rebuilt.secret == key.secret
         assert {i: rebuilt.derive_share(i) for i in range(server_count)} == key.shares
@@ -20,7 +21,7 @@ def test_every_majority_rebuilds_the_key_and_every_share(server_count):
 @pytest.mark.parametrize("server_count", [3, 4, 5, 6, 9])
 def test_shares_that_remain_after_a_confirmed_leave_do_not_rebuild_the_key(server_count):
     key = create_key(server_count)
-    remaining = dict(list(key.shares.items())[get_threshold(server_count) :])
+    remaining = dict(list(key.shares.items())[get_majority(server_count) :])
     assert combine_shares(key.key_id, remaining, server_count) is None
     assert combine_shares(key.key_id, remaining, 2 * len(remaining) - 1) is None
 

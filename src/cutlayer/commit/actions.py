@@ -10,6 +10,7 @@ from cutlayer.commit.timeouts import CommitTimeouts, create_timeouts
 from cutlayer.commit.version import Candidate, MergeRule, Version
 from cutlayer.protocol.cache_records import CacheCommand, CacheEntry
 from cutlayer.protocol.errors import CutlayerError
+from cutlayer.protocol.quorum import get_majority
 from cutlayer.protocol.records import ClientRecord
 from cutlayer.protocol.task import ReplaySettings
 
@@ -154,7 +155,7 @@ class Context:
 
     @property
     def majority(self) -> int:
-        return self.server_count // 2 + 1
+        return get_majority(self.server_count)
 
     @property
     def peers(self) -> tuple[int, ...]:

@@ -9,6 +9,7 @@ import aiohttp
 import msgspec
 
 from cutlayer.protocol.certificates import SERVER_NAME
+from cutlayer.protocol.quorum import get_majority
 from cutlayer.protocol.records import ServerAddress
 
 Reply = dict[str, Any]
@@ -34,7 +35,7 @@ class EtcdGateway:
     @property
     def majority(self) -> int:
         """Counted over the configured servers, whatever etcd's membership is."""
-        return len(self.servers) // 2 + 1
+        return get_majority(len(self.servers))
 
     async def call(
         self, index: int, method: str, request: Mapping[str, object], timeout: float = 2.0

@@ -9,6 +9,7 @@ from pathlib import Path
 import msgspec
 from Crypto.Protocol.SecretSharing import Shamir
 
+from cutlayer.protocol.quorum import get_majority
 from cutlayer.replay.owned_files import OwnedFiles
 
 KEY_SIZE = 16
@@ -37,24 +38,15 @@ class SharedKey(msgspec.Struct, frozen=True):
         return Shamir.combine(points, False)
 
 
-def get_threshold(server_count: int) -> int:
-    """Return how many shares rebuild a key.
-
-    It is also enough erasures: they leave `server_count - threshold < threshold` shares, whether
-    `server_count` is odd or even.
-    """
-    return server_count // 2 + 1
-
-
 def create_key(server_count: int) -> SharedKey:
     secret = secrets.token_bytes(KEY_SIZE)
-    points = Shamir.split(get_threshold(server_count), server_count, secret, False)
+    points = Shamir.split(get_majority(server_count), server_count, secret, False)
     return SharedKey(secret, {x - 1: y for x, y in points})
 
 
 def combine_shares(key_id: str, shares: Mapping[int, bytes], server_count: int) -> SharedKey | None:
     """Rebuild a key. Return None if `shares` are too few or do not yield `key_id`."""
-    threshold = get_threshold(server_count)
+    threshold = get_majority(server_count)
     if len(shares) < threshold:
         return None
     selected = dict(list(shares.items())[:threshold])

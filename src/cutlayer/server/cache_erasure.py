@@ -8,8 +8,8 @@ from cutlayer.commit.registry import SetClientState
 from cutlayer.commit.version import Version
 from cutlayer.protocol.cache_records import CacheCommand, Erasure, ErasureReport, ErasureRequest
 from cutlayer.protocol.errors import InvalidRequestError, OutcomeUnknownError
+from cutlayer.protocol.quorum import get_majority
 from cutlayer.protocol.records import Identity
-from cutlayer.replay.key_shares import get_threshold
 from cutlayer.replay.quota import EMPTY_CACHE_ENTRY
 from cutlayer.server.cache_escrow import EscrowManager
 from cutlayer.server.cache_host import VersionSource
@@ -28,7 +28,8 @@ def build_report(version: Version, name: str) -> ErasureReport:
         raise InvalidRequestError(f"no client is named {name!r}; `cutlayer status` lists them")
     entry = version.cache.get(name, EMPTY_CACHE_ENTRY)
     erased_at = {erasure.server_index: erasure.erased_at for erasure in entry.erasures}
-    threshold = get_threshold(len(version.servers))
+    # Erasures on a majority leave less than the majority of shares that rebuilds a key.
+    threshold = get_majority(len(version.servers))
     times = sorted(erased_at.values())
     addresses = dict(enumerate(map(str, version.servers)))
     return ErasureReport(

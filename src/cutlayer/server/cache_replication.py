@@ -9,11 +9,12 @@ from msgspec.structs import replace
 
 from cutlayer.protocol.cache_records import CacheCommand
 from cutlayer.protocol.errors import CutlayerError
+from cutlayer.protocol.quorum import get_majority
 from cutlayer.replay.admission import NewBlock
 from cutlayer.replay.block_queue import MAX_MEMORY_BYTE_COUNT, QueuedBlock
 from cutlayer.replay.block_store import encrypt_block, is_block_intact
 from cutlayer.replay.escrow import seal_share
-from cutlayer.replay.key_shares import SharedKey, create_key, get_threshold
+from cutlayer.replay.key_shares import SharedKey, create_key
 from cutlayer.server.cache_host import CacheHost
 from cutlayer.server.cache_local import LocalCache
 from cutlayer.server.cache_messages import StoreBlock
@@ -161,7 +162,7 @@ class Replicator:
         for call in asyncio.as_completed(calls):
             if (index := await call) is not None:
                 holders.add(index)
-            if len(holders) == get_threshold(count):
+            if len(holders) == get_majority(count):
                 return holders
         return set()
 

@@ -44,6 +44,15 @@ def create_listener(host: str, port: int) -> socket.socket:
     return listener
 
 
+async def wait_until_readable(connection: socket.socket) -> None:
+    loop, is_readable = asyncio.get_running_loop(), asyncio.Event()
+    loop.add_reader(connection, is_readable.set)
+    try:
+        await is_readable.wait()
+    finally:
+        loop.remove_reader(connection)
+
+
 async def accept_tls_stream(connection: socket.socket, ssl_context: ssl.SSLContext) -> Streams:
     """Complete the server's side of the handshake. Raises OSError, and closes `connection`."""
     loop, reader = asyncio.get_running_loop(), asyncio.StreamReader(STREAM_BUFFER_BYTES)

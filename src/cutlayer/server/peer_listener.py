@@ -11,7 +11,7 @@ import socket
 import ssl
 from collections.abc import Callable
 
-from cutlayer.server.channel import Streams, accept_tls_stream
+from cutlayer.server.channel import Streams, accept_tls_stream, wait_until_readable
 
 CACHE_PREAMBLE = b"C"
 HANDSHAKE_TIMEOUT_SECONDS = 3.0
@@ -31,7 +31,7 @@ async def serve_peer_port(
     async def route_connection(connection: socket.socket) -> None:
         with contextlib.suppress(OSError), connection:
             async with asyncio.timeout(HANDSHAKE_TIMEOUT_SECONDS):
-                await _wait_until_readable(connection)
+                await wait_until_readable(connection)
                 if connection.recv(1, socket.MSG_PEEK) == CACHE_PREAMBLE:
                     connection.recv(1)
                     on_cache_connection(connection)
@@ -47,12 +47,3 @@ async def serve_peer_port(
                 await asyncio.sleep(_RETRY_SECONDS)
             else:
                 tasks.create_task(route_connection(connection))
-
-
-async def _wait_until_readable(connection: socket.socket) -> None:
-    loop, is_readable = asyncio.get_running_loop(), asyncio.Event()
-    loop.add_reader(connection, is_readable.set)
-    try:
-        await is_readable.wait()
-    finally:
-        loop.remove_reader(connection)

@@ -16,7 +16,7 @@ PLANTED_BUGS = {
         Replicator, "_list_block", "escrow_revision=revision", "escrow_revision=None", DURABILITY
     ),
     "list-with-a-minority": PlantedBug(
-        Replicator, "_store_on_majority", "get_threshold(count)", "count // 2", DURABILITY
+        Replicator, "_store_on_majority", "get_majority(count)", "count // 2", DURABILITY
     ),
     "healthy-before-repair": PlantedBug(
         HealthMonitor, "update_health", "not overdue", "True", HEALTH

@@ -12,6 +12,7 @@ from typing import NamedTuple
 
 import msgspec
 
+from cutlayer.server.channel import wait_until_readable
 from cutlayer.server.row_file import RowFile
 
 _MAX_MESSAGE_SIZE = 256
@@ -56,16 +57,12 @@ def receive_connection(inbox: socket.socket) -> tuple[Connection, list[int]]:
 
 async def request_row_file(connection: socket.socket) -> RowFile | None:
     """Return None if the worker has exited, or if this process is at RLIMIT_NOFILE."""
-    loop, is_readable = asyncio.get_running_loop(), asyncio.Event()
-    loop.add_reader(connection, is_readable.set)
     try:
         connection.send(b"?")
-        await is_readable.wait()
+        await wait_until_readable(connection)
         _, descriptors, _, _ = socket.recv_fds(connection, 1, 1)
     except OSError:
         return None
-    finally:
-        loop.remove_reader(connection)
     return RowFile(descriptors[0]) if descriptors else None
 
 
