@@ -24,7 +24,8 @@ async def record_step(steps: UnresolvedSteps, step_id: int) -> float:
         steps.list_step_ids(key.digest)
     steps.record_send(key)
     await steps.sync_records()
-    steps.record_acknowledgement(key, is_duplicate=False)
+    steps.record_commit(key, is_duplicate=False)
+    steps.record_report(step_id)
     return time.perf_counter() - started_at
 
 

@@ -151,7 +151,7 @@ WINDOW_BUGS = {
     ),
     "unknown-reported-as-unapplied": Bug(
         ["client-crash"],
-        [Edit("client/step_window.py", "= unknown_ids, unapplied_ids", "= (), unknown_ids")],
+        [Edit("client/window_step.py", "= unknown_ids, unapplied_ids", "= (), unknown_ids")],
         expected_text="counter",
     ),
     "train-after-exclusion": Bug(

@@ -33,26 +33,32 @@ async def hang():
 
 
 class Attempt:
-    """One step request. A fault is an async function of an Attempt."""
+    """One step of a stream. A fault is an async function of an Attempt."""
 
-    def __init__(self, cluster, index, request):
-        self.cluster, self.index, self.request = cluster, index, request
-        self.step_id = int(request.match_info["step_id"])
-        self.response = web.StreamResponse()
+    def __init__(self, cluster, request, response, header):
+        self.cluster, self.request, self.response = cluster, request, response
+        self.index = request.match_info["index"]
+        self.unread_size = api.FRAME_HEADER.unpack_from(header)[1] - api.STEP_FRAME_HEADER.size
+        (self.step_id,) = api.STEP_FRAME_HEADER.unpack_from(header, api.FRAME_HEADER.size)
         self.batch = None
+        self.is_held = self.is_answered = False
 
     async def write(self, content):
         await self.response.prepare(self.request)
         await self.response.write(content)
 
-    async def read(self):
+    async def read_body(self):
         chunks, reported_at = [], time.monotonic()
-        async for chunk in self.request.content.iter_any():
+        while chunk := await self.request.content.read(self.unread_size):
             chunks.append(chunk)
+            self.unread_size -= len(chunk)
             if time.monotonic() > reported_at + api.PROGRESS_INTERVAL_SECONDS:
                 reported_at = time.monotonic()
                 await self.write(encode_frame(api.FrameKind.PROGRESS))
-        self.batch = decode_batch(b"".join(chunks), self.cluster.task.task, labeled=True)
+        return b"".join(chunks)
+
+    async def read(self):
+        self.batch = decode_batch(await self.read_body(), self.cluster.task.task, labeled=True)
 
     async def apply(self):
         """Check the ledger, and return whether the step is a duplicate."""
@@ -74,27 +80,35 @@ class Attempt:
 
     async def answer(self, gradient=None, **overrides):
         """Apply the step, and reply with the gradient 2 * activations."""
-        is_duplicate = await self.apply()
+        result = await self.send_gradient(gradient, duplicate=await self.apply(), **overrides)
+        await self.write(encode_frame(api.FrameKind.RESULT, result))
+        self.is_answered = True
+
+    async def send_gradient(self, gradient=None, **overrides):
         fields = {
             "step_id": self.step_id,
             "version": self.cluster.version,
             "receipt": f"receipt-{self.cluster.version}",
-            "duplicate": is_duplicate,
+            "loss": 1.0,
             "last_step_id": len(self.cluster.ledger),
             "servers_revision": self.cluster.servers_revision,
         }
         gradient = 2 * self.batch.activations if gradient is None else gradient
         tensors = b"".join(encode_gradient(gradient, self.batch))
-        await self.write(encode_frame(api.FrameKind.TENSORS, tensors))
         result = msgspec.json.encode(fields | overrides)
-        await self.write(encode_frame(api.FrameKind.RESULT, result))
+        await self.write(encode_frame(api.FrameKind.EARLY_RESULT, result))
+        await self.write(encode_frame(api.FrameKind.TENSORS, tensors))
+        return result
 
     def disconnect(self):
         self.request.transport.abort()
 
 
 class MockCluster:
-    """Each step request takes the next of `faults`, or is answered correctly."""
+    """Each step takes the next of `faults`, or is answered correctly.
+
+    With `defers_commits` and without `faults`, a new stream is a MockStream instead.
+    """
 
     def __init__(self, directory, server_count):
         self.directory = directory
@@ -113,6 +127,7 @@ class MockCluster:
         self.outputs = None
         self.attempts = []
         self.streams = []
+        self.defers_commits = False
         self.may_commit = asyncio.Event()
         self.faults = collections.deque()
         self.paused_indexes = set()
@@ -133,7 +148,6 @@ class MockCluster:
             application.router.add_post("/v1/renew", self._handle_renew)
             application.router.add_post("/v1/predictions", self._handle_prediction)
             application.router.add_post("/v1/admin/invite", self._handle_invite)
-            application.router.add_post("/v1/steps/{step_id}", self._handle_step)
             application.router.add_post("/v1/step-stream", self._handle_stream)
             runner = web.AppRunner(application, handler_cancellation=True, shutdown_timeout=0.01)
             await runner.setup()
@@ -234,20 +248,21 @@ class MockCluster:
         return create_json_response(session)
 
     async def _handle_stream(self, request):
-        self.streams.append(stream := MockStream(self, request))
-        return await stream.run()
-
-    async def _handle_step(self, request):
-        attempt = Attempt(self, request.match_info["index"], request)
-        self.attempts.append(attempt)
-        try:
-            await (self.faults.popleft() if self.faults else Attempt.answer)(attempt)
-        except errors.CutlayerError as error:
-            if not attempt.response.prepared:
-                raise
-            content = msgspec.json.encode(errors.ErrorReply.from_error(error))
-            await attempt.write(encode_frame(api.FrameKind.ERROR, content))
-        return attempt.response
+        if self.defers_commits and not self.faults:
+            self.streams.append(stream := MockStream(self, request))
+            return await stream.run()
+        response, attempt = web.StreamResponse(), None
+        response.force_close()
+        while attempt is None or (attempt.is_answered and (self.faults or not self.defers_commits)):
+            header_size = api.FRAME_HEADER.size + api.STEP_FRAME_HEADER.size
+            header = await request.content.readexactly(header_size)
+            self.attempts.append(attempt := Attempt(self, request, response, header))
+            try:
+                await (self.faults.popleft() if self.faults else Attempt.answer)(attempt)
+            except errors.CutlayerError as error:
+                content = msgspec.json.encode(errors.ErrorReply.from_error(error))
+                await attempt.write(encode_frame(api.FrameKind.ERROR, content))
+        return response
 
 
 async def apply_then_disconnect(attempt):
@@ -261,6 +276,7 @@ async def read_then_disconnect(attempt):
 
 
 async def send_progress_forever(attempt):
+    attempt.is_held = True
     while True:
         await attempt.write(encode_frame(api.FrameKind.PROGRESS))
         await asyncio.sleep(0.05)

@@ -34,7 +34,7 @@ async def interrupt_step(mock, client, batch, fault):
     mock.faults.append(fault)
     attempt_count = len(mock.attempts)
     step = asyncio.create_task(client.train_step(*batch))
-    while not any(attempt.response.prepared for attempt in mock.attempts[attempt_count:]):
+    while not any(attempt.is_held for attempt in mock.attempts[attempt_count:]):
         await asyncio.sleep(0.01)
     step.cancel()
     await asyncio.wait([step])
@@ -56,6 +56,18 @@ async def test_lost_reply_is_resent_as_a_duplicate(mock, make_batch):
     mock.faults.append(apply_then_disconnect)
     result = await client.train_step(*make_batch())
     assert (result.step_id, result.duplicate, len(mock.ledger)) == (1, True, 1)
+
+
+async def test_gradient_of_a_voided_attempt_is_not_returned(mock, make_batch):
+    async def send_gradient_then_fail(attempt):
+        await attempt.read()
+        await attempt.send_gradient(torch.zeros_like(batch[0]))
+        raise OutcomeUnknownError("the contribution was voided")
+
+    client, batch = await mock.join(), make_batch()
+    mock.faults.append(send_gradient_then_fail)
+    result = await client.train_step(*batch)
+    assert torch.equal(result.gradient, 2 * batch[0]) and len(mock.ledger) == 1
 
 
 @pytest.mark.parametrize("foreign_step_count", [1, 2])
@@ -180,7 +192,7 @@ async def test_final_error_admits_an_earlier_attempt(mock, make_batch, refusal, 
 
 async def test_batch_that_no_server_accepts_stays_invalid(mock, make_batch):
     async def disconnect_after_upload(attempt):
-        await attempt.request.content.read()
+        await attempt.read_body()
         attempt.disconnect()
 
     client, (activations, labels) = await mock.join(), make_batch()
@@ -217,11 +229,12 @@ async def test_invalid_reply_is_never_returned(mock, make_batch, fault):
         create_refusal(CutlayerError("internal error")),
     ],
 )
-async def test_repeated_unusable_reply_ends_the_call(mock, make_batch, fault):
+@pytest.mark.parametrize("method", ["train_step", "submit_step"])
+async def test_repeated_unusable_reply_ends_the_call(mock, make_batch, fault, method):
     client, batch = await mock.join(), make_batch()
     mock.faults += [fault] * 8
     with pytest.raises(OutcomeUnknownError, match=r"unusable reply.*(shape|internal error)"):
-        await client.train_step(*batch)
+        await getattr(client, method)(*batch)
     mock.faults.clear()
     assert (await client.train_step(*batch)).step_id == len(mock.ledger) == 1
 

@@ -15,6 +15,7 @@ from cutlayer.client.router import Router
 from cutlayer.protocol.api import Route
 from cutlayer.protocol.records import ServerAddress
 from tests.client.mock_cluster import MockCluster, hang
+from tests.client.test_pending_steps import wait_until
 
 
 def test_first_server_follows_the_route_weights():
@@ -122,7 +123,9 @@ async def test_move_to_is_obeyed(mock, make_batch):
     mock.unavailable_indexes = {0, 1, 2} - {target}
     mock.faults.append(lambda attempt: attempt.answer(move_to=target))
     mock.faults.append(lambda attempt: attempt.answer(move_to=99))
-    for _ in range(3):
+    await client.train_step(*make_batch())
+    await wait_until(lambda: client._channel.move_prepared_at)
+    for _ in range(2):
         await client.train_step(*make_batch())
     assert [attempt.index for attempt in mock.attempts[1:]] == [target, target]
 

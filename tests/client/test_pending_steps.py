@@ -39,6 +39,12 @@ def list_digests(batches):
 
 
 @pytest.fixture
+def mock(mock):
+    mock.defers_commits = True
+    return mock
+
+
+@pytest.fixture
 def batches(make_batch):
     return [make_batch() for _ in range(5)]
 
@@ -212,7 +218,7 @@ async def test_step_that_loses_its_id_to_an_abandoned_one_takes_the_next(mock, b
         mock.streams[0].commit_step()
         await attempt.answer()
 
-    mock.faults.append(commit_abandoned_step_first)
+    mock.faults += [commit_abandoned_step_first, lambda attempt: attempt.answer()]
     steps = await submit_steps(mock.open_client(), batches[2:4])
     assert [step.step_id for step in steps] == [2, 3]
     assert mock.ledger == list_digests([batches[0], batches[2]])

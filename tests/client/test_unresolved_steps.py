@@ -94,6 +94,14 @@ async def test_old_step_is_a_duplicate_only_with_its_acknowledged_payload(mock, 
     assert await send_batch(mock.open_client(), step_id=1) == (1, True)
 
 
+async def test_evidence_for_an_old_step_does_not_cover_the_next_one(mock, make_batch):
+    await send_batch(client := await mock.join())
+    mock.ledger += [b"foreign"] * (1 + MAX_PENDING_STEPS)
+    assert await send_batch(client, step_id=1) == (1, True)
+    with pytest.raises(StepExpiredError):
+        await client.train_step(*make_batch(), step_id=2)
+
+
 async def test_deliberate_repetitions_all_train(mock):
     first, second = await mock.join(), mock.open_client()
     results = [await send_batch(client) for client in (first, first, second, first)]
@@ -119,7 +127,8 @@ async def test_close_during_an_exception_keeps_the_last_step(mock):
         async with client:
             await send_batch(client)
             raise ZeroDivisionError
-    assert len(StepFile(client.state.steps_file).read_records()) == 1
+    await client.close()
+    assert await send_batch(client) == (1, True)
     await client.close()
     assert not StepFile(client.state.steps_file).read_records()
 

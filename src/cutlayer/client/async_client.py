@@ -1,26 +1,21 @@
 """The client library for asyncio. See docs/client.md."""
 
-import functools
+import asyncio
+import contextlib
 import sys
 from collections.abc import Mapping, Sequence
 from pathlib import Path
-from typing import Self, TypedDict, TypeVar, Unpack, get_args
+from typing import Self, TypedDict, Unpack, get_args
 
-import msgspec
 import torch
 
 from cutlayer.client.batch_sender import BatchSender, SendMode
-from cutlayer.client.blocking import (
-    FLUSH_ON_CLOSE_SECONDS,
-    FLUSH_ON_FAILURE_SECONDS,
-    is_caller_failing,
-    preserve_interrupt,
-)
+from cutlayer.client.blocking import CLOSE_TIMEOUT_SECONDS, preserve_interrupt
 from cutlayer.client.call import limit_call
 from cutlayer.client.connection import LinkOptions
 from cutlayer.client.encoded_batch import EncodedBatch
 from cutlayer.client.enrollment import redeem_invitation
-from cutlayer.client.pending_step import AsyncPendingStep, PendingStep
+from cutlayer.client.pending_step import AsyncPendingStep
 from cutlayer.client.pending_step import StepResult as StepResult
 from cutlayer.client.session import Session
 from cutlayer.client.state import StateDirectory
@@ -37,9 +32,10 @@ from cutlayer.protocol.tensors import WireFormat, compute_batch_digest, encode_b
 
 DEFAULT_MAX_PENDING_STEPS = 32
 DEFAULT_MAX_PENDING_BYTES = 128 << 20
+FLUSH_ON_CLOSE_SECONDS = 30.0
+FLUSH_ON_FAILURE_SECONDS = 3.0
 
 Addresses = Mapping[int, ServerAddress | str] | Sequence[ServerAddress | str]
-ResultT = TypeVar("ResultT")
 
 
 class ClientOptions(TypedDict, total=False):
@@ -135,9 +131,9 @@ class AsyncClient:
     async def __aenter__(self) -> Self:
         return self
 
-    async def __aexit__(self, *exception_info: object) -> None:
+    async def __aexit__(self, error_type: object, *exception_info: object) -> None:
         with preserve_interrupt():
-            await self.close()
+            await self.close_explicitly(None, is_failing=error_type is not None)
 
     async def close(self, timeout: float | None = None) -> None:
         """Flush after the current call, and close the connection. A later call opens a new one.
@@ -145,28 +141,38 @@ class AsyncClient:
         Steps that are still pending after `timeout` are abandoned, and the error names them. Here
         None means FLUSH_ON_CLOSE_SECONDS, or FLUSH_ON_FAILURE_SECONDS during an exception.
         """
-        # After an exception, the program may not have saved the result of its last step.
-        is_clean = sys.exception() is None and not is_caller_failing.get()
-        if timeout is None:
-            timeout = FLUSH_ON_CLOSE_SECONDS if is_clean else FLUSH_ON_FAILURE_SECONDS
+        await self.close_explicitly(timeout, is_failing=sys.exception() is not None)
+
+    async def close_explicitly(self, timeout: float | None, *, is_failing: bool) -> None:
+        """Do `close`. A program that `is_failing` may not have saved its latest results."""
+        timeout = _get_flush_timeout(is_failing) if timeout is None else timeout
         async with self._channel.lock:
             try:
                 await self._window.close(timeout)
-                if is_clean:
-                    self._unresolved_steps.remove_acknowledged_steps()
+                if not is_failing:
+                    self._unresolved_steps.confirm_all_steps()
             finally:
+                self._unresolved_steps.record_close()
                 await self._channel.close()
 
-    async def call(
-        self,
-        method: str,
-        path: str,
-        body: msgspec.Struct | None,
-        reply_type: type[ResultT],
-        timeout: float | None = None,
-    ) -> ResultT:
-        """Send an idempotent JSON request with failover. `path` follows /v1."""
-        return await self._channel.call(method, path, body, reply_type, timeout)
+    async def close_implicitly(self, is_failing: bool) -> None:
+        """Close a client that its program has left open. That reports no commit to the program.
+
+        It raises only for steps that no earlier error has listed.
+        """
+        listed_ids = set(self._window.timed_out_step_ids)
+        if not is_failing:
+            self._unresolved_steps.confirm_results()
+        try:
+            await self._window.flush(_get_flush_timeout(is_failing))
+        except errors.CutlayerError as error:
+            if error.unapplied_step_ids or not listed_ids.issuperset(error.unknown_step_ids):
+                raise
+        finally:
+            # A daemon thread's call can hold the lock for any time.
+            with contextlib.suppress(TimeoutError, errors.CutlayerError):
+                async with asyncio.timeout(CLOSE_TIMEOUT_SECONDS):
+                    await self.close_explicitly(0, is_failing=True)
 
     async def get_session(self, *, timeout: float | None = None) -> SessionReply:
         """Return the task and this client's ledger entry, as of now."""
@@ -215,6 +221,7 @@ class AsyncClient:
     async def flush(self, timeout: float | None = None) -> None:
         """Return once every pending step is acknowledged. It raises like PendingStep.wait."""
         await self._window.flush(timeout)
+        self._unresolved_steps.record_report(self.last_step_id)
 
     async def predict(
         self, activations: torch.Tensor, *, timeout: float | None = None
@@ -245,9 +252,8 @@ class AsyncClient:
         self, batch: EncodedBatch, *, step_id: int | None, timeout: float | None
     ) -> StepResult:
         """Do the part of train_step that follows `encode_step`."""
-        result = await self._sender.send_step(batch, step_id, timeout, SendMode.ACKNOWLEDGED)
-        assert isinstance(result, StepResult)
-        return result
+        step = await self._sender.send_step(batch, step_id, timeout, SendMode.ACKNOWLEDGED)
+        return await step.wait()
 
     async def submit_batch(
         self,
@@ -258,17 +264,13 @@ class AsyncClient:
         mode: SendMode = SendMode.PENDING,
     ) -> AsyncPendingStep:
         """Do the part of submit_step that follows `encode_step`."""
-        step = await self._sender.send_step(batch, step_id, timeout, mode)
-        if isinstance(step, PendingStep):
-            return step
-        return PendingStep(
-            step.step_id, step.gradient, step.loss, functools.partial(_get_result, step)
-        )
+        return await self._sender.send_step(batch, step_id, timeout, mode)
 
     def discard_result(self, batch: EncodedBatch, step: AsyncPendingStep | StepResult) -> None:
         """Record that `step` did not reach the program, so that a later `batch` repeats it."""
-        self._window.discard_result(StepKey(step.step_id, compute_batch_digest(batch.body)))
+        key = StepKey(step.step_id, compute_batch_digest(batch.body))
+        self._unresolved_steps.record_failure(key, may_be_applied=True)
 
 
-async def _get_result(result: StepResult, timeout: float | None) -> StepResult:
-    return result
+def _get_flush_timeout(is_failing: bool) -> float:
+    return FLUSH_ON_FAILURE_SECONDS if is_failing else FLUSH_ON_CLOSE_SECONDS

@@ -1,4 +1,4 @@
-"""Gives each step its ID, records it, and sends it alone or through the window."""
+"""Gives each step its ID and passes it to the window, and sends predictions."""
 
 import contextlib
 import dataclasses
@@ -12,17 +12,17 @@ from dataclasses import dataclass
 import msgspec
 import torch
 
-from cutlayer.client.acknowledged_steps import was_acknowledged
 from cutlayer.client.call import Call, limit_call
 from cutlayer.client.connection import BadReplyError, Reply, Request, decode_message
 from cutlayer.client.encoded_batch import EncodedBatch
-from cutlayer.client.pending_step import AsyncPendingStep, StepResult
+from cutlayer.client.pending_step import AsyncPendingStep
 from cutlayer.client.session import Session
 from cutlayer.client.step_file import StepKey
-from cutlayer.client.step_window import PendingStepsError, StepWindow
+from cutlayer.client.step_window import StepWindow
 from cutlayer.client.unresolved_steps import UnresolvedSteps
+from cutlayer.client.window_step import PendingStepsError, WindowStep
 from cutlayer.protocol import errors
-from cutlayer.protocol.api import ACKNOWLEDGED_HEADER, MAX_STEP_ID, BatchResult
+from cutlayer.protocol.api import MAX_STEP_ID, BatchResult
 from cutlayer.protocol.tensors import compute_batch_digest, decode_batch
 
 _MAX_FRAME_SIZE = 1 << 32
@@ -62,15 +62,27 @@ class BatchSender:
         self._window = window
 
     async def send_prediction(self, batch: EncodedBatch, timeout: float | None) -> torch.Tensor:
+        def parse_reply(reply: Reply) -> torch.Tensor:
+            result = decode_message(reply.body, BatchResult)
+            outputs = batch.decode_reply(reply.tensors, is_step=False)
+            if result.step_id:
+                raise BadReplyError(f"the reply is for step {result.step_id}; expected 0")
+            self._session.observe_version(result.version, result.receipt)
+            self._session.observe_result(result)
+            return outputs
+
         async with limit_call("the prediction", timeout) as call, self._channel.lock:
             await self._window.wait_until_empty(call)
             await self._check_size(batch, call)
-            _, outputs = await self._send_batch(batch, None, call)
-        return outputs
+            headers = self._session.get_receipt_headers()
+            request = Request(
+                "POST", "/predictions", batch.body, headers, _MAX_FRAME_SIZE, is_streamed=True
+            )
+            return await self._channel.send(request, parse_reply, call, is_read_only=True)
 
     async def send_step(
         self, batch: EncodedBatch, step_id: int | None, timeout: float | None, mode: SendMode
-    ) -> AsyncPendingStep | StepResult:
+    ) -> AsyncPendingStep:
         if step_id is not None:
             step_id = _check_step_id(step_id)
         self._records.confirm_results()
@@ -103,15 +115,13 @@ class BatchSender:
     def _find_unresolved_step(self, step: _StepCall, step_id: int | None) -> int | None:
         """Return the ID of the step that `step` repeats, and set its call's `may_be_applied`."""
         step_ids = (
-            each
-            for each in self._records.list_step_ids(step.digest)
-            if step_id in (None, each) and StepKey(each, step.digest) not in self._window
+            each for each in self._records.list_step_ids(step.digest) if step_id in (None, each)
         )
         repeated_id = next(step_ids, None)
         step.call.may_be_applied = repeated_id is not None
         return repeated_id
 
-    async def _send_next_step(self, step: _StepCall) -> AsyncPendingStep | StepResult:
+    async def _send_next_step(self, step: _StepCall) -> AsyncPendingStep:
         call, is_ledger_known = step.call, False
         await self._session.get_reply(call)
         while True:
@@ -120,14 +130,14 @@ class BatchSender:
                 # A crashed run's step can commit only after its predecessors. Taking the ID of
                 # one of them rules that out.
                 step_id = min(step_id, self._window.next_step_id)
-            if step.mode is SendMode.PENDING and self._records.is_contested(
+            if step.mode is SendMode.PENDING and self._records.has_conflicting_record(
                 StepKey(step_id, step.digest)
             ):
                 # The step can take another ID only until its call returns.
                 step = dataclasses.replace(step, mode=SendMode.ACKNOWLEDGED)
             try:
                 result = await self._send_numbered_step(step, step_id)
-                if not (isinstance(result, StepResult) and result.duplicate) or call.may_be_applied:
+                if call.may_be_applied:
                     return result
             except errors.StepConflictError:
                 pass
@@ -139,42 +149,23 @@ class BatchSender:
             await self._session.refresh(call)
             is_ledger_known = True
 
-    async def _send_numbered_step(
-        self, step: _StepCall, step_id: int
-    ) -> AsyncPendingStep | StepResult:
+    async def _send_numbered_step(self, step: _StepCall, step_id: int) -> AsyncPendingStep:
         batch, call, key = step.batch, step.call, StepKey(step_id, step.digest)
         call.description = f"step {step_id}"
-        # The reply to an ID that is in the ledger waits for no commit.
-        is_pending = step.mode is SendMode.PENDING and step_id >= self._window.next_step_id
         is_pipelined = step.mode is SendMode.PIPELINED
-        uses_window = is_pending or is_pipelined
-        if uses_window:
-            await self._window.wait_for_capacity(step_id, len(batch.body), call)
-        else:
+        is_old_id = step.mode is SendMode.PENDING and step_id < self._window.next_step_id
+        waits_for_commit = step.mode is SendMode.ACKNOWLEDGED or is_old_id
+        if waits_for_commit:
             await self._window.wait_until_empty(call)
+        else:
+            await self._window.wait_for_capacity(step_id, len(batch.body), call)
         self._window.raise_unreported_error()
-        call.may_be_applied = self._records.record_send(key)
-        try:
-            if step.needs_synced_record:
-                await self._records.sync_records()
-            await self._check_size(batch, call)
-            if is_pipelined:
-                await step.held_lock.aclose()
-            if uses_window:
-                result = await self._window.submit(batch, key, call, is_pipelined=is_pipelined)
-            else:
-                reply, gradient = await self._send_batch(batch, key, call)
-                result = StepResult(step_id, reply.version, gradient, reply.loss, reply.duplicate)
-        except BaseException as error:
-            if type(error) is errors.StepConflictError:
-                call.may_be_applied = False
-                self._records.record_conflict(key)
-            else:
-                self._records.record_failure(key, may_be_applied=call.may_be_applied)
-            raise
-        if isinstance(result, StepResult):
-            self._records.record_acknowledgement(key, is_duplicate=result.duplicate)
-        return result
+        await self._check_size(batch, call)
+        if is_pipelined:
+            await step.held_lock.aclose()
+        return await self._window.submit(
+            WindowStep(key, batch, waits_for_commit, step.needs_synced_record, is_pipelined), call
+        )
 
     def _report_unknown_outcome(
         self, batch: EncodedBatch, call: Call, error: errors.CutlayerError
@@ -206,37 +197,6 @@ class BatchSender:
                 f"max_batch_size={session.task.max_batch_size} rows "
                 f"of shape {session.task.activation_shape}"
             )
-
-    async def _send_batch(
-        self, batch: EncodedBatch, key: StepKey | None, call: Call
-    ) -> tuple[BatchResult, torch.Tensor]:
-        """Send a step, or without `key` a prediction."""
-        step_id = key.step_id if key else 0
-
-        def parse_reply(reply: Reply) -> tuple[BatchResult, torch.Tensor]:
-            result = decode_message(reply.body, BatchResult)
-            tensor = batch.decode_reply(reply.tensors, is_step=bool(key))
-            if result.step_id != step_id:
-                raise BadReplyError(f"the reply is for step {result.step_id}; expected {step_id}")
-            self._session.observe_version(result.version, result.receipt)
-            return result, tensor
-
-        headers = self._session.get_receipt_headers()
-        if key and was_acknowledged(self._session.state.acknowledged_file, key):
-            headers[ACKNOWLEDGED_HEADER] = "true"
-        request = Request(
-            "POST",
-            f"/steps/{step_id}" if step_id else "/predictions",
-            batch.body,
-            headers,
-            batch.max_gradient_size if step_id else _MAX_FRAME_SIZE,
-            is_streamed=True,
-        )
-        result, tensor = await self._channel.send(
-            request, parse_reply, call, is_read_only=not step_id
-        )
-        self._session.observe_result(result)
-        return result, tensor
 
 
 def _check_step_id(step_id: int) -> int:

@@ -2,28 +2,22 @@
 
 import asyncio
 import contextlib
-import ctypes
+import functools
 import os
 import sys
-import threading
-import weakref
 from collections.abc import Callable, Coroutine
 from concurrent.futures import Future
-from contextvars import ContextVar
 from typing import Any, Generic, Protocol, Self, TypeVar
 
+from cutlayer.client.background_loop import get_loop, start_coroutine
+from cutlayer.client.finalization import close_when_unused
 from cutlayer.protocol.errors import CutlayerError
 
-FLUSH_ON_CLOSE_SECONDS = 30.0
-FLUSH_ON_FAILURE_SECONDS = 3.0
+CLOSE_TIMEOUT_SECONDS = 1.0
 
-_CLOSE_TIMEOUT_SECONDS = 1.0
 _INTERRUPT_POLL_SECONDS = 0.5
 
 ResultT = TypeVar("ResultT")
-
-is_caller_failing = ContextVar("is_caller_failing", default=False)
-"""Tells a `close` coroutine that the blocking caller's thread is handling an exception."""
 
 
 class _Closeable(Protocol):
@@ -32,28 +26,10 @@ class _Closeable(Protocol):
 
 AsyncT = TypeVar("AsyncT", bound=_Closeable)
 
-_loops_by_process_id: dict[int, asyncio.AbstractEventLoop] = {}
-
-
-def _get_loop() -> asyncio.AbstractEventLoop:
-    process_id = os.getpid()
-    if process_id not in _loops_by_process_id:
-        loop = asyncio.new_event_loop()
-        # setdefault is atomic, and unlike a lock it cannot be held across a fork.
-        if _loops_by_process_id.setdefault(process_id, loop) is loop:
-            threading.Thread(target=loop.run_forever, name="cutlayer-client", daemon=True).start()
-        else:
-            loop.close()
-    return _loops_by_process_id[process_id]
-
 
 def run_blocking(coroutine: Coroutine[Any, Any, ResultT]) -> ResultT:
     """Return the result of `coroutine`. KeyboardInterrupt cancels it."""
     return wait_for_result(start_coroutine(coroutine))
-
-
-def start_coroutine(coroutine: Coroutine[Any, Any, ResultT]) -> Future[ResultT]:
-    return asyncio.run_coroutine_threadsafe(coroutine, _get_loop())
 
 
 def wait_for_result(future: Future[ResultT]) -> ResultT:
@@ -90,7 +66,7 @@ class InterruptibleCall(Generic[ResultT]):
         try:
             return wait_for_result(self.start_call())
         except BaseException:
-            _get_loop().call_soon_threadsafe(self._discard_result)
+            get_loop().call_soon_threadsafe(self._discard_result)
             raise
 
     async def _run_coroutine(self) -> ResultT:
@@ -101,7 +77,7 @@ class InterruptibleCall(Generic[ResultT]):
 
     def _handle_completion(self, future: Future[ResultT]) -> None:
         if future.cancelled():
-            _get_loop().call_soon_threadsafe(self._discard_result)
+            get_loop().call_soon_threadsafe(self._discard_result)
 
     def _discard_result(self) -> None:
         self._is_abandoned = True
@@ -115,35 +91,20 @@ def preserve_interrupt() -> contextlib.AbstractContextManager[None]:
     return contextlib.suppress(CutlayerError) if is_interrupted else contextlib.nullcontext()
 
 
-def run_close(close: Coroutine[Any, Any, None]) -> None:
-    """Run a `close` coroutine with `is_caller_failing` set for this thread."""
-    run_blocking(_close_instance(close, sys.exception() is not None))
-
-
-async def _close_instance(close: Coroutine[Any, Any, None], has_exception: bool) -> None:
-    is_caller_failing.set(has_exception)
-    await close
-
-
-def _release(instance: _Closeable, process_id: int) -> None:
-    if process_id != os.getpid():
-        # Finalizing an inherited connection would close the parent's TLS session. Leak it.
-        ctypes.pythonapi.Py_IncRef(ctypes.py_object(instance))
-    elif loop := _loops_by_process_id.get(process_id):
-        # An uncaught exception sets sys.last_value before the finalizers run.
-        has_exception = sys.exception() is not None or hasattr(sys, "last_value")
-        close = _close_instance(instance.close(), has_exception)
-        future = asyncio.run_coroutine_threadsafe(close, loop)
-        if threading.current_thread().name != "cutlayer-client":
-            flush_seconds = FLUSH_ON_CLOSE_SECONDS * bool(getattr(instance, "pending_step_ids", ()))
-            with contextlib.suppress(TimeoutError):
-                future.result(_CLOSE_TIMEOUT_SECONDS + flush_seconds)
+async def _close_instance(instance: _Closeable, is_failing: bool) -> None:
+    with contextlib.suppress(TimeoutError):
+        await asyncio.wait_for(instance.close(), CLOSE_TIMEOUT_SECONDS)
 
 
 class BlockingWrapper(Generic[AsyncT]):
     """Owns one asynchronous client per process, and closes it when collected or at exit."""
 
-    def __init__(self, create_instance: Callable[[], AsyncT]) -> None:
+    def __init__(
+        self,
+        create_instance: Callable[[], AsyncT],
+        close_instance: Callable[[AsyncT, bool], Coroutine[Any, Any, None]] = _close_instance,
+    ) -> None:
+        self._close_instance = close_instance
         self._create_instance = create_instance
         self._instances_by_process_id: dict[int, AsyncT] = {}
         self._get_instance()
@@ -152,12 +113,12 @@ class BlockingWrapper(Generic[AsyncT]):
         process_id = os.getpid()
         if process_id not in self._instances_by_process_id:
             instance = self._instances_by_process_id.setdefault(process_id, self._create_instance())
-            weakref.finalize(self, _release, instance, process_id)
+            close_when_unused(self, functools.partial(self._close_instance, instance))
         return self._instances_by_process_id[process_id]
 
     def close(self) -> None:
         """Close the connection after the current call. A later call opens a new one."""
-        run_close(self._get_instance().close())
+        run_blocking(self._get_instance().close())
 
     def __enter__(self) -> Self:
         return self

@@ -3,29 +3,27 @@
 import contextlib
 import functools
 import math
+import sys
 from collections.abc import Callable, Iterator
 from concurrent.futures import Future
 from pathlib import Path
-from typing import Self, TypeVar, Unpack
+from typing import Self, Unpack
 
-import msgspec
 import torch
 
 from cutlayer.client.async_client import AsyncClient, ClientOptions
+from cutlayer.client.background_loop import start_coroutine
 from cutlayer.client.batch_sender import SendMode
 from cutlayer.client.blocking import (
     BlockingWrapper,
     InterruptibleCall,
+    preserve_interrupt,
     run_blocking,
-    run_close,
-    start_coroutine,
 )
 from cutlayer.client.pending_step import AsyncPendingStep, PendingStep, StepResult
 from cutlayer.protocol.api import SessionReply
 from cutlayer.protocol.cache_records import ErasureReport
 from cutlayer.protocol.tensors import compute_batch_digest
-
-ResultT = TypeVar("ResultT")
 
 
 class Client(BlockingWrapper[AsyncClient]):
@@ -33,7 +31,8 @@ class Client(BlockingWrapper[AsyncClient]):
 
     def __init__(self, state_directory: Path | str, **options: Unpack[ClientOptions]) -> None:
         self.state_directory = Path(state_directory).absolute()
-        super().__init__(functools.partial(AsyncClient, self.state_directory, **options))
+        create_instance = functools.partial(AsyncClient, self.state_directory, **options)
+        super().__init__(create_instance, AsyncClient.close_implicitly)
 
     @classmethod
     def join(
@@ -153,7 +152,13 @@ class Client(BlockingWrapper[AsyncClient]):
 
     def close(self, timeout: float | None = None) -> None:
         """Flush or raise, and close the connection. See AsyncClient.close."""
-        run_close(self._get_instance().close(timeout))
+        is_failing = sys.exception() is not None
+        run_blocking(self._get_instance().close_explicitly(timeout, is_failing=is_failing))
+
+    def __exit__(self, *exception_info: object) -> None:
+        is_failing = exception_info[0] is not None
+        with preserve_interrupt():
+            run_blocking(self._get_instance().close_explicitly(None, is_failing=is_failing))
 
     def predict(self, activations: torch.Tensor, *, timeout: float | None = None) -> torch.Tensor:
         """Return the committed tail's outputs. Nothing is trained or cached."""
@@ -172,13 +177,3 @@ class Client(BlockingWrapper[AsyncClient]):
     def download_file(self, digest: str, *, timeout: float | None = None) -> bytes:
         """Return the verified content of one of a session's `public_files`."""
         return run_blocking(self._get_instance().download_file(digest, timeout=timeout))
-
-    def call(
-        self,
-        method: str,
-        path: str,
-        body: msgspec.Struct | None,
-        reply_type: type[ResultT],
-        timeout: float | None = None,
-    ) -> ResultT:
-        return run_blocking(self._get_instance().call(method, path, body, reply_type, timeout))

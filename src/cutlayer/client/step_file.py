@@ -34,7 +34,7 @@ _sync_data = getattr(os, "fdatasync", os.fsync)
 
 
 class StepState(enum.IntEnum):
-    """What the call that sent a step has reported: nothing yet, no outcome, or its result."""
+    """What a step's program has been told: no outcome yet, an unknown one, or the commit."""
 
     SENT = 1
     UNKNOWN = 2
@@ -59,6 +59,7 @@ class StepFile:
 
     def __init__(self, path: Path) -> None:
         self.path = path
+        self._parsed_slots: dict[bytes, tuple[StepKey, StepRecord] | None] = {}
 
     def read_records(self) -> dict[StepKey, StepRecord]:
         with self._open_locked_file() as file:
@@ -116,10 +117,20 @@ class StepFile:
                 f"{_HEADER_LINE!r}. Use the release that wrote it, or delete it if it is damaged"
             )
         records, offsets = {}, {}
+        # Few slots change between two reads, and parsing is most of a read's CPU time.
+        known_slots, self._parsed_slots = self._parsed_slots, {}
         for offset in range(SLOT_SIZE, len(content.rstrip(b"\0")), SLOT_SIZE):
             slot = content[offset : offset + SLOT_SIZE]
-            if xxhash.xxh3_64_digest(slot[: _FIELDS.size]) == slot[_FIELDS.size :]:
-                step_id, digest, state, *process = _FIELDS.unpack_from(slot)
-                key = StepKey(step_id, digest)
-                records[key], offsets[key] = StepRecord(StepState(state), *process), offset
+            parsed = known_slots[slot] if slot in known_slots else _parse_slot(slot)
+            self._parsed_slots[slot] = parsed
+            if parsed:
+                key, record = parsed
+                records[key], offsets[key] = record, offset
         return records, offsets
+
+
+def _parse_slot(slot: bytes) -> tuple[StepKey, StepRecord] | None:
+    if xxhash.xxh3_64_digest(slot[: _FIELDS.size]) != slot[_FIELDS.size :]:
+        return None
+    step_id, digest, state, *process = _FIELDS.unpack_from(slot)
+    return StepKey(step_id, digest), StepRecord(StepState(state), *process)

@@ -10,56 +10,32 @@ import functools
 import math
 import time
 from collections import deque
-from collections.abc import Sequence
-from dataclasses import dataclass, field
 
 import torch
 from msgspec.structs import replace
 
+from cutlayer.client.acknowledged_steps import was_acknowledged
 from cutlayer.client.call import Call, limit_call, logger
 from cutlayer.client.channel import Attempt, is_refusal
 from cutlayer.client.connection import Request, decode_message
-from cutlayer.client.encoded_batch import EncodedBatch
 from cutlayer.client.pending_step import AsyncPendingStep, PendingStep, StepResult
 from cutlayer.client.session import Session
-from cutlayer.client.step_file import StepKey
 from cutlayer.client.step_stream import StepStream
 from cutlayer.client.unresolved_steps import UnresolvedSteps
+from cutlayer.client.window_step import (
+    Outcome,
+    PendingStepsError,
+    WindowStep,
+    create_failure,
+    create_gap_error,
+    describe_steps,
+)
 from cutlayer.protocol import errors
-from cutlayer.protocol.api import BatchResult, EarlyResult, SessionReply
+from cutlayer.protocol.api import ACKNOWLEDGED_HEADER, BatchResult, EarlyResult, SessionReply
 from cutlayer.protocol.records import MAX_PENDING_STEPS, find_short_digest
 
 _MAX_MOVE_DELAY_SECONDS = 1.0
 _OUTLIER_FACTOR = 3.0
-
-_Outcome = asyncio.Future[BatchResult | errors.CutlayerError]
-
-
-class PendingStepsError(Exception):
-    """Carries `error`, which concerns earlier steps, past the handlers of a call's own errors."""
-
-    def __init__(self, error: errors.CutlayerError) -> None:
-        self.error = error
-
-
-@dataclass(eq=False)
-class _Step:
-    """`gradient` is set from its first arrival until `submit` returns it.
-
-    A returned step `is_discarded` if an interrupt kept it from reaching the program.
-    """
-
-    key: StepKey
-    batch: EncodedBatch
-    is_repeat: bool
-    may_be_applied: bool
-    is_returned: bool = False
-    is_discarded: bool = False
-    gradient: torch.Tensor | None = None
-    loss: float = 0.0
-    submitted_at: float = field(default_factory=time.monotonic)
-    is_answered: asyncio.Event = field(default_factory=asyncio.Event)
-    outcome: _Outcome = field(default_factory=asyncio.Future)
 
 
 class StepWindow:
@@ -82,7 +58,7 @@ class StepWindow:
         self._records = records
         self._max_step_count = max_step_count
         self._max_byte_count = max_byte_count
-        self._steps: deque[_Step] = deque()
+        self._steps: deque[WindowStep] = deque()
         self._stream: StepStream | None = None
         self._task: asyncio.Task[None] | None = None
         self._call = Call("the first pending step", math.inf)
@@ -90,6 +66,7 @@ class StepWindow:
         self._latency = 0.0
         self._last_submitted_id: int | None = None
         self._unreported_error: errors.CutlayerError | None = None
+        self.timed_out_step_ids: tuple[int, ...] = ()
 
     @property
     def pending_step_ids(self) -> tuple[int, ...]:
@@ -99,15 +76,6 @@ class StepWindow:
     @property
     def next_step_id(self) -> int:
         return (self._steps[-1].key.step_id if self._steps else self._session.last_step_id) + 1
-
-    def __contains__(self, key: StepKey) -> bool:
-        return any(step.key == key and not step.is_discarded for step in self._steps)
-
-    def discard_result(self, key: StepKey) -> None:
-        """Let a later call repeat `key`, whether it is pending or acknowledged."""
-        for step in self._steps:
-            step.is_discarded |= step.key == key
-        self._records.record_failure(key, may_be_applied=True)
 
     async def wait_for_capacity(self, step_id: int, byte_count: int, call: Call) -> None:
         """Wait until `submit` can take that step."""
@@ -130,56 +98,44 @@ class StepWindow:
             raise PendingStepsError(error)
 
     def create_timeout_error(self, call: Call) -> errors.CutlayerError:
-        """Return the error of a `call` that has timed out. It names the first pending step."""
+        """Return the error of a `call` that timed out. Later calls repeat the steps it lists."""
         if not (step_ids := self.pending_step_ids):
             return call.create_timeout_error()
         error = errors.OutcomeUnknownError(
             f"step {step_ids[0]}, the first pending step, was not acknowledged within "
             f"timeout={call.timeout:g} s ({self._call.describe_problems()}), so its outcome is "
-            f"unknown. The client resends {_describe_steps(step_ids)} until it is closed; "
+            f"unknown. The client resends {describe_steps(step_ids)} until it is closed; "
             "repeat this call unchanged"
         )
-        error.unknown_step_ids = step_ids
+        error.unknown_step_ids = self.timed_out_step_ids = step_ids
+        self._records.record_unknown_outcomes(step.key for step in self._steps if step.is_returned)
         return error
 
-    async def submit(
-        self, batch: EncodedBatch, key: StepKey, call: Call, *, is_pipelined: bool
-    ) -> AsyncPendingStep | StepResult:
-        """Send a step, and return once it has its gradient or, for a duplicate, its result.
+    async def submit(self, step: WindowStep, call: Call) -> AsyncPendingStep:
+        """Record and send `step`, and return once it is answered. A duplicate is acknowledged then.
 
-        From then on the window records the step's outcome. If it raises or is cancelled, the step
-        has left the window, and `call.may_be_applied` is up to date.
+        If it raises or is cancelled, the step has left the window. In every case it updates
+        `call.may_be_applied`, which stays false for a duplicate of another call's step.
         """
         self.raise_unreported_error()
-        if is_pipelined and self._last_submitted_id != key.step_id - 1:
-            raise _create_gap_error(key.step_id - 1)
-        self._last_submitted_id = key.step_id
-        step = _Step(key, batch, call.may_be_applied, call.may_be_applied)
-        self._logs_delays = call.is_warning_due
-        self._steps.append(step)
-        if len(self._steps) == 1:
-            self._task = asyncio.create_task(self._send_steps())
-        elif self._stream and not self._stream.is_idle and not self._is_move_due():
-            self._fill_stream(self._stream)
+        if step.is_pipelined and self._last_submitted_id != step.key.step_id - 1:
+            raise create_gap_error(step.key.step_id - 1)
+        step.is_repeat = step.may_be_applied = self._records.record_send(step.key)
+        self._logs_delays, step.call_timeout = call.is_warning_due, call.timeout
         try:
-            await step.is_answered.wait()
-        except asyncio.CancelledError:
+            await self._send_until_answered(step)
+        except BaseException:
             call.problems_by_server |= self._call.problems_by_server
             self._withdraw_step(step)
-            raise
-        finally:
+            self._records.record_failure(step.key, may_be_applied=step.may_be_applied)
             call.may_be_applied = step.may_be_applied
-        outcome = step.outcome.result() if step.outcome.done() else None
-        if isinstance(outcome, errors.CutlayerError):
-            self.raise_unreported_error()
-            raise outcome
+            raise
+        call.may_be_applied = step.may_be_applied or not step.outcome.done()
         gradient, step.gradient, step.is_returned = step.gradient, None, True
         assert gradient is not None
-        if outcome:
-            return StepResult(key.step_id, outcome.version, gradient, step.loss, outcome.duplicate)
         wait = functools.partial(self._wait_for_result, step.outcome, gradient, step.loss)
         seconds = time.monotonic() - step.submitted_at
-        return PendingStep(key.step_id, gradient, step.loss, wait, seconds)
+        return PendingStep(step.key.step_id, gradient, step.loss, wait, seconds)
 
     async def flush(self, timeout: float | None) -> None:
         """Return once every step that `submit` has returned is acknowledged."""
@@ -200,26 +156,43 @@ class StepWindow:
             self._fail_steps(errors.UnavailableError(f"{message} ({call.describe_problems()})"))
             if self._task and self._task.cancel():
                 await asyncio.wait([self._task])
-        await self.flush(0)
+        if error := self._take_unreported_error():
+            raise error
+
+    async def _send_until_answered(self, step: WindowStep) -> None:
+        if step.needs_synced_record:
+            await self._records.sync_records()
+            self.raise_unreported_error()
+        self._last_submitted_id = step.key.step_id
+        self._steps.append(step)
+        if self._task is None or self._task.done() or self._task.cancelling():
+            self._task = asyncio.create_task(self._send_steps())
+        elif self._stream and not self._stream.is_idle and not self._is_move_due():
+            self._fill_stream(self._stream)
+        await step.is_answered.wait()
+        if step.outcome.done() and isinstance(error := step.outcome.result(), errors.CutlayerError):
+            self.raise_unreported_error()
+            raise error
 
     def _take_unreported_error(self) -> errors.CutlayerError | None:
         error, self._unreported_error = self._unreported_error, None
         return error
 
-    async def _wait_for_future(self, future: _Outcome | asyncio.Task[None], call: Call) -> None:
+    async def _wait_for_future(self, future: Outcome | asyncio.Task[None], call: Call) -> None:
         try:
             await asyncio.wait([future])
         finally:
             call.problems_by_server |= self._call.problems_by_server
 
     async def _wait_for_result(
-        self, outcome: _Outcome, gradient: torch.Tensor, loss: float, timeout: float | None
+        self, outcome: Outcome, gradient: torch.Tensor, loss: float, timeout: float | None
     ) -> StepResult:
         result = await self._wait_for_acknowledgement(outcome, timeout)
+        self._records.record_report(result.step_id)
         return StepResult(result.step_id, result.version, gradient, loss, result.duplicate)
 
     async def _wait_for_acknowledgement(
-        self, outcome: _Outcome, timeout: float | None
+        self, outcome: Outcome, timeout: float | None
     ) -> BatchResult:
         # The acknowledgement can arrive together with the timeout.
         with contextlib.suppress(errors.UnavailableError):
@@ -237,14 +210,16 @@ class StepWindow:
     async def _send_steps(self) -> None:
         try:
             while self._steps:
-                description = f"step {self._steps[0].key.step_id}"
-                submitted_at = self._steps[0].submitted_at
-                self._call = Call(description, math.inf, is_warning_due=self._logs_delays)
+                step = self._steps[0]
+                timeout = math.inf if step.is_returned else step.call_timeout
+                self._call = Call(f"step {step.key.step_id}", timeout, step.may_be_applied)
+                self._call.is_warning_due = self._logs_delays
                 if self._is_move_due() and (self._stream is None or self._stream.is_idle):
                     self._close_stream()
                     await self._channel.finish_move()
                 await self._channel.retry(self._run_attempt, self._call)
-                previous_latency, self._latency = self._latency, time.monotonic() - submitted_at
+                previous_latency = self._latency
+                self._latency = time.monotonic() - step.submitted_at
                 limit = max(self._channel.min_silence_seconds, _OUTLIER_FACTOR * previous_latency)
                 if self._latency > limit:
                     # Servers may have failed, and the move's target among them.
@@ -257,13 +232,23 @@ class StepWindow:
 
     async def _run_attempt(self, attempt: Attempt) -> None:
         """Return once the first step is acknowledged."""
-        stream, first_id = self._stream, self._steps[0].key.step_id
-        if stream is None or not stream.can_acknowledge(first_id):
+        stream, step = self._stream, self._steps[0]
+        # The header holds for every step of a stream, so only a step that is alone may have it.
+        is_known_duplicate = step.waits_for_commit and was_acknowledged(
+            self._session.state.acknowledged_file, step.key
+        )
+        if (
+            stream is None
+            or not stream.can_acknowledge(step.key.step_id)
+            or is_known_duplicate != (ACKNOWLEDGED_HEADER in stream.request.headers)
+        ):
             self._close_stream()
             if await self._acknowledge_committed_steps(attempt):
                 return
             headers = self._session.get_receipt_headers()
-            stream = self._stream = StepStream(attempt.connection, headers, first_id)
+            if is_known_duplicate:
+                headers[ACKNOWLEDGED_HEADER] = "true"
+            stream = self._stream = StepStream(attempt.connection, headers, step.key.step_id)
         if stream.is_idle or not self._is_move_due():
             self._fill_stream(stream)
         try:
@@ -281,10 +266,10 @@ class StepWindow:
             result, tensors = reply
             self._observe_reply(result)
             step = self._steps[result.step_id - self._steps[0].key.step_id]
-            if not step.is_returned and step.gradient is None:
+            if not step.is_returned:
                 step.gradient = step.batch.decode_reply(tensors, is_step=True)
                 step.loss = result.loss
-            if not result.duplicate:
+            if not (result.duplicate or step.waits_for_commit):
                 step.is_answered.set()
         self._observe_reply(reply)
         return reply
@@ -317,10 +302,7 @@ class StepWindow:
         step = self._steps.popleft()
         step.may_be_applied |= not result.duplicate
         self._session.observe_result(replace(result, move_to=None))
-        if step.is_returned:
-            self._records.record_acknowledgement(step.key, is_duplicate=result.duplicate)
-        if step.is_discarded:
-            self.discard_result(step.key)
+        self._records.record_commit(step.key, is_duplicate=result.duplicate)
         step.outcome.set_result(result)
         step.is_answered.set()
 
@@ -342,8 +324,9 @@ class StepWindow:
             stream.abort()
             for step in self._steps:
                 step.may_be_applied |= not is_refused and step.key.step_id <= stream.last_sent_id
+                self._call.may_be_applied |= step.may_be_applied
 
-    def _withdraw_step(self, step: _Step) -> None:
+    def _withdraw_step(self, step: WindowStep) -> None:
         """Remove a step whose caller has given up, and the steps that follow it."""
         if step in self._steps:
             error = errors.UnavailableError(f"the call for step {step.key.step_id} was cancelled")
@@ -360,9 +343,11 @@ class StepWindow:
             # No stream applies a step without its predecessor.
             for step in steps:
                 step.may_be_applied = step.is_repeat
-            steps[0].may_be_applied &= isinstance(error, errors.StepGapError)
+            if not isinstance(error, errors.StepGapError):
+                steps[0].may_be_applied = False
+                self._records.record_conflict(steps[0].key)
         if returned_steps := [step for step in steps if step.is_returned]:
-            self._unreported_error = _create_failure(error, returned_steps)
+            self._unreported_error = create_failure(error, returned_steps)
             logger.warning("%s", self._unreported_error)
             for step in returned_steps:
                 self._records.record_failure(step.key, may_be_applied=step.may_be_applied)
@@ -371,30 +356,4 @@ class StepWindow:
             if not step.is_returned:
                 step.outcome.set_result(error)
                 step.is_answered.set()
-            error = _create_gap_error(step.key.step_id)
-
-
-def _create_gap_error(failed_step_id: int) -> errors.StepGapError:
-    return errors.StepGapError(f"step {failed_step_id}, the preceding step, has failed")
-
-
-def _create_failure(cause: errors.CutlayerError, steps: Sequence[_Step]) -> errors.CutlayerError:
-    unknown_ids = tuple(step.key.step_id for step in steps if step.may_be_applied)
-    unapplied_ids = tuple(step.key.step_id for step in steps if not step.may_be_applied)
-    error_type = type(cause)
-    message = f"step {steps[0].key.step_id}, the first pending step, was not acknowledged: {cause}"
-    if unknown_ids:
-        message += f". An earlier attempt of {_describe_steps(unknown_ids)} may have been applied"
-        kept_types = (errors.AuthenticationError, errors.StepConflictError, errors.StepExpiredError)
-        if not isinstance(cause, kept_types):
-            error_type = errors.OutcomeUnknownError
-    if unapplied_ids:
-        message += f". The tail did not get {_describe_steps(unapplied_ids)}"
-    error = error_type(message)
-    error.unknown_step_ids, error.unapplied_step_ids = unknown_ids, unapplied_ids
-    error.__cause__ = cause
-    return error
-
-
-def _describe_steps(step_ids: Sequence[int]) -> str:
-    return f"{'steps' if len(step_ids) > 1 else 'step'} {', '.join(map(str, step_ids))}"
+            error = create_gap_error(step.key.step_id)

@@ -1,0 +1,92 @@
+"""Programs that end with an open Client, in the main process and in its children."""
+
+import asyncio
+import subprocess
+import sys
+
+import pytest
+import torch
+
+from cutlayer import AuthenticationError
+from tests.client.test_pending_steps import list_digests, submit_steps, wait_until
+
+BATCHES = [(torch.full((1, 64, 16, 16), float(value)), torch.tensor([0])) for value in range(3)]
+PROGRAM = """
+import multiprocessing, os, sys, threading, torch
+from cutlayer import Client
+
+state_directory, method, *addresses = sys.argv[1:]
+torch.set_num_threads(1)
+client = Client(state_directory, addresses=addresses)
+
+def submit_steps(client=client):
+    for value in range(3):
+        client.submit_step(torch.full((1, 64, 16, 16), float(value)), torch.tensor([0]))
+    print("submitted", flush=True)
+
+def submit_after_main_thread():
+    threading.Thread(target=lambda: (threading.main_thread().join(), submit_steps())).start()
+
+def run_child(start_method, target):
+    child = multiprocessing.get_context(start_method).Process(target=target)
+    child.start()
+    child.join()
+    sys.exit(child.exitcode)
+
+if __name__ == "__main__":
+    if method == "main":
+        submit_steps()
+    elif method == "collected":
+        submit_steps(Client(state_directory, addresses=addresses))
+    elif method == "thread":
+        submit_after_main_thread()
+    elif method == "thread_in_child":
+        run_child("fork", submit_after_main_thread)
+    elif method != "os_fork":
+        run_child(method, submit_steps)
+    elif os.fork():
+        sys.exit(os.waitstatus_to_exitcode(os.wait()[1]))
+    else:
+        submit_steps()
+    unclosed_file = open(f"{state_directory}/buffered", "w")
+    unclosed_file.write("saved")
+"""
+METHODS = ["main", "collected", "thread", "os_fork", "fork", "spawn", "thread_in_child"]
+
+
+@pytest.fixture
+async def exiting_process(mock, tmp_path, method):
+    """The program, once it has three pending steps. It reaches the servers by a host name."""
+    mock.defers_commits = True
+    (tmp_path / "program.py").write_text(PROGRAM)
+    addresses = [f"localhost:{address.port}" for address in mock.addresses]
+    arguments = [tmp_path / "program.py", (await mock.join()).state.path, method, *addresses]
+    process = await asyncio.create_subprocess_exec(
+        sys.executable, *arguments, stdout=subprocess.PIPE
+    )
+    assert await process.stdout.readline() == b"submitted\n"
+    await asyncio.sleep(0.3)
+    yield process
+    mock.may_commit.set()
+    await process.wait()
+
+
+@pytest.mark.parametrize("method", METHODS)
+async def test_pending_steps_fail_over_during_the_exit_and_train_once(mock, exiting_process):
+    assert exiting_process.returncode is None
+    mock.streams[0].disconnect()
+    await wait_until(lambda: len(mock.streams) == 2 or exiting_process.returncode is not None)
+    mock.may_commit.set()
+    assert await exiting_process.wait() == 0
+    assert mock.ledger == list_digests(BATCHES)
+    async with mock.open_client() as restarted:
+        await submit_steps(restarted, BATCHES)
+    assert mock.ledger == list_digests(BATCHES)
+
+
+@pytest.mark.parametrize("method", ["main", "collected", "fork", "spawn"])
+async def test_lost_steps_set_the_exit_status(mock, exiting_process, method):
+    await mock.streams[0].fail(AuthenticationError("suspended"))
+    assert await exiting_process.wait() == 120
+    if method in ("main", "collected"):
+        assert (mock.directory / "state" / "buffered").read_text() == "saved"
