@@ -51,7 +51,16 @@ if __name__ == "__main__":
     unclosed_file = open(f"{state_directory}/buffered", "w")
     unclosed_file.write("saved")
 """
-METHODS = ["main", "collected", "thread", "os_fork", "fork", "spawn", "thread_in_child"]
+METHODS = [
+    "main",
+    "collected",
+    "thread",
+    "os_fork",
+    "fork",
+    "forkserver",
+    "spawn",
+    "thread_in_child",
+]
 
 
 @pytest.fixture

@@ -49,6 +49,8 @@ class _OpenClients:
         self._has_failed = False
 
     def register_exit_handler(self) -> None:
+        if self._process_id != os.getpid():
+            return
         # Unlike an atexit handler, this also runs in the children of multiprocessing.
         finalize = multiprocessing.util.Finalize(None, self._handle_exit, exitpriority=-sys.maxsize)
         if multiprocessing.util.is_exiting():
@@ -106,6 +108,8 @@ def close_when_unused(owner: object, close: Close) -> None:
     clients = _clients_by_process_id.setdefault(os.getpid(), new_clients := _OpenClients())
     if clients is new_clients:
         clients.register_exit_handler()
+        # A fork server's child imports the program first, and then discards all handlers.
+        multiprocessing.util.register_after_fork(clients, _OpenClients.register_exit_handler)
     clients.closes.add(close)
     weakref.finalize(owner, clients.handle_collection, close)
 
