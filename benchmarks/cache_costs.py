@@ -47,11 +47,11 @@ def main(directory: Path) -> None:
         "mix a block's views, without the teacher's passes",
         lambda: codec.add_views(rows, lambda _: np.zeros(1, np.float32), generator),
     )
-    print_duration("encrypt a block", lambda: encrypt_block(key, 1, rows.tobytes(), 32))
+    print_duration("encrypt a block", lambda: encrypt_block(key, 1, codec.serialize_rows(rows), 32))
 
     sampler = ReplaySampler(codec, store, generator)
     for client in map(str, range(CLIENT_COUNT)):
-        block, content = encrypt_block(key, 1, rows.tobytes(), 32)
+        block, content = encrypt_block(key, 1, codec.serialize_rows(rows), 32)
         store.write_file(client, block.block_id, content)
         sampler.set_blocks(client, (ReadableBlock(block, key.secret),))
     print_duration("read, decrypt and mix 32 replay rows", lambda: sampler.draw_rows(32))

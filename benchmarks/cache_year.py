@@ -62,7 +62,7 @@ def simulate_year(
     """Return one record a day. The checks use their own arithmetic, not the quota module's."""
     generator = np.random.default_rng(seed)
     task = load_task().task
-    row_size = RowCodec(task, (task.class_count,)).dtype.itemsize + TAG_SIZE
+    row_size = RowCodec(task, (task.class_count,)).uncompressed_row_size + TAG_SIZE
     settings = ReplaySettings(budget_mib=budget_mib)
     policy = policy_type(settings)
     clinics = create_clinics(client_count, generator)

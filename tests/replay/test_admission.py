@@ -145,7 +145,7 @@ def test_queue_serves_newcomers_first_and_then_in_order_of_arrival():
 
 def test_waiting_rows_are_bounded_and_first_blocks_have_a_reserve(monkeypatch):
     codec = RowCodec(TaskSettings("", (4,), 14), (14,))
-    monkeypatch.setattr(admission, "MAX_COLLECTED_BYTES", 500 * codec.dtype.itemsize)
+    monkeypatch.setattr(admission, "MAX_COLLECTED_BYTES", 500 * codec.uncompressed_row_size)
     collector, demand = (
         RowCollector(codec, False, np.random.default_rng(0)),
         Demand(128, 128, 0, True),

@@ -38,7 +38,7 @@ class Cache:
             labels = np.arange(row_count) % 3
         rows = self.codec.quantize_rows(activations.astype(np.float32), labels)
         self.codec.add_views(rows, predict, self.generator)
-        block, content = encrypt_block(self.key, 1, rows.tobytes(), row_count)
+        block, content = encrypt_block(self.key, 1, self.codec.serialize_rows(rows), row_count)
         self.store.write_file(client, block.block_id, content)
         self.list_block(client, block)
         return block
@@ -74,7 +74,7 @@ def test_channels_last_bfloat16_gives_the_rows_and_views_of_float32(tmp_path, sh
     activations = torch.randn(3, *shape).bfloat16().contiguous(memory_format=torch.channels_last)
     rows = codec.quantize_rows(view_as_array(activations), labels)
     expected_rows = cache.codec.quantize_rows(activations.float().contiguous().numpy(), labels)
-    assert rows.tobytes() == expected_rows.tobytes()
+    assert codec.serialize_rows(rows) == codec.serialize_rows(expected_rows)
     cache.codec.add_views(rows, predict, cache.generator)
     mixed, expected = (each.mix_rows(rows, rows[::-1], views)[0] for each in (codec, cache.codec))
     np.testing.assert_allclose(view_as_tensor(mixed).float(), expected, rtol=2**-8)

@@ -114,7 +114,7 @@ class RowCollector:
             rare = np.argwhere((labels == 1) & _find_rare_findings(candidate, labels)).tolist()
         rows = {}
         if indices := list({*selected, *(index for index, _ in rare)}):
-            quantized = self._codec.quantize_rows(activations[indices], labels[indices])
+            quantized = self._codec.quantize_rows(activations, labels, indices)
             # Each row is copied, so that it does not keep the others in memory.
             rows = {
                 index: row.copy() for index, row in zip(indices, quantized[:, None], strict=True)
@@ -177,7 +177,7 @@ class RowCollector:
 
     def _get_memory_capacity(self, candidate: _Candidate, demand: Demand) -> int:
         """Return how many rows MAX_COLLECTED_BYTES lets `candidate` hold."""
-        max_count = MAX_COLLECTED_BYTES // self._codec.dtype.itemsize
+        max_count = MAX_COLLECTED_BYTES // self._codec.uncompressed_row_size
         own_count = len(candidate.rows)
         free_count = max_count - sum(len(each.rows) for each in self._candidates.values())
         has_no_block = demand.missing_row_count == demand.row_limit

@@ -10,6 +10,7 @@ from cutlayer.protocol.records import ClientRecord
 from cutlayer.protocol.task import ReplaySettings
 
 EMPTY_CACHE_ENTRY = CacheEntry()
+EXPECTED_CLIENT_COUNT = 600
 
 
 class Quota(NamedTuple):
@@ -30,6 +31,15 @@ def get_quota(settings: ReplaySettings, clients: Mapping[str, ClientRecord]) -> 
     client_count = sum(record.state != "left" for record in clients.values())
     budget = int(settings.budget_mib * 2**20)
     return Quota(settings.max_samples_per_client, budget // max(1, client_count))
+
+
+def is_budget_binding(settings: ReplaySettings, quota: Quota, row_size: int) -> bool:
+    """Return whether bytes limit a client's rows of `row_size`, now or once more clients join.
+
+    It anticipates the joins, since an absent client's rows cannot be replaced with smaller ones.
+    """
+    byte_count = min(quota.byte_count, settings.budget_mib * 2**20 / EXPECTED_CLIENT_COUNT)
+    return quota.row_count * row_size > byte_count
 
 
 class QuotaPolicy:

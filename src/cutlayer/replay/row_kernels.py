@@ -27,25 +27,34 @@ def quantize_groups(activations: Array, values: Array, scales: Array, minimums: 
             values[row, group, index] = min(level + np.float32(0.5), np.float32(255))
 
 
-@compile_kernel(*(f"void({_FIELDS}, b1[:, ::1], {name}[:, :, :])" for name in _FLOAT_TYPES))
-def mix_channels(values: Array, scales: Array, minimums: Array, masks: Array, mixed: Array) -> None:
-    """Dequantize (row, channel, position) `values`, whose second half holds the partners.
+@compile_kernel("f4[:, ::1](Array(u1, 1, 'C', readonly=True), i8, i8)")
+def dequantize_groups(content: Array, group_count: int, group_size: int) -> Array:
+    """Decode the float32 minimums, the float32 scales and the levels that `content` starts with."""
+    parameters = content[: 8 * group_count].copy().view(np.float32)
+    values = np.empty((group_count, group_size), np.float32)
+    for group in range(group_count):
+        minimum, scale = parameters[group], parameters[group_count + group]
+        levels = content[8 * group_count + group * group_size :]
+        for index in range(group_size):
+            values[group, index] = np.float32(levels[index]) * scale + minimum
+    return values
 
-    A row takes its partner's values at the positions of its mask.
+
+@compile_kernel(*(f"void(f4[:, ::1], f4[:, ::1], b1[::1], {name}[:, :])" for name in _FLOAT_TYPES))
+def mix_channels(own: Array, partner: Array, mask: Array, mixed: Array) -> None:
+    """Write (channel, position) values: those of `partner` at the positions of `mask`.
+
+    `mixed` is float32 or bfloat16, and has any strides.
     """
-    row_count, channel_count, position_count = mixed.shape
+    channel_count, position_count = mixed.shape
     line = np.empty(position_count, mixed.dtype)
-    for row, channel in np.ndindex(row_count, channel_count):
-        partner, group = row + row_count, channel % scales.shape[1]
-        own_scale, own_minimum = scales[row, group], minimums[row, group]
-        other_scale, other_minimum = scales[partner, group], minimums[partner, group]
+    for channel in range(channel_count):
         for position in range(position_count):
-            own = np.float32(values[row, channel, position]) * own_scale + own_minimum
-            other = np.float32(values[partner, channel, position]) * other_scale + other_minimum
-            value = other if masks[row, position] else own
+            own_value, partner_value = own[channel, position], partner[channel, position]
+            value = partner_value if mask[position] else own_value
             if isinstance(line[0], np.uint16):
                 line[position] = convert_to_bfloat16(value)
             else:
                 line[position] = value
         for position in range(position_count):
-            mixed[row, channel, position] = line[position]
+            mixed[channel, position] = line[position]

@@ -1,27 +1,32 @@
-"""The layout of a cached row: int8 activations, targets, and CutMix views with teacher outputs."""
+"""The layout of a cached row: targets, CutMix views with teacher outputs, and activations."""
 
 import itertools
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Iterable, Sequence
 
 import numpy as np
 from numpy.typing import NDArray
 
 from cutlayer.protocol.bfloat16 import Array
+from cutlayer.protocol.formats.layout import has_features_last
 from cutlayer.protocol.task import TaskSettings
 from cutlayer.protocol.tensors import UNKNOWN_LABEL
 from cutlayer.replay import row_kernels
+from cutlayer.replay.row_payloads import PayloadCodec, check_payload_version
 
 Rows = NDArray[np.void]
 Floats = NDArray[np.float32]
 
 VIEW_COUNT = 4
 _MIXED_FRACTION_RANGE = (0.19, 0.57)
-_MIN_VALUES_PER_SCALE = 16
+_MIN_MEASURED_ROW_COUNT = 4  # The scales of a compressed row depend on differences between rows.
 
 
 class RowCodec:
-    """Converts between a task's batches and fixed-size rows.
+    """Converts between a task's batches, rows in memory and stored rows.
+
+    A stored row is a header of fixed size and then a payload. Padding gives all rows of
+    a block one size.
 
     A view replaces a box of its row with the same box of a partner row of the block. The box spans
     all of the first axis and a part of every other one: a rectangle of an image, a cuboid of a
@@ -38,33 +43,63 @@ class RowCodec:
         self._task = task
         axes = [size for size in task.activation_shape if size > 1] or [1]
         self._shape = (1, *axes) if len(axes) == 1 else tuple(axes)
-        size = math.prod(axes)
-        scale_count = self._shape[0] if size >= self._shape[0] * _MIN_VALUES_PER_SCALE else 1
+        self._payloads = PayloadCodec(self._shape[0], math.prod(self._shape[1:]))
+        # Uncompressed rows have a scale for each channel, which tokens and vectors do not have.
+        self._has_channels = len(axes) > 1 and not has_features_last(task.activation_shape)
+        # It saves two thirds of the bytes, and costs 60 µs for each replayed reference row. Workers
+        # turn it on if `is_budget_binding` (journal/compact-cache-rows.md).
+        self.compresses_rows = False
         target_count = task.class_count if task.loss in ("cross_entropy", "multilabel") else 0
-        self.dtype = np.dtype(
+        self._header_dtype = np.dtype(
             [
-                ("minimums", "<f4", (scale_count, 1)),
-                ("scales", "<f4", (scale_count, 1)),
                 ("targets", "<f4", (target_count,)),
                 ("outputs", "<f4", (VIEW_COUNT, *output_shape)),
                 ("partners", "<u4", (VIEW_COUNT,)),
                 ("boxes", "<u4", (VIEW_COUNT, len(self._shape) - 1, 2)),
-                ("values", "u1", (scale_count, size // scale_count)),
             ]
         )
+        self._dtype = np.dtype([*self._header_dtype.descr, ("payload", object)])
+        # Only the rows of releases 0.3.0 and 0.4.0, which have no version, have exactly this size.
+        self.uncompressed_row_size = self._header_dtype.itemsize + self._payloads.uncompressed_size
 
-    def quantize_rows(self, activations: Array, labels: Array) -> Rows:
-        """Return rows without views. The labels of a custom loss are not kept."""
-        rows = np.zeros(len(activations), self.dtype)
-        values = np.empty(rows["values"].shape, np.uint8)
-        scales, minimums = (np.empty(values.shape[:2], np.float32) for _ in range(2))
-        row_kernels.quantize_groups(activations.reshape(values.shape), values, scales, minimums)
-        rows["values"], rows["scales"][..., 0], rows["minimums"][..., 0] = values, scales, minimums
+    def quantize_rows(
+        self, activations: Array, labels: Array, indices: Sequence[int] | None = None
+    ) -> Rows:
+        """Return the rows at `indices`, or all, without views. A custom loss keeps no labels."""
+        indices = list(range(len(labels)) if indices is None else indices)
+        rows, labels = np.zeros(len(indices), self._dtype), labels[indices]
+        if self.compresses_rows or not self._has_channels:
+            other_indices = [index for index in range(len(activations)) if index not in indices]
+            indices += other_indices[: max(0, _MIN_MEASURED_ROW_COUNT - len(indices))]
+            rows["payload"] = self._payloads.compress_payloads(activations[indices], len(rows))
+        else:
+            rows["payload"] = self._payloads.quantize_payloads(activations[indices])
         if self._task.loss == "cross_entropy":
             rows["targets"][np.arange(len(rows)), labels] = 1
         elif self._task.loss == "multilabel":
             rows["targets"] = labels
         return rows
+
+    def serialize_rows(self, rows: Rows) -> bytes:
+        """Return the plaintext of a block."""
+        headers = rows[list(self._header_dtype.fields or ())].astype(self._header_dtype)
+        row_size = self._header_dtype.itemsize + max(map(len, rows["payload"]))
+        row_size += row_size == self.uncompressed_row_size
+        return b"".join(
+            (header.tobytes() + payload).ljust(row_size, b"\0")
+            for header, payload in zip(headers, rows["payload"], strict=True)
+        )
+
+    def parse_rows(self, contents: Iterable[bytes]) -> Rows:
+        """Return a writable copy of stored rows. Raises ValueError for an unknown format."""
+        rows = []
+        for content in contents:
+            if len(content) == self.uncompressed_row_size:
+                content = self._payloads.migrate_row(content)
+            header = np.frombuffer(content, self._header_dtype, count=1).item()
+            check_payload_version(payload := content[self._header_dtype.itemsize :])
+            rows.append((*header, payload))
+        return np.array(rows, self._dtype)
 
     def add_views(
         self, rows: Rows, predict: Callable[[Array], Floats], generator: np.random.Generator
@@ -93,21 +128,18 @@ class RowCodec:
         return activations.reshape(-1, *self._task.activation_shape), targets.astype(np.float32)
 
     def _mix_activations(self, rows: Rows, partners: Rows, boxes: Array) -> Array:
-        masks = np.zeros((len(rows), *self._shape[1:]), bool)
-        for mask, box in zip(masks, boxes.tolist(), strict=True):
-            mask[tuple(itertools.starmap(slice, box))] = True
-        values, scales, minimums = (
-            np.concatenate([rows[name], partners[name]]).reshape(2 * len(rows), -1)
-            for name in ("values", "scales", "minimums")
-        )
-        channel_count, position_count = self._shape[0], masks[0].size
-        levels = values.reshape(-1, channel_count, position_count)
+        channel_count, position_count = self._payloads.shape
         mixed: Array = (
             np.empty((len(rows), position_count, channel_count), np.uint16).swapaxes(1, 2)
             if self._is_bfloat16
             else np.empty((len(rows), channel_count, position_count), np.float32)
         )
-        row_kernels.mix_channels(levels, scales, minimums, masks.reshape(len(rows), -1), mixed)
+        for index, box in enumerate(boxes.tolist()):
+            mask = np.zeros(self._shape[1:], bool)
+            mask[tuple(itertools.starmap(slice, box))] = True
+            own = self._payloads.decode_payload(rows["payload"][index])
+            partner = self._payloads.decode_payload(partners["payload"][index])
+            row_kernels.mix_channels(own, partner, mask.ravel(), mixed[index])
         return mixed
 
     def _draw_boxes(self, row_count: int, generator: np.random.Generator) -> NDArray[np.int64]:

@@ -78,7 +78,7 @@ class ReplaySampler:
             client, blocks = clients[int(client_draw * len(clients))]
             readable, index = _select_row(blocks, row_draw)
             drawn = None
-            with contextlib.suppress(OSError):
+            with contextlib.suppress(OSError, ValueError):
                 drawn = self._read_view(client, readable, index, view_draw)
             if drawn:
                 owners.append(client)
@@ -90,20 +90,20 @@ class ReplaySampler:
                 self._unreadable_clients.add(client)
         if not owners:
             return None
-        own_rows, view_indices = self._parse_rows(rows), np.array(views)
-        mixed, targets = self._codec.mix_rows(own_rows, self._parse_rows(partners), view_indices)
+        own_rows, view_indices = self._codec.parse_rows(rows), np.array(views)
+        mixed, targets = self._codec.mix_rows(
+            own_rows, self._codec.parse_rows(partners), view_indices
+        )
         outputs = own_rows["outputs"][np.arange(len(owners)), view_indices]
         return ReplayRows(owners, mixed, outputs, targets, teacher_versions)
 
     def read_rows(self, client: str, readable: ReadableBlock) -> Rows | None:
         """Return a writable copy of a block's rows, or None if any is unreadable."""
-        with contextlib.suppress(OSError):
-            content = bytearray().join(
+        with contextlib.suppress(OSError, ValueError):
+            return self._codec.parse_rows(
                 self._store.read_row(client, readable.block, readable.secret, index) or b""
                 for index in range(readable.block.row_count)
             )
-            if len(content) == readable.block.row_count * self._codec.dtype.itemsize:
-                return np.frombuffer(content, self._codec.dtype)
         self._unreadable_clients.add(client)
         return None
 
@@ -112,16 +112,13 @@ class ReplaySampler:
     ) -> tuple[bytes, bytes, int] | None:
         """Return a row, its partner and the view. `view_draw` is uniform in [0, 1)."""
         row = self._store.read_row(client, readable.block, readable.secret, index)
-        if row is None or len(row) != self._codec.dtype.itemsize:
+        if row is None:
             return None
-        partners = self._parse_rows([row])["partners"][0].tolist()
+        partners = self._codec.parse_rows([row])["partners"][0].tolist()
         views = [view for view, other in enumerate(partners) if other < readable.block.row_count]
         view = views[int(view_draw * len(views))]
         partner = self._store.read_row(client, readable.block, readable.secret, partners[view])
         return None if partner is None else (row, partner, view)
-
-    def _parse_rows(self, rows: list[bytes]) -> Rows:
-        return np.frombuffer(b"".join(rows), self._codec.dtype)
 
 
 def _select_row(blocks: tuple[ReadableBlock, ...], row_draw: float) -> tuple[ReadableBlock, int]:

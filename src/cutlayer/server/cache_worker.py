@@ -21,7 +21,7 @@ from cutlayer.replay import sampling
 from cutlayer.replay.admission import Demand, NewBlock, RowCollector, Selection
 from cutlayer.replay.block_queue import REFRESH_BYTE_COUNT, is_block_accepted
 from cutlayer.replay.block_store import TAG_SIZE, BlockStore
-from cutlayer.replay.quota import get_quota
+from cutlayer.replay.quota import get_quota, is_budget_binding
 from cutlayer.replay.rows import Floats, RowCodec, Rows
 from cutlayer.server.cache_messages import (
     CacheUpdate,
@@ -58,11 +58,13 @@ class WorkerCache:
     ) -> None:
         output_shape = _find_output_shape(task, replica) if task.replay.ratio else None
         self._ratio = 0.0 if output_shape is None else task.replay.ratio
+        self._settings = task.replay
         self._link = link
         self._queue = queue
         self._cache_link = cache_link
         self._generator = np.random.default_rng()
         self._codec = RowCodec(task.task, output_shape or (), replica.input_dtype == torch.bfloat16)
+        self._uncompressed_row_size = self._codec.uncompressed_row_size + TAG_SIZE
         self._collector = RowCollector(self._codec, task.task.loss == "multilabel", self._generator)
         store = BlockStore(data_directory / "cache")
         self._sampler = sampling.ReplaySampler(self._codec, store, self._generator)
@@ -149,6 +151,9 @@ class WorkerCache:
         instruction = _INSTRUCTION_DECODER.decode(payload)
         if isinstance(instruction, CacheUpdate):
             self._quota, self._queued_byte_count = instruction.quota, instruction.queued_byte_count
+            self._codec.compresses_rows = is_budget_binding(
+                self._settings, self._quota, self._uncompressed_row_size
+            )
             self._has_update.set()
             for client, cache in instruction.clients.items():
                 previous, self._clients[client] = self._clients.get(client), cache
@@ -167,7 +172,8 @@ class WorkerCache:
         cache = self._clients.get(client, ClientCache())
         if cache is None:
             return Demand(0, 0, 0, False)
-        row_limit = self._quota.get_row_limit(self._codec.dtype.itemsize + TAG_SIZE)
+        row_sizes = [readable.block.row_size for readable in cache.readable_blocks]
+        row_limit = self._quota.get_row_limit(max(row_sizes, default=self._uncompressed_row_size))
         missing_count = max(0, row_limit - cache.listed_row_count - cache.queued_row_count)
         is_accepting = is_block_accepted(
             self._queued_byte_count, cache.queued_row_count, missing_count
@@ -221,15 +227,16 @@ class WorkerCache:
         if cache := self._clients.get(client, ClientCache()):
             queued_row_count = cache.queued_row_count + len(rows)
             self._clients[client] = replace(cache, queued_row_count=queued_row_count)
-            self._queued_byte_count += rows.nbytes
-            offset = self._cache_link.rows.append(rows.tobytes())
+            content = self._codec.serialize_rows(rows)
+            self._queued_byte_count += len(content)
+            offset = self._cache_link.rows.append(content)
             self._send_report(
                 NewBlock(
                     client,
                     step_id,
                     len(rows),
                     offset,
-                    rows.nbytes,
+                    len(content),
                     version.number,
                     replaced_block_id,
                 )

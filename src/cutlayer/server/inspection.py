@@ -198,7 +198,7 @@ def _describe_client(
     record = version.clients[name]
     entry = version.ledger.get(name, EMPTY_ENTRY)
     cached = version.cache.get(name, EMPTY_CACHE_ENTRY)
-    row_limit = quota.get_row_limit(cached.blocks[0].row_size) if cached.blocks else 0
+    row_limit = quota.get_row_limit(cached.byte_count // cached.row_count) if cached.blocks else 0
     return api.ClientStatus(
         name=name,
         state=record.state,

@@ -1,4 +1,4 @@
-"""Recognizes the tasks that the "int4" encoder of release 0.4.0 corrupts. It imports no torch."""
+"""Recognizes activations whose first axis is not the channel. The node imports this module."""
 
 
 def has_features_last(activation_shape: tuple[int, ...]) -> bool:

@@ -1,0 +1,75 @@
+"""The stored forms of a cached row's activations (journal/compact-cache-rows.md).
+
+A payload's first byte is its version, and any bytes may follow its end. Version 1 holds float32
+minimums and scales, and then a level from 0 to 255 for each value. Version 2 is one Zstandard
+frame of the levels, exponents and outliers of the encoding "adaptive".
+"""
+
+import numpy as np
+import zstandard
+
+from cutlayer.protocol.formats import adaptive, frames, spreads
+from cutlayer.protocol.tensor_body import Array, view_as_tensor
+from cutlayer.replay import row_kernels
+
+# Each kind of activations gets about the precision that it has in the default wire format.
+RECTIFIED_SCALE_RATIO = 1.4
+
+_UNCOMPRESSED_VERSION = b"\x01"
+_COMPRESSED_VERSION = b"\x02"
+_MIN_VALUES_PER_SCALE = 16
+
+
+def check_payload_version(payload: bytes) -> None:
+    if not payload.startswith((_UNCOMPRESSED_VERSION, _COMPRESSED_VERSION)):
+        raise ValueError(f"a cached row has payload version {payload[:1]!r}; expected 1 or 2")
+
+
+class PayloadCodec:
+    """Converts between payloads and float32 values of shape (channel, position)."""
+
+    def __init__(self, channel_count: int, position_count: int) -> None:
+        self.shape = (channel_count, position_count)
+        self._value_count = channel_count * position_count
+        group_count = channel_count if position_count >= _MIN_VALUES_PER_SCALE else 1
+        self._group_shape = (group_count, self._value_count // group_count)
+        self.uncompressed_size = 8 * group_count + self._value_count
+
+    def quantize_payloads(self, activations: Array) -> list[bytes]:
+        """Return payloads of version 1."""
+        levels = np.empty((len(activations), *self._group_shape), np.uint8)
+        scales, minimums = np.empty((2, *levels.shape[:2]), np.float32)
+        row_kernels.quantize_groups(activations.reshape(levels.shape), levels, scales, minimums)
+        rows = zip(minimums, scales, levels, strict=True)
+        return [_UNCOMPRESSED_VERSION + b"".join(part.data for part in parts) for parts in rows]
+
+    def compress_payloads(self, activations: Array, row_count: int) -> list[bytes]:
+        """Return version 2 of the first `row_count` rows. All rows determine the scales."""
+        values = view_as_tensor(activations).contiguous().float().numpy().reshape(-1, *self.shape)
+        ratio = adaptive.ACTIVATION_SCALE_RATIO if values.min() < 0 else RECTIFIED_SCALE_RATIO
+        max_scales, payloads = ratio * spreads.measure_spreads(values), []
+        for index in range(row_count):
+            row_scales = np.append(max_scales[index], max_scales[len(values) :])
+            quantized = adaptive.quantize_values(values[index : index + 1], row_scales)
+            content = np.concatenate([array.ravel().view(np.uint8) for array in quantized])
+            frame = frames.compress_array(content, frames.ENTROPY_CODING)
+            payloads.append(_COMPRESSED_VERSION + frame.data)
+        return payloads
+
+    def decode_payload(self, payload: bytes) -> Array:
+        if payload.startswith(_UNCOMPRESSED_VERSION):
+            content = np.frombuffer(payload, np.uint8, self.uncompressed_size, offset=1)
+            return row_kernels.dequantize_groups(content, *self._group_shape).reshape(self.shape)
+        content = np.frombuffer(zstandard.decompress(memoryview(payload)[1:]), np.uint8)
+        outlier_offset = self._value_count + 1 + sum(self.shape)
+        quantized = adaptive.QuantizedValues(
+            levels=content[: self._value_count].view(np.int8).reshape(1, *self.shape),
+            exponents=content[self._value_count : outlier_offset],
+            outliers=content[outlier_offset:].view(np.float32),
+        )
+        return adaptive.dequantize_values(quantized).reshape(self.shape)
+
+    def migrate_row(self, content: bytes) -> bytes:
+        """Convert a row of release 0.3.0 or 0.4.0, whose header is between scales and levels."""
+        start, stop = self.uncompressed_size - self._value_count, -self._value_count
+        return content[start:stop] + _UNCOMPRESSED_VERSION + content[:start] + content[stop:]
