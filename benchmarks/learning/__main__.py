@@ -4,8 +4,10 @@ import click
 
 from benchmarks.learning import (
     concurrency,
+    film_forgetting,
     forgetting,
     paper,
+    radiographs,
     real_films,
     resnet_example,
     small_clinics,
@@ -15,8 +17,10 @@ from benchmarks.learning import (
 if __name__ == "__main__":
     modules = (
         concurrency,
+        film_forgetting,
         forgetting,
         paper,
+        radiographs,
         real_films,
         resnet_example,
         small_clinics,
