@@ -93,7 +93,7 @@ BUGS = {
     ),
     "reversed-gradient-rows": Bug(
         ["resend"],
-        [Edit("protocol/tensors.py", "_compress(name, tensor,", "_compress(name, tensor.flip(0),")],
+        [Edit("protocol/tensors.py", "gradient.detach().cpu()", "gradient.flip(0).cpu()")],
     ),
     "unknown-reported-as-refused": Bug(
         ["partition-all", "resend"],
