@@ -29,6 +29,8 @@ payloads under its ID. The rest of this entry is about the second fault.
 | After 64 more steps | A program that overfits one batch on purpose would train it once. |
 | When the same client starts its next step, or closes without an exception | Chosen. Until then it is repeatable only if its process is dead. |
 
+[client-exit.md](client-exit.md) later tied this to what the program has been told.
+
 A process is its ID and start time. A held file lock would also show liveness, but forked data
 loaders inherit it and outlive a killed parent.
 

@@ -90,3 +90,19 @@ async def test_records_of_a_program_that_never_waits_are_bounded(
     await submit_steps(client, [make_batch(1) for _ in range(20)])
     assert len(StepFile(client.state.steps_file).read_records()) <= 4 + 3
     assert [step.step_id for step in await submit_steps(client, batches)] == [24, 25, 26]
+
+
+async def test_pending_steps_keep_their_records_after_the_ledger_is_rolled_back(
+    mock, batches, make_batch, monkeypatch
+):
+    monkeypatch.setattr(unresolved_steps, "MAX_PENDING_STEPS", 4)
+    mock.may_commit.set()
+    async with await mock.join() as client:
+        await submit_steps(client, [make_batch(1) for _ in range(10)])
+    mock.ledger.clear()
+    await client.get_session()
+    with contextlib.suppress(ZeroDivisionError):
+        async with client:
+            await submit_steps(client, batches)
+            raise ZeroDivisionError
+    assert [step.step_id for step in await submit_steps(client, batches)] == [1, 2, 3]

@@ -55,6 +55,9 @@ class UnresolvedSteps:
         """Return whether `key` repeats a step. Await `sync_records` before sending it."""
         with self._convert_file_error(), self._file.edit_records() as records:
             is_repeat = key in records and self._is_repeatable(key, records[key])
+            # A recovery from a backup makes the ledger reuse step IDs.
+            while not is_repeat and self._new_step_ids and self._new_step_ids[-1] >= key.step_id:
+                self._new_step_ids.pop()
             self._remove_obsolete_records(records)
             records[key] = self._sent_record
         self._unreported_keys.add(key)
