@@ -104,8 +104,9 @@ class BatchService:
     def take_report(self) -> messages.Alive:
         clients, self._unreported_clients = self._unreported_clients, set()
         load, self._load = self._load, messages.Load()
-        ready_count = sum(not job.upload.is_reading for job in self._uncomputed_jobs)
-        load.waiting_count = max(0, ready_count - 1)
+        load.queued_clients = {
+            job.caller.identity.name for job in self._uncomputed_jobs if not job.upload.is_reading
+        }
         stage_seconds = self._link.stage_times.take_all()
         return messages.Alive(
             self._link.request_count, stage_seconds, self._queue.is_overdue, clients, load

@@ -138,7 +138,6 @@ class Node:
     async def run(self, worker_count: int) -> None:
         """Serve until cancelled. Any part's failure ends the node."""
         listener = create_listener(self._listen_host, self.servers[self.index].port)
-        choose_worker = functools.partial(self._steps.router.choose_worker, self.pool.responsive)
         try:
             async with self._tasks as tasks:
                 tasks.create_task(self.driver.run(lambda: not self._etcd or self._etcd[0].is_ready))
@@ -148,7 +147,7 @@ class Node:
                     tasks.create_task(self._etcd[0].run())
                     tasks.create_task(self._keep_etcd_leadership(*self._etcd))
                 # The pool stops first: its control requests add tasks, which a stopping group bars.
-                await self.pool.run(worker_count, listener, choose_worker)
+                await self.pool.run(worker_count, listener, self._steps.choose_worker)
         finally:
             listener.close()
             await self._log.close()

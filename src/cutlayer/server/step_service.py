@@ -15,9 +15,9 @@ from cutlayer.protocol.errors import CutlayerError, ErrorReply, UnavailableError
 from cutlayer.protocol.records import Restore
 from cutlayer.server.commit_driver import Answer, CommitDriver
 from cutlayer.server.compute_speed import ComputeSpeed
+from cutlayer.server.queue_balancer import QueueBalancer
 from cutlayer.server.receipts import create_receipt, read_receipt
 from cutlayer.server.routing import Gauges, Router
-from cutlayer.server.saturation import LoadMeter
 from cutlayer.server.step_statistics import StepStatistics
 from cutlayer.server.worker_messages import (
     Abandoned,
@@ -46,7 +46,7 @@ class StepService:
     ) -> None:
         self.router = Router(driver.index)
         self._compute_speed = ComputeSpeed()
-        self._load_meter = LoadMeter()
+        self._balancer = QueueBalancer(driver.index)
         self._serving_peers: dict[int, Gauges] = {}
         self.is_draining = False
         self._driver = driver
@@ -64,7 +64,13 @@ class StepService:
         waits = [*stage_seconds.get("credit", ()), *stage_seconds.get("queue", ())]
         self.router.record_stages(worker.index, stage_seconds | {"queue": waits})
         self._compute_speed.record_computations(stage_seconds.get("compute", ()))
-        self._load_meter.record_load(worker.index, worker.load)
+        if not worker.is_retiring:
+            self._balancer.record_load(worker.index, worker.load)
+
+    def choose_worker(self) -> int:
+        workers = self._pool.responsive
+        is_saturated = any(map(self._balancer.is_saturated, workers))
+        return (self._balancer if is_saturated else self.router).choose_worker(workers)
 
     def update_gauges(self, elapsed_seconds: float) -> Gauges:
         """Read the peers' loads for the router, and return this server's."""
@@ -80,7 +86,7 @@ class StepService:
         return {
             **self.router.update_gauges(elapsed_seconds, workers, is_coordinator, link_delay),
             **self._compute_speed.get_gauges(time.monotonic()),
-            **self._load_meter.update_gauges(elapsed_seconds),
+            **self._balancer.update_gauges(elapsed_seconds, workers, self._serving_peers),
             "workers": 0 if self.is_draining else len(workers),
         }
 
@@ -183,11 +189,14 @@ class StepService:
             worker.uncomputed_request_ids.add(request.request_id)
             self._compute_speed.record_admission(request.row_count, time.monotonic())
         self.router.record_batch(client, worker.index, request.row_count, is_new)
-        move_to = self.router.choose_move(
-            client, worker.index, self._pool.responsive, self._serving_peers
-        )
+        move_to: int | None
         if worker.is_retiring:
             move_to = self._driver.index
+        elif self._balancer.is_saturated(worker.index):
+            move_to = self._balancer.choose_move(client, worker.index)
+        else:
+            workers = self._pool.responsive
+            move_to = self.router.choose_move(client, worker.index, workers, self._serving_peers)
         entry = answer.version.ledger.get(client, EMPTY_ENTRY)
         reference = None if entry.input_scaling else find_reference_scaling(answer.version.ledger)
         worker.channel.send(Admitted(request.request_id, is_new, entry, move_to, reference))

@@ -28,14 +28,14 @@ class WorkerOptions(msgspec.Struct, frozen=True):
 
 
 class Load(msgspec.Struct):
-    """A worker's computed rows since its last report, and the batches that wait for it now.
+    """A worker's computed rows since its last report, and the clients in its queue now.
 
     Its clients would have sent `demanded_row_count` rows if none of their batches had waited.
     """
 
     row_count: int = 0
     demanded_row_count: float = 0.0
-    waiting_count: int = 0
+    queued_clients: set[str] = msgspec.field(default_factory=set)
 
 
 class Alive(_Message, frozen=True):
