@@ -122,3 +122,7 @@ fixes, 1,000 schedules passed, with 36,000 commits and over 6,000 wiped disks.
 Each of the 12 bugs in `planted_bugs.py` is caught. Four were missed in 30 schedules at first. They
 needed a direct check of each health report, and two compound faults: a crash with a listing in
 flight, and a leave during a partition of a minute.
+
+That claim was weaker than it read. The test searched up to 200 seeds for each planted bug, while the
+unmodified code ran 8, and five bugs passed all 8. Each bug now has one seed, and the unmodified code
+runs every one of them, 14 schedules in all.

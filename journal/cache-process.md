@@ -52,6 +52,31 @@ connection on before TLS. A fifth port would have changed every firewall.
 both. Forked workers are ready before the cache process, so the first steps after a start were not
 cached. A worker now collects rows under the largest quota, and seals them after its first update.
 
+## A process that cannot start
+
+In 0.4.0 a failed start exited with code 0, as a retirement does. The node kept the handover file,
+logged an erasure twice a second and kept the last health report. Code 0 now means only that the file
+was written. A search for other memory that outlives its owner found three more cases.
+
+| Case | Fix |
+|---|---|
+| A worker's row file, with plaintext, waited in the inbox as a descriptor in flight. The worker's exit did not free it. | The worker passes it only when a running cache process asks. Emptying the inbox after each failure would lose the blocks of live workers. |
+| A process that is blocked on a failed disk may survive SIGKILL, and the file was truncated only after the exit. | It is truncated before the kill. This has no test, and that process's own heap stays. |
+| A hung node replaces nothing. | The cache process rearms `alarm(60)` on each of its messages. The kernel's timer works even if the event loop is blocked on the log's pipe. |
+
+The node also learned of its majority only from the cache process's reads. Without that process it
+replaced the workers again and again. It now reads by itself after 11 s without one. An independent
+timer in the node was rejected: it could expire before the cache process's, which would then hand its
+keys over.
+
+## The two peer RPC layers stay
+
+Nodes multiplex their calls on a lane that is always connected. Cache processes use a pool with one
+call on a connection. Moving the nodes to the pool would save about 30 lines, by estimate. But a
+timeout closes a pooled connection, and a call on a new one takes four round trips, so a disk report
+with its 0.5 s would never succeed beyond 125 ms. The other direction fails for the reason under
+"A successor must not receive the key again". Neither was built.
+
 ## Core dumps
 
 The kernel ignores `RLIMIT_CORE` when `core_pattern` is a pipe, so each Python process clears

@@ -177,9 +177,8 @@ An intact member is never refused, for these reasons:
   A swap whose expected value is possible makes that value impossible and its new value possible. A torn
   or unknown request that names the key makes every value possible. By induction, the true value is
   always possible.
-- *An unknown format is no evidence.* Another bbolt version, a missing key and any `storageVersion` end
-  the check. etcd stores that key from 3.6, so **3.6 and 3.7 have only the online verification**. The
-  check was never run on them.
+- *An unknown format is no evidence.* Another bbolt version or a missing key ends the check. In 0.4.0
+  so did any `storageVersion`, which etcd stores from 3.6. See the next sections.
 
 Three members were killed together and restarted under three concurrent writers, with compactions,
 leadership transfers, a snapshot every 25 entries and 36 wiped members. One run in three also sent swaps
@@ -195,6 +194,39 @@ All 68 false positives were in the runs with swaps of the first kind. The second
 reading, and only its test reproduces it. The three misses were not diagnosed. A miss is expected when
 the member has received a snapshot since the swap. An absent key is detected only while the WAL holds
 the swap that created it. The online verification remains for both cases.
+
+## Wrong guess: etcd applies every logged swap
+
+The argument above missed alarms. During one, etcd logs a transaction and then refuses it. A crash of
+all servers before the next swap made each of them refuse its intact disk, and `trust-disk` too.
+
+| Option | Verdict |
+|---|---|
+| Replay the alarms, and skip the swaps between their start and end | The start can be older than the WAL. And 3.4.23 refuses only some swaps: it applied the nested transaction of a verified member, and refused the one that also puts a nonce. |
+| Let `trust-disk` override the check | The outage would remain, and need an operator. |
+| **Use no swap from before the end of the last alarm** | Chosen. An alarm is either still in the database, or its end is later in the WAL. |
+
+An end *after* `consistent_index` counts too, because 3.4 stores it without advancing the index. The
+test crashes at all three points, and 0.4.0 fails each.
+
+## The check on 3.6 and 3.7
+
+3.7.5's source has the same bucket names, `consistent_index` and `term` as 3.5, so the port was to
+delete the `storageVersion` condition. `shouldWaitWALSync` is gone from both releases, but they store
+the term, and the check gives up unless the WAL has that very entry. Releases from 3.8 are refused
+until someone runs the tests on them, so a new release cannot turn the check off unnoticed.
+
+3.6.18 and 3.7.5 were built from their tags with Debian's Go libraries, without the gRPC proxy. On
+them and on 3.5.30, the 88 tests of `tests/server/test_etcd_*.py`, `test_disk_identity.py` and
+`tests/commit/test_commit_logs.py` passed. Three members were also killed together under one writer,
+with a snapshot every 25 entries, and each check was repeated on a copy without the latest record:
+
+| etcd | Checks | False positives | Damaged copies detected |
+|---|---|---|---|
+| 3.4.23 | 120 | 0 | 120 |
+| 3.5.30 | 51 | 0 | 51 |
+| 3.6.18 | 48 | 0 | 48 |
+| 3.7.5 | 51 | 0 | 51 |
 
 ## Mistakes
 
