@@ -220,3 +220,4 @@ class StatusReply(msgspec.Struct, frozen=True):
     warnings: tuple[str, ...] = ()
     servers_revision: int = 0
     feature_level: int = 0
+    required_server_count: int = 0  # 0 unless the cluster is saturated.

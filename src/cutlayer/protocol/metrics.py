@@ -55,7 +55,14 @@ class _StatusCollector(Collector):
     def collect(self) -> Iterator[Metric]:
         status = self.status
         yield GaugeMetricFamily("cutlayer_can_commit", "1 if steps commit.", status.can_commit)
-        yield GaugeMetricFamily("cutlayer_warnings", "Warnings in status.", len(status.warnings))
+        # Saturation can last for weeks, and must not hide other warnings from an alert.
+        warning_count = len(status.warnings) - bool(status.required_server_count)
+        yield GaugeMetricFamily("cutlayer_warnings", "Warnings, except saturation.", warning_count)
+        yield GaugeMetricFamily(
+            "cutlayer_required_servers",
+            "Servers that the load needs, or 0 unless the cluster is saturated.",
+            status.required_server_count,
+        )
         # Without a majority the totals may be stale, which would look like a counter reset.
         if status.can_commit:
             yield from _build_metrics(_CLUSTER_METRICS, [], [([], status)])

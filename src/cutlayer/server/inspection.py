@@ -1,6 +1,7 @@
 """Read-only views of the cluster: health, status, metrics and the exported tail."""
 
 import asyncio
+import itertools
 import tempfile
 import time
 from collections.abc import Callable, Iterator, Sequence
@@ -20,7 +21,7 @@ from cutlayer.protocol.records import Identity
 from cutlayer.replay.quota import EMPTY_CACHE_ENTRY, Quota, get_quota
 from cutlayer.server.cache_status import find_exposed_clients, list_cache_warnings
 from cutlayer.server.node import Node
-from cutlayer.server.saturation import list_saturation_warnings
+from cutlayer.server.queue_balancer import estimate_required_servers
 from cutlayer.tail.model import EXPORT_FORMAT_KEY, EXPORT_FORMAT_VERSION
 
 REPORT_TIMEOUT_SECONDS = 0.5
@@ -63,6 +64,8 @@ class Inspection:
         quota = get_quota(node.task.replay, version.clients)
         cache_reports = {index: report.cache for index, report in reports.items()}
         exposed = find_exposed_clients(version, cache_reports)
+        serving = list(itertools.compress(servers, node.get_routing_weights()))
+        required_count = estimate_required_servers([server.gauges for server in serving])
         return api.StatusReply(
             can_commit=not problem,
             problem=problem,
@@ -79,12 +82,13 @@ class Inspection:
                     f"server {index} ({servers[index].address}) is slow: {slowness.reason}"
                     for index, slowness in sorted(node.driver.get_status().slow_servers.items())
                 ),
-                *list_saturation_warnings(servers, node.get_routing_weights()),
+                *_list_saturation_warnings(required_count, len(serving)),
                 *list_cache_warnings(version, cache_reports),
                 *_list_client_warnings(version, lifetime),
             ),
             servers_revision=version.servers_revision,
             feature_level=version.feature_level,
+            required_server_count=required_count,
         )
 
     async def _get_metrics(self, identity: Identity, body: bytes) -> str:
@@ -174,6 +178,14 @@ def _list_server_warnings(servers: Sequence[api.ServerStatus]) -> Iterator[str]:
         if report:
             yield from (f"{name}: {warning}" for warning in report.task_warnings)
             yield from list_expiry_warnings(name, report.certificate_expires_at)
+
+
+def _list_saturation_warnings(required_count: int, serving_count: int) -> Iterator[str]:
+    if required_count:
+        yield (
+            "the cluster is saturated, so batches wait at their clients; the load needs about "
+            f"{required_count} servers instead of {serving_count}"
+        )
 
 
 def _list_client_warnings(version: Version, lifetime: float) -> Iterator[str]:

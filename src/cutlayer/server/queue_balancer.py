@@ -19,6 +19,7 @@ REPORT_COUNT = 10
 MIN_MEAN_LENGTH = 1.5
 MIN_WORKER_LENGTH = 3
 MAX_IMBALANCE = 1.1
+MIN_DEMAND_RATIO = 1.25
 
 
 @dataclass
@@ -116,3 +117,16 @@ class QueueBalancer:
         capacity = sum(servers[index]["workers"] * self._speeds[index] for index in servers)
         self._mean_length = client_count / (worker_count or 1)
         self._fair_length = client_count * self._speeds[self._server_index] / (capacity or 1)
+
+
+def estimate_required_servers(servers: Collection[Gauges]) -> int:
+    """Return how many like `servers` would let no batch wait, or 0 unless they are saturated."""
+
+    def sum_gauge(name: str) -> float:
+        return sum(gauges[name] for gauges in servers)
+
+    rate, demanded_rate = sum_gauge("samples_per_second"), sum_gauge("demanded_samples_per_second")
+    has_queues = sum_gauge("queued_clients") > sum_gauge("workers")
+    if has_queues and demanded_rate >= MIN_DEMAND_RATIO * rate > 0:
+        return math.ceil(len(servers) * demanded_rate / rate)
+    return 0
