@@ -54,7 +54,8 @@ def main(directory: Path) -> None:
         block, content = encrypt_block(key, 1, codec.serialize_rows(rows), 32)
         store.write_file(client, block.block_id, content)
         sampler.set_blocks(client, (ReadableBlock(block, key.secret),))
-    print_duration("read, decrypt and mix 32 replay rows", lambda: sampler.draw_rows(32))
+    weights = dict.fromkeys(map(str, range(CLIENT_COUNT)), 1.0)
+    print_duration("read, decrypt and mix 32 replay rows", lambda: sampler.draw_rows(32, weights))
     print_duration("rebuild a key on 9 servers", lambda: combine_shares(key.key_id, key.shares, 9))
 
     entry = CacheEntry((block,), block.row_count, block.byte_count)

@@ -42,6 +42,7 @@ SCENARIOS = {
     "short": Scenario(24, 200, 1, 8, 200, 20, 600, 1e6, 1, 4, PEAK_MERGE_RATE),
     "small": Scenario(4, 400, 1, 1, 1200, 40, 1000, 1.0, 1, 1, {}),
     "small_batch_norm": Scenario(4, 400, 1, 1, 1200, 40, 1000, 1.0, 1, 1, _BATCH_NORM),
+    "three_batch_norm": Scenario(3, 400, 1, 3, 400, 40, 1000, 0.5, 1, 2, _BATCH_NORM),
 }
 
 
@@ -116,7 +117,8 @@ command = create_command(
     [
         *(
             f"{scenario}-{dataset}-{method}"
-            for scenario in ("quiet", "peak", "short", "small", "small_batch_norm")
+            for scenario in SCENARIOS
+            if scenario != "long"
             for dataset in ("synthetic", "fashion", "multilabel")
             for method in ("replay", "no_replay")
             if (scenario, dataset) != ("peak", "multilabel")  # Too short to forget without replay.

@@ -10,7 +10,6 @@ from msgspec.structs import replace
 
 from cutlayer.protocol.bfloat16 import view_as_array, view_as_tensor
 from cutlayer.protocol.task import TaskSettings
-from cutlayer.replay import sampling
 from cutlayer.replay.block_store import BlockStore, encrypt_block, is_block_intact
 from cutlayer.replay.key_shares import create_key
 from cutlayer.replay.rows import RowCodec
@@ -30,6 +29,7 @@ class Cache:
         self.store = BlockStore(directory)
         self.sampler = ReplaySampler(self.codec, self.store, self.generator)
         self.key = create_key(1)
+        self.draw_weights = {}
 
     def add_block(self, client, row_count, activations=None, labels=None):
         if activations is None:
@@ -45,6 +45,10 @@ class Cache:
 
     def list_block(self, client, block):
         self.sampler.set_blocks(client, (ReadableBlock(block, self.key.secret),))
+        self.draw_weights[client] = 1.0
+
+    def draw_rows(self, row_count):
+        return self.sampler.draw_rows(row_count, self.draw_weights)
 
 
 @pytest.mark.parametrize("shape", [(4, 8, 8), (1,), (40,), (6, 20), (9, 1, 1), (2, 4, 4, 4)])
@@ -52,7 +56,7 @@ class Cache:
 def test_stored_outputs_are_the_teachers_on_the_replayed_mix(tmp_path, shape, row_count):
     cache = Cache(tmp_path, shape)
     cache.add_block("a", row_count)
-    rows = cache.sampler.draw_rows(64)
+    rows = cache.draw_rows(64)
     assert rows.activations.shape == (64, *shape)
     np.testing.assert_array_equal(rows.teacher_outputs, predict(rows.activations))
 
@@ -84,7 +88,7 @@ def test_targets_are_mixed_by_area(tmp_path):
     cache = Cache(tmp_path)
     labels = np.arange(32) % 2
     cache.add_block("a", 32, np.ones((32, 4, 8, 8)) * labels[:, None, None, None], labels)
-    rows = cache.sampler.draw_rows(200)
+    rows = cache.draw_rows(200)
     np.testing.assert_allclose(rows.targets[:, 1], rows.activations.mean(axis=(1, 2, 3)), atol=1e-6)
     assert np.mean((rows.targets[:, 1] > 0) & (rows.targets[:, 1] < 1)) > 0.2
 
@@ -100,14 +104,14 @@ def test_finding_is_unknown_if_it_is_unknown_in_either_row(tmp_path):
 def test_labels_of_a_custom_loss_are_not_stored(tmp_path):
     cache = Cache(tmp_path, loss="module:function")
     cache.add_block("a", 4, labels=np.ones((4, 7, 7)))
-    assert cache.sampler.draw_rows(5).targets.shape == (5, 0)
+    assert cache.draw_rows(5).targets.shape == (5, 0)
 
 
 def test_clients_are_drawn_equally_whatever_they_hold(tmp_path):
     cache = Cache(tmp_path)
     cache.add_block("small", 2)
     cache.add_block("large", 32)
-    assert 450 < Counter(cache.sampler.draw_rows(1000).owners)["small"] < 550
+    assert 450 < Counter(cache.draw_rows(1000).owners)["small"] < 550
 
 
 @pytest.mark.parametrize("row_count", [1, 2, 9, 31])
@@ -118,7 +122,7 @@ def test_every_prefix_of_a_block_is_replayable(tmp_path, row_count):
     cache.store.truncate_block("a", block)
     cache.list_block("a", block)
     assert Path(cache.store.get_path("a", block.block_id)).stat().st_size == block.byte_count
-    assert len(cache.sampler.draw_rows(200).owners) == 200
+    assert len(cache.draw_rows(200).owners) == 200
 
 
 def swap_rows(content):
@@ -134,9 +138,14 @@ def test_damaged_rows_are_skipped_and_reported(tmp_path, damage):
     assert is_block_intact(cache.key.secret, block, content)
     assert not is_block_intact(cache.key.secret, block, damage(content))
     cache.store.write_file("damaged", block.block_id, damage(content))
-    assert set(cache.sampler.draw_rows(50).owners) == {"intact"}
+    assert set(cache.draw_rows(50).owners) == {"intact"}
     assert cache.sampler.take_unreadable_clients() == {"damaged"}
 
 
-def test_absence_is_noticed_sooner_in_a_small_network():
-    assert [sampling.get_absence_batch_count(count) for count in (2, 40, 600)] == [100, 2000, 2000]
+def test_clients_are_drawn_by_their_weights(tmp_path):
+    cache = Cache(tmp_path)
+    for client in ("absent", "active", "unplanned"):
+        cache.add_block(client, 4)
+    cache.draw_weights = {"absent": 0.3, "active": 0.1, "uncached": 0.6}
+    counts = Counter(cache.draw_rows(1000).owners)
+    assert dict(counts) == pytest.approx({"absent": 750, "active": 250}, abs=50)

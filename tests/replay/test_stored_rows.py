@@ -44,7 +44,7 @@ def test_compressed_feature_map_takes_under_3_bits_and_matches_its_teacher(tmp_p
     assert 8 * block.byte_count < 3 * activations.size
     stored = cache.sampler.read_rows("a", ReadableBlock(block, cache.key.secret))
     assert (cache.codec.mix_rows(stored, stored, np.zeros(5, int))[0] - activations).std() < 0.12
-    rows = cache.sampler.draw_rows(16)
+    rows = cache.draw_rows(16)
     np.testing.assert_array_equal(rows.teacher_outputs, predict(rows.activations))
 
 

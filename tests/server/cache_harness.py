@@ -16,7 +16,7 @@ from cutlayer.replay.owned_files import get_owner_tag
 from cutlayer.replay.quota import EMPTY_CACHE_ENTRY, QuotaPolicy
 from cutlayer.server.cache_erasure import ErasureApi
 from cutlayer.server.cache_host import compare_versions
-from cutlayer.server.cache_messages import CacheUpdate, NodeInstruction
+from cutlayer.server.cache_messages import CacheUpdate, NodeInstruction, PlanUpdate
 from cutlayer.server.cache_node import NodeCache
 from cutlayer.server.control_api import ControlApi
 from cutlayer.server.row_file import RowFile, create_memory_file
@@ -56,6 +56,7 @@ class FakeNode:
 
     def start(self):
         self.api, self.gauges, self.worker_view = ControlApi(), {}, {}
+        self.draw_weights = {}
         self.health = CacheHealth()
         ErasureApi(self.api, self)
         NodeCache(self, self.data_directory / "cache")
@@ -104,6 +105,8 @@ class FakeNode:
         instruction = msgspec.msgpack.decode(payload, type=NodeInstruction)
         if isinstance(instruction, CacheUpdate):
             self.worker_view |= instruction.clients
+        elif isinstance(instruction, PlanUpdate):
+            self.draw_weights = instruction.plan.draw_weights
 
     def add_block(self, client, step_id=1, row_count=4):
         size = row_count * ROW_SIZE

@@ -258,19 +258,14 @@ async def test_workers_learn_which_clients_are_absent(create_cluster):
     (node,) = cluster.nodes
 
     def list_absent_clients():
-        return [client for client, view in node.worker_view.items() if view.is_absent]
+        return [client for client, weight in node.draw_weights.items() if weight > 0.4]
 
-    for batch_indexes, expected_clients in [((1, 5000), ["a"]), ((9000, 5000), ["b"])]:
+    for sample_counts, expected_clients in [((2000, 50_000), ["a"]), ((9000, 50_000), ["b"])]:
         ledger = {
-            client: LedgerEntry(batch_index=index)
-            for client, index in zip("ab", batch_indexes, strict=True)
+            client: LedgerEntry(sample_count=count)
+            for client, count in zip("ab", sample_counts, strict=True)
         }
-        cluster.version = replace(
-            cluster.version,
-            number=cluster.version.number + 1,
-            ledger=ledger,
-            batch_count=max(batch_indexes),
-        )
+        cluster.version = replace(cluster.version, number=cluster.version.number + 1, ledger=ledger)
         node.publish()
         await wait_until(lambda expected=expected_clients: list_absent_clients() == expected)
 

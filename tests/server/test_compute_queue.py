@@ -206,13 +206,12 @@ async def test_step_that_is_cancelled_during_its_pass_is_listed_with_its_gradien
 
 
 @use_runner
-async def test_step_passes_a_waiting_replay(runner, monkeypatch):
-    monkeypatch.setattr(compute_queue, "BACKGROUND_COST_FACTOR", 1e9)
+async def test_replay_passes_the_waiting_steps(runner):
     worker = SummingWorker(runner)
     await worker.train(4000)
     worker.link.on_step_end(4000)
-    await asyncio.gather(worker.replay(20), worker.train(1))
-    assert worker.sums == [4000, 1]
+    await asyncio.gather(worker.train(1), worker.replay(20))
+    assert worker.sums == [4000, 21]
 
 
 @use_runner

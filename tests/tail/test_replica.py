@@ -119,8 +119,8 @@ def test_replay_changes_only_the_parameter_gradient(device):
     assert torch.equal(output.gradient, expected_output.gradient)
     assert output.loss == expected_output.loss
     assert np.array_equal(slot[count:], expected_slot[count:])
-    # 32 rows stand for four batches, so their limit is sqrt(4) times max_gradient_norm.
-    assert np.linalg.norm(slot - expected_slot) == pytest.approx(4.0, rel=1e-3)
+    # The limit is max_gradient_norm times the root of the total weight.
+    assert np.linalg.norm(slot - expected_slot) == pytest.approx(2.0 * 32e4**0.5, rel=1e-3)
 
 
 def test_overflowing_replay_does_not_fail_the_live_batch():

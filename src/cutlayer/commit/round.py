@@ -5,7 +5,6 @@ from collections.abc import Sequence
 from cutlayer.commit.actions import CachePolicy, MergeResult
 from cutlayer.commit.ledger import EMPTY_ENTRY, record_step
 from cutlayer.commit.messages import Contribution
-from cutlayer.commit.participation import get_merge_settings
 from cutlayer.commit.registry import RegistryChanges
 from cutlayer.commit.task_state import TaskCommand, find_feature_level, find_new_task
 from cutlayer.commit.version import (
@@ -69,10 +68,7 @@ def merge_round(
     trained = [contribution for _, contribution in contributions if contribution.steps]
     if trained and registry.tensors is None:
         if version.task:
-            settings = get_merge_settings(
-                version.task.settings, version.ledger, version.batch_count, version.sample_count
-            )
-            rule = rule.with_settings(settings)
+            rule = rule.with_settings(version.task.settings.merge)
         update = rule.compute_update(
             tensors,
             [contribution.gradient_sum for contribution in trained],

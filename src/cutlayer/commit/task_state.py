@@ -1,7 +1,9 @@
 """The task and the feature level of a version, and the commands that change them."""
 
 import functools
+import tomllib
 from collections.abc import Iterable
+from typing import Any
 
 import msgspec
 
@@ -10,6 +12,8 @@ from cutlayer.protocol.task import Task, convert_task
 SUPPORTED_FEATURE_LEVEL = 1
 """A release that adds a message, field or task key raises this, and uses the addition only once
 `Version.feature_level` has reached it. Until then a new field stays `msgspec.UNSET`."""
+_FORMAT_KEY = "format"
+_FORMAT_1_DEFAULT_RATIO = 0.25
 
 
 class TaskRecord(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -26,7 +30,22 @@ class TaskRecord(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
     @property
     def settings(self) -> Task:
-        return _decode_tables(self.encoded_tables)
+        return _convert_tables(self)
+
+    def decode_tables(self) -> dict[str, Any]:
+        """Format 1 has no marker, and holds its default `ratio` as if the task file had set it."""
+        tables: dict[str, Any] = msgspec.msgpack.decode(self.encoded_tables)
+        if (
+            tables.pop(_FORMAT_KEY, 1) == 1
+            and tables["replay"]["ratio"] == _FORMAT_1_DEFAULT_RATIO
+            and "ratio" not in tomllib.loads(self.file_text).get("replay", {})
+        ):
+            tables["replay"]["ratio"] = "auto"
+        return tables
+
+    def replace_tables(self, tables: dict[str, Any]) -> "TaskRecord":
+        encoded_tables = msgspec.msgpack.encode(tables | {_FORMAT_KEY: 2})
+        return msgspec.structs.replace(self, encoded_tables=encoded_tables)
 
 
 class SetTask(msgspec.Struct, frozen=True, tag=True, forbid_unknown_fields=True):
@@ -58,5 +77,5 @@ def find_feature_level(current: int, commands: Iterable[TaskCommand]) -> int:
 
 
 @functools.lru_cache(maxsize=8)
-def _decode_tables(encoded_tables: bytes) -> Task:
-    return convert_task(msgspec.msgpack.decode(encoded_tables))
+def _convert_tables(record: TaskRecord) -> Task:
+    return convert_task(record.decode_tables())

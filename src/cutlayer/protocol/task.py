@@ -144,7 +144,7 @@ class MergeSettings(Settings, frozen=True):
 class ReplaySettings(Settings, frozen=True):
     """The `[replay]` table."""
 
-    ratio: Tunable[Annotated[float, Meta(ge=0, le=4)]] = 0.25
+    ratio: Tunable[Annotated[float, Meta(ge=0, le=4)] | Literal["auto"]] = "auto"
     budget_mib: Tunable[PositiveFloat] = 4096.0
     max_samples_per_client: Tunable[PositiveInt] = 128
     max_replication_mib_per_second: Tunable[PositiveFloat] = 10.0

@@ -1,8 +1,9 @@
-"""Draws replay rows uniformly by client, then by row, then by view."""
+"""Draws replay rows: a client by its weight, and then a row and a view uniformly."""
 
 from __future__ import annotations
 
 import contextlib
+from collections.abc import Mapping
 from typing import TYPE_CHECKING, NamedTuple
 
 import msgspec
@@ -15,18 +16,8 @@ if TYPE_CHECKING:  # The cache process imports this module, and must not import 
     from cutlayer.protocol.bfloat16 import Array
     from cutlayer.replay.rows import Floats, RowCodec, Rows
 
-MAX_ABSENCE_BATCH_COUNT = 2000
-ABSENCE_BATCHES_PER_CLIENT = 50
-"""A client is absent once this many batches of others have merged since its last."""
-ABSENT_WEIGHT = 4.0
-ACTIVE_WEIGHT = 0.5
 MIN_REPLAY_ROW_COUNT = 32
 """Replay waits until this many rows are owed, as each pass has a fixed cost."""
-
-
-def get_absence_batch_count(client_count: int) -> int:
-    """Return how many batches of others make a client absent. A few clients are missed sooner."""
-    return min(MAX_ABSENCE_BATCH_COUNT, ABSENCE_BATCHES_PER_CLIENT * client_count)
 
 
 class ReadableBlock(msgspec.Struct, frozen=True, array_like=True):
@@ -67,15 +58,17 @@ class ReplaySampler:
         clients, self._unreadable_clients = self._unreadable_clients, set()
         return clients
 
-    def draw_rows(self, row_count: int) -> ReplayRows | None:
+    def draw_rows(self, row_count: int, draw_weights: Mapping[str, float]) -> ReplayRows | None:
         """Return up to `row_count` rows, skipping unreadable ones, or None if there are none."""
         # A copy, because `set_blocks` may run in another thread.
         clients = list(self._blocks.copy().items())
-        if not clients:
+        weights = np.array([draw_weights.get(client, 0.0) for client, _ in clients])
+        if not weights.any():
             return None
         owners, rows, partners, views, teacher_versions = [], [], [], [], []
-        for client_draw, row_draw, view_draw in self._generator.random((row_count, 3)).tolist():
-            client, blocks = clients[int(client_draw * len(clients))]
+        for owner in self._generator.choice(len(clients), row_count, p=weights / weights.sum()):
+            client, blocks = clients[owner]
+            row_draw, view_draw = self._generator.random(2).tolist()
             readable, index = _select_row(blocks, row_draw)
             drawn = None
             with contextlib.suppress(OSError, ValueError):

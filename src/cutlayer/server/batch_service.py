@@ -283,7 +283,7 @@ class BatchService:
             raise
         job.has_trained, job.loss, job.computed_at = True, output.loss, time.monotonic()
         job.entry = record_step(job.entry, step, self._link.version.batch_count)
-        self._cache.schedule_replay(len(batch.activations))
+        self._cache.schedule_replay(job.caller.identity.name, len(batch.activations))
         job.cache_rows = self._cache.select_rows(job.caller.identity.name, batch, job.entry)
         self._link.stage_times.seconds["gradient"].append(job.computed_at - job.started_at)
         return encode_gradient(output.gradient, batch)

@@ -7,6 +7,7 @@ from cutlayer.replay.admission import NewBlock
 from cutlayer.replay.key_shares import SharedKey
 from cutlayer.replay.quota import Quota
 from cutlayer.replay.sampling import ReadableBlock
+from cutlayer.replay.shares import ReplayPlan
 
 
 class _Message(msgspec.Struct, frozen=True, tag=True):
@@ -56,7 +57,6 @@ class ClientCache(msgspec.Struct, frozen=True):
     listed_row_count: int = 0
     queued_row_count: int = 0
     label_counts: tuple[int, ...] = ()
-    is_absent: bool = False
 
 
 class CacheUpdate(_Message, frozen=True):
@@ -67,6 +67,10 @@ class CacheUpdate(_Message, frozen=True):
     clients: dict[str, ClientCache | None]
 
 
+class PlanUpdate(_Message, frozen=True):
+    plan: ReplayPlan
+
+
 class DiscardRows(_Message, frozen=True):
     """The node has lost the majority: forget the rows that are not yet in a block."""
 
@@ -75,5 +79,5 @@ class UnreadableRows(_Message, frozen=True):
     clients: set[str]
 
 
-NodeInstruction = CacheUpdate | DiscardRows
+NodeInstruction = CacheUpdate | PlanUpdate | DiscardRows
 WorkerReport = NewBlock | UnreadableRows

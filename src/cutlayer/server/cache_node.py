@@ -14,7 +14,8 @@ from cutlayer.protocol.cache_records import CacheHealth
 from cutlayer.protocol.errors import CutlayerError
 from cutlayer.replay.admission import NewBlock
 from cutlayer.replay.quota import get_quota
-from cutlayer.replay.sampling import ReadableBlock, get_absence_batch_count
+from cutlayer.replay.sampling import ReadableBlock
+from cutlayer.replay.shares import ShareTracker
 from cutlayer.server.cache_erasure import Eraser
 from cutlayer.server.cache_escrow import EscrowManager
 from cutlayer.server.cache_health import HealthMonitor
@@ -25,6 +26,7 @@ from cutlayer.server.cache_messages import (
     ClientCache,
     DiscardRows,
     NodeInstruction,
+    PlanUpdate,
     WorkerReport,
 )
 from cutlayer.server.cache_peers import CachePeers
@@ -53,8 +55,8 @@ class NodeCache:
         self._eraser = Eraser(self._peers, self._local, self._escrow)
         self._monitor = HealthMonitor(self._local)
         self._quota = get_quota(self._settings, version.clients)
-        self._recent_clients: set[str] = set()
-        self._trained_clients = set(version.ledger)
+        self._shares = ShareTracker(_get_sample_counts(version))
+        self._is_plan_stale = True
         self._observe_registry(version.clients)
         host.attach_listener(self)
 
@@ -113,7 +115,7 @@ class NodeCache:
     def observe_version(self, version: Version, changed: ChangedClients) -> None:
         local = self._local
         previous, local.version = local.version, version
-        self._trained_clients.update(changed.ledger)
+        self._is_plan_stale |= bool(changed.ledger or changed.clients)
         for client in changed.cache:
             local.changed_clients.add(client)
             if entry := previous.cache.get(client):
@@ -148,16 +150,17 @@ class NodeCache:
 
     def start_worker(self, serial: int) -> None:
         self._send_instruction(self._build_update(self._local.version.clients), serial)
+        self._send_instruction(PlanUpdate(self._shares.plan), serial)
 
     async def _update_workers(self) -> None:
-        local, version = self._local, self._local.version
-        cutoff = version.batch_count - get_absence_batch_count(len(version.ledger))
-        # The clients that are not absent are few, however many are enrolled.
-        candidates, self._trained_clients = self._recent_clients | self._trained_clients, set()
-        recent = {name for name in candidates if version.ledger[name].batch_index >= cutoff}
-        local.changed_clients |= recent ^ self._recent_clients
-        self._recent_clients = recent
+        local = self._local
         self._send_changes()
+        if self._is_plan_stale:
+            self._is_plan_stale = False
+            records = local.version.clients.items()
+            suspended = {client for client, record in records if record.state == "suspended"}
+            self._shares.update_plan(_get_sample_counts(local.version), suspended)
+            self._send_instruction(PlanUpdate(self._shares.plan))
         self._host.publish_health(self._monitor.update_health())
         self._host.update_gauges(
             {
@@ -195,8 +198,11 @@ class NodeCache:
             listed_row_count=sum(block.row_count for block in blocks),
             queued_row_count=local.queue.count_rows(client),
             label_counts=local.version.ledger.get(client, EMPTY_ENTRY).label_counts,
-            is_absent=client not in self._recent_clients,
         )
+
+
+def _get_sample_counts(version: Version) -> dict[str, int]:
+    return {client: entry.sample_count for client, entry in version.ledger.items()}
 
 
 async def _try_pass(run_pass: Callable[[], Awaitable[None]]) -> bool:

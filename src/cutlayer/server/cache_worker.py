@@ -17,7 +17,7 @@ from cutlayer.protocol.errors import InvalidBatchError, UnavailableError
 from cutlayer.protocol.records import LedgerEntry, Restore
 from cutlayer.protocol.task import Task
 from cutlayer.protocol.tensors import Batch
-from cutlayer.replay import sampling
+from cutlayer.replay import sampling, shares
 from cutlayer.replay.admission import Demand, NewBlock, RowCollector, Selection
 from cutlayer.replay.block_queue import REFRESH_BYTE_COUNT, is_block_accepted
 from cutlayer.replay.block_store import TAG_SIZE, BlockStore
@@ -27,6 +27,7 @@ from cutlayer.server.cache_messages import (
     CacheUpdate,
     ClientCache,
     NodeInstruction,
+    PlanUpdate,
     UnreadableRows,
     WorkerReport,
 )
@@ -59,6 +60,7 @@ class WorkerCache:
         output_shape = _find_output_shape(task, replica) if task.replay.ratio else None
         self._ratio = 0.0 if output_shape is None else task.replay.ratio
         self._settings = task.replay
+        self._plan = shares.ReplayPlan()
         self._link = link
         self._queue = queue
         self._cache_link = cache_link
@@ -73,7 +75,7 @@ class WorkerCache:
         self._quota = get_quota(task.replay, {})
         self._has_update = asyncio.Event()
         self._queued_byte_count = 0
-        self._owed_row_count = 0.0
+        self._pending_replay_row_count = 0.0
         self._replay_tasks: set[asyncio.Task[None]] = set()
         self._restores: tuple[Restore, ...] = ()
         self._stale_blocks: dict[str, list[sampling.ReadableBlock]] = {}
@@ -98,11 +100,12 @@ class WorkerCache:
                     await self._seal_block(client, *taken)
             await self._reseal_stale_block()
 
-    def schedule_replay(self, live_row_count: int) -> None:
+    def schedule_replay(self, client: str, live_row_count: int) -> None:
         """Count the rows of a live batch, and queue a replay pass if one is due."""
-        self._owed_row_count += self._ratio * live_row_count
-        if self._owed_row_count >= sampling.MIN_REPLAY_ROW_COUNT:
-            row_count, self._owed_row_count = divmod(self._owed_row_count, 1)
+        ratio = self._plan.get_ratio(client) if self._ratio == "auto" else self._ratio
+        self._pending_replay_row_count += ratio * live_row_count
+        if self._pending_replay_row_count >= sampling.MIN_REPLAY_ROW_COUNT:
+            row_count, self._pending_replay_row_count = divmod(self._pending_replay_row_count, 1)
             task = asyncio.create_task(self._replay_rows(int(row_count)))
             self._replay_tasks.add(task)
             task.add_done_callback(self._replay_tasks.discard)
@@ -114,20 +117,19 @@ class WorkerCache:
             logger.warning("skipped the replay of %d rows: %s", row_count, error)
 
     def _draw_replay_batch(self, row_count: int) -> ReplayBatch | None:
-        rows = self._sampler.draw_rows(row_count)
+        rows = self._sampler.draw_rows(row_count, self._plan.draw_weights)
         if rows is None:
             return None
         owners = [self._clients[owner] or ClientCache() for owner in rows.owners]
-        weights = [
-            sampling.ABSENT_WEIGHT if owner.is_absent else sampling.ACTIVE_WEIGHT
-            for owner in owners
-        ]
+        weight = shares.ROW_WEIGHT / REFERENCE_BATCH_SIZE
+        if self._ratio != "auto":  # It sets the number of rows, but not their total weight.
+            weight *= self._plan.ratio / self._ratio
         return ReplayBatch(
             activations=view_as_tensor(rows.activations),
             teacher_outputs=torch.from_numpy(rows.teacher_outputs),
             targets=torch.from_numpy(rows.targets),
             owner_label_counts=torch.tensor([owner.label_counts for owner in owners]).float(),
-            weights=torch.tensor(weights) / (self._ratio * REFERENCE_BATCH_SIZE),
+            weights=torch.full((len(owners),), weight),
             is_teacher_stale=torch.tensor(list(map(self._is_rolled_back, rows.teacher_versions))),
         )
 
@@ -164,6 +166,8 @@ class WorkerCache:
                 self._update_stale_blocks(client)
                 if cache is None:
                     self._collector.discard_client(client)
+        elif isinstance(instruction, PlanUpdate):
+            self._plan = instruction.plan
         else:
             for client in self._collector.list_clients():
                 self._collector.discard_client(client)
@@ -202,7 +206,7 @@ class WorkerCache:
         if self._queued_byte_count > _RESEAL_BYTE_COUNT:
             return
         candidates = [
-            (cache.is_absent, self._generator.random(), client)
+            (self._plan.draw_weights.get(client, 0.0), self._generator.random(), client)
             for client, blocks in self._stale_blocks.items()
             if blocks and (cache := self._clients[client]) and not cache.queued_row_count
         ]

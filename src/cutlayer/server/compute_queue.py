@@ -5,6 +5,7 @@ import contextlib
 import heapq
 import itertools
 import logging
+import math
 import time
 from collections.abc import AsyncIterator, Callable
 from functools import partial
@@ -32,7 +33,7 @@ FIRST_OVERDUE_SECONDS = 10.0
 OVERDUE_FACTOR = 4
 IO_ITERATIONS_PER_TURN = 6
 BACKGROUND_COST_FACTOR = 20
-"""Requests pass a waiting replay or teacher pass for this multiple of its expected duration."""
+"""Requests pass a waiting teacher pass for this multiple of its expected duration."""
 
 ResultT = TypeVar("ResultT")
 
@@ -138,14 +139,17 @@ class ComputeQueue:
     async def replay_rows(
         self, row_count: int, draw_replay_batch: Callable[[int], ReplayBatch | None]
     ) -> None:
-        """Replay cached rows in a turn of their own. Their gradient joins the next step."""
+        """Replay cached rows before any waiting batch. Their gradient joins the next step.
+
+        Replay that trails the live batches makes the tail oscillate (journal/replay-shares.md).
+        """
 
         @convert_allocation_failure()
         def replay_rows(slot: FlatArray, accumulate: bool) -> bool:
             replay = draw_replay_batch(row_count)
             return replay is not None and self._replica.replay_rows(replay, slot, accumulate)
 
-        async with self._take_turn(row_count, is_retryable=False):
+        async with self._take_turn(-math.inf, is_retryable=False):
             await self._rebase(row_count)
             with self._slots.lock_open_slot() as (slot, accumulate):
                 # If the slot's steps fail during the pass, the pool resets `has_replay`.
@@ -268,7 +272,7 @@ class ComputeQueue:
                 waiter.turn.set_result(False)
 
     @contextlib.asynccontextmanager
-    async def _take_turn(self, row_count: int, is_retryable: bool) -> AsyncIterator[None]:
+    async def _take_turn(self, row_count: float, is_retryable: bool) -> AsyncIterator[None]:
         if self.is_overdue and is_retryable:
             raise UnavailableError(_OVERDUE_MESSAGE)
         with self._link.stage_times.measure("queue") if is_retryable else contextlib.nullcontext():
@@ -280,10 +284,10 @@ class ComputeQueue:
         finally:
             self._pass_turn(IO_ITERATIONS_PER_TURN)
 
-    async def _wait_for_turn(self, row_count: int, is_retryable: bool) -> bool:
+    async def _wait_for_turn(self, row_count: float, is_retryable: bool) -> bool:
         """Return False if the turn is refused."""
         turn: asyncio.Future[bool] = asyncio.get_running_loop().create_future()
-        cost = row_count * (self.seconds_per_row or 0.0)
+        cost = row_count * self.seconds_per_row if self.seconds_per_row else 0.0
         due_at = time.monotonic() + cost * (1 if is_retryable else BACKGROUND_COST_FACTOR)
         heapq.heappush(self._waiting, _Waiter(due_at, next(self._arrivals), turn, is_retryable))
         try:

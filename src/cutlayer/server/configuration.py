@@ -4,9 +4,6 @@ import asyncio
 import contextlib
 import logging
 
-import msgspec
-from msgspec.structs import replace
-
 from cutlayer.commit.task_state import RaiseFeatureLevel, SetTask, TaskRecord
 from cutlayer.commit.version import Version
 from cutlayer.protocol.errors import InvalidRequestError, OutcomeUnknownError, UnavailableError
@@ -107,5 +104,4 @@ class Configuration:
 
 
 def _change_task(task: TaskRecord, changes: dict[str, str]) -> TaskRecord:
-    tables = change_settings(msgspec.msgpack.decode(task.encoded_tables), changes)
-    return replace(task, encoded_tables=msgspec.msgpack.encode(tables))
+    return task.replace_tables(change_settings(task.decode_tables(), changes))

@@ -157,9 +157,8 @@ class Replica:
         The pass runs in evaluation mode, as the teacher's did. Each row is clipped before their sum
         is, so that one client's rows cannot use up the limit of the sum.
         """
-        # Rows that stand for several live batches get the norm of that many independent ones.
-        rows_per_batch = max(1.0, self._task.replay.ratio * schedule.REFERENCE_BATCH_SIZE)
-        limit = self._task.merge.max_gradient_norm * math.sqrt(len(replay.weights) / rows_per_batch)
+        # Rows that weigh as much as several live batches get the norm of as many independent ones.
+        limit = self._task.merge.max_gradient_norm * math.sqrt(replay.weights.sum())
         try:
             with self._local.preserve_buffers(), _reject_batch_on_error():
                 loss = self._compute_replay_loss(replay)

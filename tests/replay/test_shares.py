@@ -1,0 +1,69 @@
+"""Replay grows with the live rows that exceed fair shares, and goes to the clients below theirs."""
+
+import numpy as np
+import pytest
+
+from cutlayer.replay.shares import MAX_RATIO, MIN_RATIO, ShareTracker
+
+
+class Network:
+    """Clients are named by their indices. All have just trained equally."""
+
+    def __init__(self, client_count):
+        self.generator = np.random.default_rng(0)
+        self.sample_counts = {}
+        self.suspended = set()
+        self.tracker = ShareTracker({})
+        self.train(range(client_count), 64 * client_count, client_count)
+
+    def train(self, clients, batch_count, batches_per_update=8):
+        for senders in self.generator.choice(clients, batch_count).reshape(-1, batches_per_update):
+            for client in map(str, senders):
+                self.sample_counts[client] = self.sample_counts.get(client, 0) + 32
+            self.tracker.update_plan(dict(self.sample_counts), self.suspended)
+        return self.tracker.plan
+
+
+def get_drawn_fraction(plan, clients):
+    weights = plan.draw_weights
+    return sum(weights[str(client)] for client in clients) / sum(weights.values())
+
+
+@pytest.mark.parametrize("client_count", [1, 24, 600])
+def test_replay_is_minimal_while_all_clients_train(client_count):
+    assert Network(client_count).tracker.plan.ratio == MIN_RATIO
+
+
+def test_absent_third_gets_most_of_a_small_ratio():
+    plan = Network(600).train(range(400), 20_000, 200)
+    assert MIN_RATIO < plan.ratio <= 0.25
+    assert get_drawn_fraction(plan, range(400, 600)) > 0.75
+
+
+@pytest.mark.parametrize("client_count", [8, 600])
+def test_joiners_get_full_replay_from_their_first_batch(client_count):
+    network = Network(client_count)
+    assert network.tracker.plan.get_ratio("1000") == MAX_RATIO
+    assert network.train(range(1000, 1004), 16).ratio == MAX_RATIO
+    plan = network.train(range(1000, 1004), 800)
+    assert plan.ratio > 0.8
+    assert get_drawn_fraction(plan, range(client_count)) > 0.9
+
+
+def test_few_remaining_clients_of_a_large_network_get_full_replay_within_64_batches():
+    assert Network(600).train(range(4), 64).ratio == MAX_RATIO
+
+
+def test_absent_client_with_one_batch_does_not_restrain_the_others():
+    network = Network(1)
+    network.train(range(1, 9), 4, 1)
+    assert network.train([0], 200).ratio == MIN_RATIO
+
+
+def test_clients_that_have_left_or_are_suspended_have_no_share():
+    network = Network(100)
+    network.sample_counts |= {str(client): 0 for client in range(5, 70)}
+    network.suspended = set(map(str, range(70, 100)))
+    assert network.train(range(5), 400).ratio == MIN_RATIO
+    plan = network.train([0], 400)
+    assert (plan.ratio, set(plan.draw_weights)) == (MAX_RATIO, set("01234"))
