@@ -2,18 +2,20 @@
 
 import functools
 import re
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 
 _PATTERNS = {
     "PA": r"\bpa\b|postero ?anterior",
     "AP": r"\bap\b|antero ?posterior",
+    "FRONTAL": r"\bfrontal\b",
     "LATERAL": r"^l$|\b(ll|rl|lat|lateral)\b",
 }
 _NON_RADIOGRAPHIC_MODALITIES = ("CT", "MR", "MRI", "US", "NM", "PT", "PET", "XA", "RF")
 
+FRONTAL_VIEWS = frozenset(("PA", "AP", "FRONTAL"))
 KNOWN_VIEWS = (
     *_PATTERNS,
-    *("FRONTAL", "OBLIQUE", "RLO", "LLO", "RLD", "LLD", "AXIAL", "CORONAL", "SAGITTAL"),
+    *("OBLIQUE", "RLO", "LLO", "RLD", "LLD", "AXIAL", "CORONAL", "SAGITTAL"),
     *_NON_RADIOGRAPHIC_MODALITIES,
 )
 
@@ -28,7 +30,16 @@ def normalize_view(text: str, modality: str = "") -> str:
         return modality.upper()
     words = " ".join(re.findall(r"[^\W_]+", text.replace(".", "").casefold()))
     views = [view for view, pattern in _PATTERNS.items() if re.search(pattern, words)]
-    return "" if len(views) > 1 else views[0] if views else words.upper()
+    if not views:
+        return words.upper()
+    return views[0] if views[1:] in ([], ["FRONTAL"]) else ""
+
+
+def expand_views(task_views: Sequence[str]) -> set[str]:
+    """Return the normalized views that a value of `clinic.views` selects."""
+    views = set(map(normalize_view, task_views or ("FRONTAL",)))
+    views |= FRONTAL_VIEWS if "FRONTAL" in views else set()
+    return views | {"FRONTAL"} if views & FRONTAL_VIEWS else views
 
 
 def check_views(views: Iterable[str]) -> None:
@@ -37,7 +48,7 @@ def check_views(views: Iterable[str]) -> None:
     A stored task is not checked, since release 0.4.0 accepted any text.
     """
     for view in views:
-        if normalize_view(view) not in KNOWN_VIEWS:
+        if "," in view or normalize_view(view) not in KNOWN_VIEWS:
             raise ValueError(
                 f"clinic.views has {view!r}; each element must be one of {', '.join(KNOWN_VIEWS)}"
             )

@@ -60,6 +60,9 @@ def test_finding_that_no_row_mentions_is_negative_only_on_request(read, lines):
     [
         ("0.97", "0.02", ""),
         ("97", "2", ""),
+        ("97", "2", "c,No Finding,"),
+        ("97", "2", "c,No Finding,0\n" * 5),
+        ("yes", "no", "c,No Finding,n/a"),
         ("ja", "nein", "c,Mass,ja"),
         ("0.97", "0.02", "c,No Finding,"),
         ("9.7E-01", "2.0E-02", "c,No Finding,"),
@@ -74,15 +77,39 @@ def test_score_column_stops_under_any_header(read, high, low, last_row):
     assert read(*lines, ignored_columns=["abnormality"])["b"][0] == 1
 
 
+@pytest.mark.parametrize(
+    "cells", [("y", "1", "0", ""), ("model_a,model_b", ".9,.8", ".1,.2", ".3,.1")]
+)
+def test_scores_are_not_taken_for_coordinates(read, cells):
+    with pytest.raises(ConfigurationError, match="--ignore-column"):
+        read("image,finding,{}\na,Edema,{}\nb,Edema,{}\nc,No Finding,{}".format(*cells))
+
+
+@pytest.mark.parametrize(
+    "cells",
+    [
+        ("Bbox [x,y,w,h]", "1,2,3,4", "5,6,7,8"),
+        ("Age (years),Patient Sex,StudyDate", "40,F,20260101", "50,M,20260102"),
+    ],
+)
+def test_table_without_healthy_rows_may_have_boxes_and_ages(read, cells):
+    assert list(read("image,finding,{}\na,Edema,{}\nb,Edema,{}".format(*cells))) == ["a", "b"]
+
+
+def test_class_ids_and_sparse_measurements_are_no_scores(read):
+    lines = ["image,finding,class_id,pO2", "a,Cyst,1,90", "b,Scar,2,", "c,Scar,2,", "d,normal,,"]
+    assert len(read(*lines, aliases={"Cyst": "Mass", "Scar": "Mass"})) == 4
+
+
 def test_one_column_per_class(read):
     lines = ["path,pneumonia,normal", "a,1,0", "b,,x", "c,1,1", "d,0,0", "e,,"]
     assert read(*lines, class_names=CLASSES) == {"a": 1, "b": 0}
 
 
-@pytest.mark.parametrize("header", ["normal", "is_normal"])
+@pytest.mark.parametrize("header", ["normal", "isNormal", "healthy", "No Finding", "no_pneumonia"])
 def test_indicator_of_a_class_is_not_read_as_an_index(read, header):
     lines = [f"path,{header},pneumonia", "a,0,1", "b,1,0"]
-    with pytest.raises(ConfigurationError, match="named after a class"):
+    with pytest.raises(ConfigurationError, match="may not mean class 1"):
         read(*lines, class_names=CLASSES, label_column=header)
     aliases = {"1": "normal", "0": "pneumonia"}
     for options in ({"label_column": header, "aliases": aliases}, {"label_column": "pneumonia"}):

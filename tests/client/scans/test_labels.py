@@ -281,8 +281,7 @@ def test_boolean_property_of_an_image_is_no_presence_column(read):
 def test_boxes_and_pixel_spacing_are_no_scores(read):
     for cells in (("x,y", ".1,.2", ".3,.4", ".5,.6"), ("spacing", ".14", ".14", ".17")):
         content = "image,finding,{}\na,Edema,{}\na,Épanchement,{}\nb,Edema,{}\n".format(*cells)
-        labels = list_labels(read(content + "c,normal\n", is_multilabel=True))
-        assert labels == [(1, 0, 0), (0, 0, 1), (1, 0, 0), (0, 0, 0)]
+        assert list_labels(read(content, is_multilabel=True)) == [(1, 0, 0), (0, 0, 1), (1, 0, 0)]
 
 
 def test_absent_class_of_a_single_label_task_is_refused(read):

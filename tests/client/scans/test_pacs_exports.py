@@ -7,6 +7,7 @@ import zipfile
 
 import numpy as np
 import pytest
+from pydicom.dataset import Dataset
 from pydicom.fileset import FileSet
 
 from cutlayer.client.scans import image_cache, table
@@ -201,7 +202,7 @@ def test_run_length_mask_is_positive(read):
 )
 def test_rows_are_selected_by_any_column(read, conditions, expected):
     lines = ["image,label,site,age", "a,Edema,North,9", "b,Edema,South,18", "c,Edema,,70"]
-    label_file = read(*lines, conditions=conditions, ignored_columns=["*"])
+    label_file = read(*lines, conditions=conditions, ignored_columns=["site"])
     assert ("".join(get_row_labels(label_file)), label_file.problems) == (expected, [])
 
 
@@ -274,6 +275,57 @@ def test_patient_column_is_used_or_stops(images, collect, header, is_known):
     inventory = collect(*lines, patient_column=None if is_known else header)
     assert len({sample.group for sample in inventory.samples}) == 3
     assert len({sample.group for sample in collect(*lines, ignored_columns=[header]).samples}) == 6
+
+
+@pytest.mark.parametrize(
+    ("header", "cell"),
+    [
+        *((header, "{}") for header in ("Patient Nr", "PatientNum", "Pat.-Nr.", "case_id")),
+        *(("key", cell) for cell in ("3fa9c2e{}", "943 476 591{}", "12-345-67{}")),
+        ("patient,MRN", "ANON,1000{}"),
+    ],
+)
+def test_other_patient_columns_stop(images, collect, header, cell):
+    names = [write_png(images / f"f{index}.png", index).name for index in range(4)]
+    lines = [f"{name},normal,{cell.format(i // 2)}" for i, name in enumerate(names)]
+    with pytest.raises(ConfigurationError, match="--patient-column"):
+        collect(f"image,label,{header}", *lines)
+    lines = [f"{name},normal,4{i // 2},2026010{i // 2}" for i, name in enumerate(names)]
+    assert len(collect("image,label,Patient Age,StudyDate", *lines).samples) == 4
+
+
+def test_images_of_one_row_are_on_one_side_of_the_holdout(images, collect):
+    for index, name in enumerate(("s1/a.png", "s1/b.png", "s2/a.png", "s2/b.png")):
+        (images / name).parent.mkdir(exist_ok=True)
+        write_png(images / name, index)
+    groups = [sample.group for sample in collect("study,label", "s1,Edema", "s2,normal").samples]
+    assert groups[0] == groups[1] != groups[2] == groups[3]
+
+
+def test_view_column_is_recognized_by_its_cells(read):
+    lines = ["image,label,Aufnahme,side", "a,normal,Thorax p.a.,L", "b,normal,Thorax lat.,R"]
+    assert list(get_row_labels(read(*lines))) == ["a"]
+    assert list(get_row_labels(read(*lines, ignored_columns=["Aufnahme"]))) == ["a", "b"]
+
+
+def test_study_of_frontal_and_lateral_films_is_not_left_out(images, collect):
+    (images / "s1").mkdir()
+    names = ["s1/RL_bilateral.png", "s1/pa_and_lat_1.png", "s1/view2_lateral.png"]
+    for name in names:
+        write_png(images / name)
+    inventory = collect("study,label,view", "s1,Edema,Frontal and lateral")
+    assert sorted(get_labels(inventory)) == names[:2]
+
+
+def test_lateral_film_is_recognized_without_view_position(images, collect):
+    code = Dataset()
+    code.CodeMeaning = "left lateral"
+    write_dicom(images / "a", PIXELS, PatientOrientation=["L", "F"], SeriesDescription="PA + LAT")
+    write_dicom(images / "b", PIXELS, PatientOrientation=["A", "F"])
+    write_dicom(images / "c", PIXELS, ViewCodeSequence=[code])
+    write_dicom(images / "d", PIXELS, SeriesDescription="Chest Lat")
+    inventory = collect("image,label", *(f"{name},Edema" for name in "abcd"))
+    assert list(get_labels(inventory)) == ["a"]
 
 
 @pytest.mark.parametrize("extension", ["gz", "zip"])

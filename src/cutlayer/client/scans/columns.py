@@ -10,6 +10,7 @@ from cutlayer.client.scans.image_directory import IMAGE_EXTENSION
 from cutlayer.client.scans.label_rows import LabelRow
 from cutlayer.client.scans.label_values import (
     NEGATIVE,
+    PLACEHOLDER_KEYS,
     POSITIVE,
     ClassNames,
     create_finding_values,
@@ -18,6 +19,7 @@ from cutlayer.client.scans.label_values import (
 from cutlayer.client.scans.row_filter import parse_quantity
 from cutlayer.client.scans.table import Cells, Table
 from cutlayer.protocol.errors import ConfigurationError
+from cutlayer.protocol.views import FRONTAL_VIEWS, KNOWN_VIEWS, normalize_view
 
 HEADER_GROUPS: dict[str, list[tuple[str, ...]]] = {
     "image": [
@@ -48,7 +50,15 @@ _MIN_MATCHING_CELL_FRACTION = 0.75
 _SCORE_HEADER = re.compile(
     r"prob(a|s?$)|conf(idence|$)|likelihood|certainty|logit|^(p|value|(ai|model|pred.*)?score)$"
 )
-_IDENTIFIER = re.compile(r"[^\W\d]+[ -]?\d+|\d{5,}")
+_COORDINATE_HEADER = re.compile(
+    r"(b?box\W*|c|cent(er|re))?([xywh]|left|top|right|bottom)(\d|min|max|cent(er|re))?\W*"
+)
+_METADATA_HEADER = re.compile(r"(patient\W?s?)?(age|sex|gender)\b|.*(width|height|spacing|date\b)")
+_PATIENT_HEADER = re.compile(r"pa[tcz]ien|subj|person|^(pa?t|case)(\b|n|id)|^(name|id)$")
+_IDENTIFIER = re.compile(
+    r"(?!\d{4}-\d\d-\d\d$|\d\d-\d\d-\d{4}$)([^\W\d]+[ -]?\d+|\d[\d -]{4,}|[\da-f-]{8,})"
+)
+_MIN_HEALTHY_ROW_COUNT = 5
 _MAX_GRADE_COUNT = 5
 _MAX_MEAN_IMAGES_PER_PATIENT = 20
 
@@ -74,6 +84,23 @@ def find_file_name_columns(table: Table, image_column: int) -> list[int]:
     ]
 
 
+def holds_views(cells: Cells) -> bool:
+    """Return whether a column distinguishes frontal from lateral films, whatever its header."""
+    if len(texts := set(cells)) > _MAX_DISTINCT_LABEL_COUNT:
+        return False
+    views = {text: normalize_view(text) for text in texts}
+    has_both = "LATERAL" in views.values() and not FRONTAL_VIEWS.isdisjoint(views.values())
+    return has_both and _has_mostly(cells, lambda cell: views[cell] in KNOWN_VIEWS)
+
+
+def _exclude_metadata(header: Cells, columns: Sequence[int]) -> list[int]:
+    """Return `columns` without ages, dates, boxes and the like. A lone `y` may be a label."""
+    keys = {column: normalize_text(header[column]) for column in columns}
+    coordinates = [column for column in columns if _COORDINATE_HEADER.fullmatch(keys[column])]
+    excluded = coordinates if len(coordinates) > 1 else []
+    return [i for i in columns if i not in excluded and not _METADATA_HEADER.match(keys[i])]
+
+
 def require_equal_columns(table: Table, columns: Sequence[int], role: str) -> None:
     """Raise ConfigurationError if the candidate `columns` for `role` differ in any row."""
     for other in columns[1:]:
@@ -92,12 +119,11 @@ def require_equal_columns(table: Table, columns: Sequence[int], role: str) -> No
 def find_possible_patient_headers(table: Table, columns: Sequence[int], images: Cells) -> list[str]:
     """Return the headers of the `columns` whose cells are identifiers that a few images share."""
     headers, image_count = [], len(set(images))
-    name_columns = find_columns(table.header, ("patient name", "name", "subject", "case", "id"))
-    for column in columns:
-        cells = table.get_column(column)
+    for column in _exclude_metadata(table.header, columns):
+        cells, header = table.get_column(column), normalize_text(table.header[column])
         if (
             max(1, image_count / _MAX_MEAN_IMAGES_PER_PATIENT) < len(set(cells)) < image_count
-            and (column in name_columns or _has_mostly(cells, _IDENTIFIER.fullmatch))
+            and (_PATIENT_HEADER.search(header) or _has_mostly(cells, _IDENTIFIER.fullmatch))
             and not _varies_within(images, cells)
         ):
             headers.append(table.header[column])
@@ -105,7 +131,11 @@ def find_possible_patient_headers(table: Table, columns: Sequence[int], images: 
 
 
 def refuse_presence_columns(
-    table: Table, rows: Sequence[LabelRow], columns: Sequence[int], is_multilabel: bool
+    table: Table,
+    rows: Sequence[LabelRow],
+    label_column: int,
+    columns: Sequence[int],
+    is_multilabel: bool,
 ) -> None:
     """Raise ConfigurationError if unused `columns` may say whether a row's label applies."""
     named_rows = [row for row in rows if row.finding_count or not is_multilabel]
@@ -116,19 +146,25 @@ def refuse_presence_columns(
     lacks_healthy_rows = len(named_rows) == len(rows)
     pair_count = len(set(zip(images, labels, strict=True)))
     is_uniform = 1 < len(set(images)) == pair_count / len(set(labels)) and lacks_healthy_rows
-    score_columns, fraction_columns = [], []
-    for column in columns:
+    healthy_numbers = {row.number for row in rows} - named_table.rows.keys()
+    healthy_table = Table(table.header, {number: table.rows[number] for number in healthy_numbers})
+    score_columns, label_keys = [], list(map(normalize_text, named_table.get_column(label_column)))
+    for column in _exclude_metadata(table.header, columns):
         header = normalize_text(table.header[column])
         if not (is_uniform or has_row_per_finding or header in _PRESENCE_HEADERS):
             continue
         cells = named_table.get_column(column)
         keys = list(map(normalize_text, cells))
         has_score_header = has_row_per_finding and bool(_SCORE_HEADER.search(header))
-        is_numeric, varies = _has_mostly(cells, _is_number), _varies_within(labels, keys)
+        is_numeric, varies = _has_mostly(cells, _is_number), _varies_within(label_keys, keys)
         is_grade = varies and (is_numeric or len(set(keys)) <= _MAX_GRADE_COUNT)
         is_score = is_grade and lacks_healthy_rows and (is_uniform or has_row_per_finding)
+        is_boolean = _has_mostly(keys, _PRESENCE_KEYS.__contains__)
+        is_filled = sum(map(bool, keys)) >= _MIN_MATCHING_CELL_FRACTION * len(keys)
+        if varies and is_filled and (is_numeric or is_boolean) and has_row_per_finding:
+            is_score |= _is_unset(healthy_table.get_column(column))
         fractions = {n for n in map(_parse_number, set(cells) if is_numeric else ()) if 0 < n < 1}
-        if not fractions and _has_mostly(keys, _PRESENCE_KEYS.__contains__):
+        if not fractions and is_boolean:
             if header in _PRESENCE_HEADERS or has_score_header:
                 # Beside a single class, a `result` column may only repeat the label.
                 is_score |= is_multilabel or varies
@@ -138,21 +174,25 @@ def refuse_presence_columns(
             is_score = True
         elif fractions and _has_mostly(cells, lambda cell: 0 <= _parse_number(cell) <= 1):
             sides = {_parse_number(cell) < 0.5 for cell in set(cells) if _is_number(cell)}
-            if len(sides) > 1 or _varies_within(images, keys):
-                fraction_columns.append(column)
+            is_score |= len(sides) > 1 or _varies_within(images, keys)
         if is_score and not _POSITIVE_KEYS.issuperset(keys):
             score_columns.append(column)
-    # Several columns of fractions are the coordinates of a point or a box.
-    if refused := score_columns + (fraction_columns if len(fraction_columns) == 1 else []):
+    if score_columns:
         examples = (
             f"column {table.header[i]!r} has {sorted(set(named_table.get_column(i)))[:3]}"
-            for i in dict.fromkeys(refused)
+            for i in score_columns
         )
         raise ConfigurationError(
             f"{', '.join(examples):.800}, which may say whether each row's finding is present; "
             "keep only the rows of present findings and a `No Finding` row for each other image. "
             "If a column means something else, pass --ignore-column HEADER (* for any text)"
         )
+
+
+def _is_unset(healthy_cells: Cells) -> bool:
+    """Return whether a column is blank in every healthy row, or constant in several."""
+    keys = set(map(normalize_text, set(healthy_cells))).difference(("", "-"), PLACEHOLDER_KEYS)
+    return not keys or (len(keys) == 1 and len(healthy_cells) >= _MIN_HEALTHY_ROW_COUNT)
 
 
 def _parse_number(text: str) -> float:

@@ -4,11 +4,12 @@ import warnings
 from pathlib import Path
 
 import msgspec
+from pydicom.dataset import Dataset
 from pydicom.filereader import read_partial
 from pydicom.tag import Tag
 
 from cutlayer.client.scans.images import DICOM_PREFIX_SIZE, has_dicom_prefix
-from cutlayer.protocol.views import normalize_view
+from cutlayer.protocol.views import KNOWN_VIEWS, normalize_view
 
 COLUMN_HEADERS_BY_KEYWORD = {
     "SOPInstanceUID": ("sop instance uid", "instance uid", "sop uid"),
@@ -18,8 +19,12 @@ COLUMN_HEADERS_BY_KEYWORD = {
 }
 """The DICOM attributes by which a row can name images, from the most specific."""
 
-_KEYWORDS = (*COLUMN_HEADERS_BY_KEYWORD, "PatientID", "ViewPosition", "Modality")
-_TAGS = [Tag(keyword) for keyword in _KEYWORDS]
+HEADER_REVISION = 5
+"""Increase it when `read_header` changes, so that cached headers are read again."""
+
+_VIEW_KEYWORDS = ("ViewPosition", "ViewCodeSequence", "PatientOrientation", "SeriesDescription")
+_KEYWORDS = (*COLUMN_HEADERS_BY_KEYWORD, "PatientID")
+_TAGS = [Tag(keyword) for keyword in (*_KEYWORDS, *_VIEW_KEYWORDS, "Modality")]
 _LAST_TAG = int(max(_TAGS))
 
 
@@ -42,8 +47,20 @@ def read_header(path: Path) -> FileHeader | None:
                 file, lambda tag, *_: int(tag) > _LAST_TAG, force=True, specific_tags=list(_TAGS)
             )
             values = {keyword: str(dataset.get(keyword) or "").strip() for keyword in _KEYWORDS}
+            view = _get_view(dataset)
     except Exception:  # pydicom raises many unrelated types on damaged input.
         return None
-    view = normalize_view(values.pop("ViewPosition"), values.pop("Modality"))
     patient = values.pop("PatientID")
     return FileHeader(values, patient, view)
+
+
+def _get_view(dataset: Dataset) -> str:
+    """Many devices leave ViewPosition empty, and state the view in another attribute."""
+    position, modality = (str(dataset.get(k) or "").strip() for k in ("ViewPosition", "Modality"))
+    if (view := normalize_view(position, modality)) in KNOWN_VIEWS:
+        return view
+    if (dataset.get("PatientOrientation") or [""])[0] in ("A", "P"):  # The direction of the rows.
+        return "LATERAL"
+    meanings = [code.get("CodeMeaning") for code in dataset.get("ViewCodeSequence") or ()]
+    views = (normalize_view(str(text)) for text in (*meanings, dataset.get("SeriesDescription")))
+    return view or next(filter(KNOWN_VIEWS.__contains__, views), "")

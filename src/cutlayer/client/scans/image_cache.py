@@ -13,7 +13,7 @@ import xxhash
 from numpy.typing import NDArray
 
 from cutlayer.client.scans.decoder_pool import decode_images, read_headers
-from cutlayer.client.scans.headers import FileHeader
+from cutlayer.client.scans.headers import HEADER_REVISION, FileHeader
 from cutlayer.client.scans.images import DECODER_REVISION, DecodeFailure
 from cutlayer.protocol.errors import ConfigurationError, FormatVersionError
 
@@ -104,7 +104,7 @@ class ImageCache:
         with self._translate_errors():
             for name, path in paths.items():
                 with contextlib.suppress(OSError):
-                    key = os.fsencode(path), f"{self._read_signature(path)}/{DECODER_REVISION}"
+                    key = os.fsencode(path), f"{self._read_signature(path)}/{HEADER_REVISION}"
                     if row := self._database.execute(
                         "SELECT content FROM headers WHERE path = ? AND signature = ?", key
                     ).fetchone():

@@ -15,6 +15,7 @@ from cutlayer.client.scans.columns import (
     find_columns,
     find_file_name_columns,
     find_possible_patient_headers,
+    holds_views,
     refuse_further_findings,
     refuse_presence_columns,
     require_equal_columns,
@@ -39,6 +40,7 @@ from cutlayer.protocol.errors import ConfigurationError
 from cutlayer.protocol.views import KNOWN_VIEWS, normalize_view
 
 _RUN_LENGTH_MASK = re.compile(r"(?=.*\d\d)\d+ [1-9]\d*( \d+ [1-9]\d*)*")
+_INDEX_HEADER = r"((is|has)?{}|class|labels?|findings?|target|category|y|name|id|index)+"
 _ROUNDED_NUMBER = re.compile(r"\d([.,]\d+)?[eE]\+\d+")
 
 
@@ -173,6 +175,9 @@ class _RowParser:
         header = self._hide_ignored_columns(header)
         self._view_columns = [i for name in VIEW_HEADERS for i in find_columns(header, [name])]
         self._columns["modality"] = min(find_columns(header, ["modality"]), default=None)
+        if not self._view_columns:
+            unused_columns = self._list_unused_columns()
+            self._view_columns = [i for i in unused_columns if holds_views(table.get_column(i))]
 
     def inspect_labels(self, table: Table) -> list[str]:
         """Prepare for the labels in `table`, and return notes for the user."""
@@ -195,15 +200,17 @@ class _RowParser:
 
     def check_named_findings(self, table: Table, rows: Sequence[LabelRow]) -> None:
         """A row that names a class or finding must mean that the image has it."""
-        if self._columns["label"] is None:
+        if (label_column := self._columns["label"]) is None:
             return
-        refuse_presence_columns(table, rows, self._list_unused_columns(), self._is_multilabel)
+        columns = self._list_unused_columns()
+        refuse_presence_columns(table, rows, label_column, columns, self._is_multilabel)
         if self._is_multilabel and not self._options.label_column:
-            for column in self._list_unused_columns():
+            for column in columns:
                 refuse_further_findings(table, rows, column, self._classes)
 
     def list_possible_patient_headers(self, table: Table) -> list[str]:
-        columns = self._list_unused_columns() if self._columns["patient"] is None else []
+        has_patients = len({self.get_cell(cells, "patient") for cells in table.rows.values()}) > 1
+        columns = [] if has_patients else self._list_unused_columns()
         images = table.get_column(self._columns["image"] or 0)
         return find_possible_patient_headers(table, columns, images)
 
@@ -336,14 +343,14 @@ class _RowParser:
                 f"write the class names, or pass --alias 1={self._class_names[0]} and so on"
             )
         header = self._header[column]
-        named = {self._classes.find_index(word) for word in (header, *re.split(r"[\W_]", header))}
-        if (
-            "1" in keys
-            and named != {None}
-            and (named - {None}, class_count) != ({1}, 2)  # Then 1 means that class either way.
-        ):
+        # In a column named after the second of two classes, 1 means that class either way.
+        second_name = normalize_text(self._class_names[1]) if class_count == 2 else "class"
+        is_index = re.fullmatch(
+            _INDEX_HEADER.format(re.escape(second_name)), normalize_text(header)
+        )
+        if set(filter(str.isdecimal, keys)) - {"0"} == {"1"} and not is_index:
             raise ConfigurationError(
-                f"column {header!r} is named after a class, so its 1 may not mean class 1, "
+                f"column {header!r} holds only 0 and 1, so its 1 may not mean class 1, "
                 f"{self._class_names[1 % class_count]!r}; pass --alias 1=CLASS --alias 0=CLASS, "
                 "or omit --label-column if each class has a column"
             )

@@ -25,7 +25,8 @@ from cutlayer.protocol.errors import ConfigurationError
 class Sample:
     """A usable image. `digest` is that of its pixels, and `header_id` its DICOM PatientID.
 
-    `file_patient` is the patient that it would have without a patient column.
+    `file_patient` is the patient that it would have without a patient column. `study` is the
+    cell of its row, if that names several images.
     """
 
     name: str
@@ -35,6 +36,7 @@ class Sample:
     patient: str
     header_id: str = ""
     file_patient: str = ""
+    study: str = ""
 
     @property
     def key(self) -> str:
@@ -44,7 +46,9 @@ class Sample:
     @property
     def group(self) -> str:
         """The unit of the split."""
-        return f"patient {normalize_patient_id(self.patient)}" if self.patient else self.key
+        if self.patient:
+            return f"patient {normalize_patient_id(self.patient)}"
+        return f"study {self.study!a}" if self.study else self.key
 
 
 @dataclass(frozen=True)
@@ -99,10 +103,11 @@ def collect_samples(
     stated_ids = [PatientIds(rows[name].patient, images[name].patient) for name in images]
     file_ids = [PatientIds("", image.patient) for image in images.values()]
     patients, file_patients = (assign_patients(list(images), ids) for ids in (stated_ids, file_ids))
-    samples = [
-        Sample(name, directory.paths[name], rows[name].label, images[name].digest, *ids, other[0])
-        for name, ids, other in zip(images, patients, file_patients, strict=True)
-    ]
+    samples, image_counts = [], Counter(rows[name].image for name in images)
+    for name, ids, (file_patient, _) in zip(images, patients, file_patients, strict=True):
+        row, path, digest = rows[name], directory.paths[name], images[name].digest
+        study = row.image if image_counts[row.image] > 1 else ""
+        samples.append(Sample(name, path, row.label, digest, *ids, file_patient, study))
     if label_file.possible_patient_headers and not all(sample.patient for sample in samples):
         raise ConfigurationError(
             f"images have no patient ID, and columns {label_file.possible_patient_headers} may "

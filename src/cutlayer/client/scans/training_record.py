@@ -93,7 +93,8 @@ class TrainingRecord:
 
 def _find_holdout_of_files(samples: Sequence[Sample], fraction: float) -> set[int]:
     """Return the IDs of the samples that are held out if no patient column is read."""
-    _, held_out = split_by_patient([replace(s, patient=s.file_patient) for s in samples], fraction)
+    files = [replace(sample, patient=sample.file_patient, study="") for sample in samples]
+    _, held_out = split_by_patient(files, fraction)
     return {compute_sample_id(sample.key) for sample in held_out}
 
 

@@ -1,13 +1,15 @@
 """The selection of images by view, which training, evaluation and prediction share."""
 
+import re
 from collections import Counter
 from collections.abc import Iterable, Mapping, Sequence
+from pathlib import PurePath
 
 from cutlayer.client.scans.label_values import PLACEHOLDER_KEYS
 from cutlayer.protocol.errors import ConfigurationError
-from cutlayer.protocol.views import KNOWN_VIEWS, normalize_view
+from cutlayer.protocol.views import KNOWN_VIEWS, expand_views, normalize_view
 
-_FRONTAL_VIEWS = {"PA", "AP"}
+_LATERAL_WORD = re.compile(r"(?<![a-z])lat(eral)?(?![a-z])", re.IGNORECASE)
 _UNSTATED_VIEWS = {"", "NONE", *map(normalize_view, PLACEHOLDER_KEYS)}
 
 
@@ -16,9 +18,7 @@ class ViewSelection:
 
     def __init__(self, task_views: Sequence[str], aliases: Mapping[str, str]) -> None:
         self.names = list(task_views or ("PA", "AP"))
-        accepted = set(map(normalize_view, self.names))
-        accepted |= _FRONTAL_VIEWS if "FRONTAL" in accepted else set()
-        accepted |= {"FRONTAL"} if accepted & _FRONTAL_VIEWS else set()
+        accepted = expand_views(task_views)
         self._is_accepted = {view: view in accepted for view in (*KNOWN_VIEWS, "OTHER", *accepted)}
         self._is_accepted.pop("", None)
         for word, view in aliases.items():
@@ -43,6 +43,8 @@ class ViewSelection:
         unrecognized: Counter[str] = Counter()
         for name, stated in views.items():
             decisions = {self.is_accepted(v): v for v in stated if v not in _UNSTATED_VIEWS}
+            if not decisions and _has_lateral_name(name):
+                decisions = {self.is_accepted("LATERAL"): "LATERAL"}
             unstated_count += not decisions
             if decisions.keys() == {None}:
                 decisions = {self.is_accepted("*"): decisions[None]}
@@ -62,3 +64,9 @@ class ViewSelection:
         if counts := dict(Counter(sorted(excluded.values()))):
             notes.append(f"Files are left out by the task's views {self.names}: {counts}.")
         return excluded, notes
+
+
+def _has_lateral_name(path: str) -> bool:
+    """Directories do not count, since one may be named after a study of several views."""
+    name = PurePath(path).name.replace(".", " ")
+    return bool(_LATERAL_WORD.search(name)) and normalize_view(name) == "LATERAL"
