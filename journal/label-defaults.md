@@ -64,3 +64,25 @@ and `(1)` or `1-` as a finding's value, are refused by name.
 `client/scans/` was meant not to grow, and grew from 2,801 lines to about 2,970. The heuristics that could
 have paid for it are documented behaviour. `predict` still cannot tell a lateral PNG file, since only the
 label file states its view.
+
+## An independent check
+
+A reviewer who had not written these changes found more inputs of each kind. Each has a test.
+
+| Input | Before | Now |
+|---|---|---|
+| `--label-column healthy`, `isNormal` or `no_pneumonia` | Inverted labels | Only a list of neutral headers is read as indices. |
+| Scores of 97 and 2, blank beside `No Finding`; two columns of probabilities | Every row positive | Stops |
+| NIH's boxes, or ages, without healthy rows | A false stop | Known by their headers |
+| `Patient Nr` with short numbers, hexadecimal IDs, an `MRN` beside an anonymized `patient` | Each image its own patient | Stops |
+| A row for a directory of PNG files | Its images on both sides of the holdout | One side |
+| Views under another header, or in other DICOM attributes than ViewPosition | Lateral films used | Left out |
+| The view `Frontal and lateral` | The whole study left out | Unstated |
+| `No Finding` in a multilabel task with the class `Normal` | Negative for `Normal` | Positive |
+
+The first rule for whole-number scores stopped two published tables: VinBigData at `class_id`, and
+`covid-chestxray-dataset` at `survival` and its laboratory values. A score must now vary under one label
+text and fill three quarters of the rows, and both tables load again.
+
+File names reveal CheXpert's lateral films, but none of the 84 in `covid-chestxray-dataset`. `predict` would need
+a classifier of pixels for those.

@@ -44,3 +44,15 @@ the old size would not help: a client of 0.4.0 checks each batch against its lat
 A client of 0.3.0 refuses a session with any key that it does not know, and its requests do not
 differ from those of 0.4.0, which needs those keys. The servers cannot serve both, and cannot tell
 whether any such client exists. `configure` names the keys that need 0.4.0; that case is not fixed.
+
+## An independent check
+
+A reviewer sent mistyped values for every tunable key while a clinic of 0.4.0 and one of this release
+trained. Neither stopped, but these harmful changes were committed without confirmation, and now need it:
+
+- `merge.learning_rate=1e-2` from the default. One wrong digit is exactly tenfold, and the rule said "more than".
+- Any rise of `merge.max_learning_rate`, `max_gradient_norm` or a batch size, and `weight_decay=1`.
+- `merge.max_write_mib_per_second=0.032`, after which two steps took 22 s instead of 0.1 s.
+- `clinic.views=["AP"]` or `["PT"]`, typed for `["PA"]`. Both are known views.
+
+Values that only stall learning, such as `learning_rate=1e-44`, still pass. They destroy nothing.

@@ -79,7 +79,7 @@ def start_cluster(tail: nn.Module, settings: Mapping[str, object]) -> Iterator[L
         task_file = write_task_variant(TASK_FILE, Path(name, "task"), changes)
         with LocalCluster(Path(name), SERVER_COUNT, task_file) as cluster:
             if settings:
-                cluster.admin.configure(settings)
+                cluster.admin.configure(settings, confirm=True)
             yield cluster
 
 

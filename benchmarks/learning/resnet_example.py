@@ -37,7 +37,7 @@ def run_experiment(variant: str, seed: int, scale: float, settings: Overrides) -
         directory = Path(stack.enter_context(tempfile.TemporaryDirectory()))
         cluster = stack.enter_context(LocalCluster(directory, task_file=TASK_FILE))
         if settings:
-            cluster.admin.configure(settings)
+            cluster.admin.configure(settings, confirm=True)
         trainers = [
             Trainer(stack.enter_context(Client(state_directory)))
             for state_directory in cluster.join_clients(map(str, range(CLINIC_COUNT)))

@@ -61,7 +61,7 @@ def slow_rounds(counting_cluster):
     counting_cluster.wait_until_available()
     command = [sys.executable, "-m", "cutlayer", "configure"]
     command += ["--admin", counting_cluster.admin_directory]
-    subprocess.run([*command, "merge.max_write_mib_per_second=0.1"], check=True)
+    subprocess.run([*command, "merge.max_write_mib_per_second=0.1", "--yes"], check=True)
     yield
     subprocess.run([*command, "merge.max_write_mib_per_second=32"], check=True)
 

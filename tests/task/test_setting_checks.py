@@ -54,7 +54,12 @@ def test_invalid_value_is_refused_by_init_and_configure(cluster, tmp_path, key, 
 @pytest.mark.parametrize(
     ("key", "old", "new", "expected_message"),
     [
-        ("merge.learning_rate", "0.001", "0.03", "rises from 0.001 to 0.03"),
+        ("merge.learning_rate", "0.001", "0.01", "rises from 0.001 to 0.01"),
+        ("merge.weight_decay", "0.01", "1.0", "rises from 0.01 to 1"),
+        ("merge.max_gradient_norm", "2.0", "20.0", "rises from 2 to 20"),
+        ("merge.max_write_mib_per_second", "32.0", "0.32", "falls from 32 to 0.32"),
+        ("clinic.batch_size", "32", "322", "rises from 32 to 322"),
+        ("clinic.views", "[]", '["AP"]', "no longer selects ['PA']"),
         ("merge.learning_rate_scales", "{}", '{"*.bias" = 20.0}', "rises from 0.001 to 0.02"),
         ("merge.local_learning_rate", "0.1", "2.0", "rises from 0.1 to 2"),
         ("task.max_batch_size", "512", "16", "falls from 512 to 16"),
@@ -72,6 +77,15 @@ def test_risky_change_needs_confirmation(cluster, key, old, new, expected_messag
         cluster.admin.configure({key: new}, allow_eviction=True)
     assert f"{key} = {new}  # was {old}\n" in run_configure(f"{key}={new}", "--yes").output
     assert run_configure(f"{key}={old}").exit_code == 0
+
+
+@pytest.mark.parametrize(
+    ("key", "old"), [("merge.max_learning_rate", 0.02), ("task.max_batch_size", 512)]
+)
+def test_much_higher_limit_needs_confirmation(cluster, key, old):
+    cluster.admin.configure({key: old})
+    with pytest.raises(InvalidRequestError, match=f"{key} rises from {old} to 5120"):
+        cluster.admin.configure({key: 5120})
 
 
 def test_stored_invalid_value_opens_and_blocks_no_change(tmp_path, monkeypatch):

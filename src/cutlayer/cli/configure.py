@@ -17,7 +17,7 @@ def configure_command(assignments: tuple[str, ...], confirm: bool, admin_directo
     """Change tunable settings of the running cluster, all in one commit.
 
     Without an assignment, list the committed settings. A change needs --yes if it evicts cached
-    rows, lowers a limit on the clinics' batches, or raises a learning rate more than tenfold.
+    rows, removes a view, lowers a limit on batches, or makes a harmful tenfold step.
     """
     changes: dict[str, str] = {}
     for assignment in assignments:

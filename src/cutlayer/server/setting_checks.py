@@ -9,15 +9,28 @@ import operator
 from collections.abc import Iterator
 
 from cutlayer.commit.version import Version
-from cutlayer.protocol.task import Task
-from cutlayer.protocol.views import check_views
+from cutlayer.protocol.task import Task, TaskSettings
+from cutlayer.protocol.views import KNOWN_VIEWS, check_views, expand_views
 from cutlayer.replay.quota import QuotaPolicy
 from cutlayer.tail.model import Layout
 from cutlayer.tail.schedule import find_scale_problem, get_parameter_scale
 
-MAX_UNCONFIRMED_RATE_FACTOR = 10
+MIN_CONFIRMED_FACTOR = 10
 MAX_MERGE_INTERVAL_SECONDS = 30
 _BATCH_LIMIT_KEYS = ("task.max_batch_size", "task.max_activation", "task.max_label_values")
+_RATE_KEYS = (
+    "merge.local_learning_rate",
+    "merge.max_learning_rate",
+    "clinic.head_learning_rate_scale",
+)
+_DEFAULT_TASK = Task(TaskSettings("", (1,), 1))
+_WEIGHT_DAMAGE = "destroy what was trained"
+_RISKS_ABOVE_DEFAULT = {
+    "merge.weight_decay": _WEIGHT_DAMAGE,
+    "merge.max_gradient_norm": _WEIGHT_DAMAGE,
+    "task.max_batch_size": "exhaust the workers' memory",
+    "clinic.batch_size": "exhaust the clinics' memory",
+}
 
 
 def list_invalid_values(task: Task, layout: Layout) -> Iterator[str]:
@@ -55,17 +68,25 @@ def list_invalid_values(task: Task, layout: Layout) -> Iterator[str]:
 
 def list_risks(version: Version, previous: Task, changed: Task, layout: Layout) -> Iterator[str]:
     """Yield the harm that valid settings can do to the tail and the clients of `version`."""
-    rates = {
-        key: (operator.attrgetter(key)(previous), operator.attrgetter(key)(changed))
-        for key in ("merge.local_learning_rate", "clinic.head_learning_rate_scale")
-    }
+    rates = {key: tuple(map(operator.attrgetter(key), (previous, changed))) for key in _RATE_KEYS}
     rates["merge.learning_rate, with its scales,"] = max(
         zip(_list_merge_rates(previous, layout), _list_merge_rates(changed, layout), strict=True),
         key=lambda pair: _compute_factor(*pair),
     )
     for name, (old, new) in rates.items():
-        if _compute_factor(old, new) > MAX_UNCONFIRMED_RATE_FACTOR:
-            yield f"{name} rises from {old:g} to {new:g}, which can destroy what was trained"
+        if _compute_factor(old, new) >= MIN_CONFIRMED_FACTOR:
+            yield f"{name} rises from {old:g} to {new:g}, which can {_WEIGHT_DAMAGE}"
+    tasks = previous, changed, _DEFAULT_TASK
+    for key, risk in _RISKS_ABOVE_DEFAULT.items():
+        old, new, default = map(operator.attrgetter(key), tasks)
+        if _compute_factor(max(old, default), new) >= MIN_CONFIRMED_FACTOR:
+            yield f"{key} rises from {old:g} to {new:g}, which can {risk}"
+    old, new, default = map(operator.attrgetter(key := "merge.max_write_mib_per_second"), tasks)
+    if _compute_factor(new, min(old, default)) >= MIN_CONFIRMED_FACTOR:
+        yield f"{key} falls from {old:g} to {new:g}, which can delay every step"
+    removed_views = expand_views(previous.clinic.views) - expand_views(changed.clinic.views)
+    if removed_views := removed_views.intersection(KNOWN_VIEWS):
+        yield f"clinic.views no longer selects {sorted(removed_views)}, so clinics skip them"
     for key in _BATCH_LIMIT_KEYS:
         old, new = map(operator.attrgetter(key), (previous, changed))
         if new < old and version.batch_count:

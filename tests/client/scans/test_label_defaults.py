@@ -14,9 +14,7 @@ def read(tmp_path):
     def read_lines(*lines, class_names=FINDINGS, **options):
         path = tmp_path / "labels.csv"
         path.write_text("\n".join(lines) + "\n")
-        label_file = read_labels(
-            path, class_names, class_names == FINDINGS, LabelOptions(**options)
-        )
+        label_file = read_labels(path, class_names, class_names != CLASSES, LabelOptions(**options))
         return {row.image: row.label for row in label_file.rows}
 
     return read_lines
@@ -99,6 +97,17 @@ def test_table_without_healthy_rows_may_have_boxes_and_ages(read, cells):
 def test_class_ids_and_sparse_measurements_are_no_scores(read):
     lines = ["image,finding,class_id,pO2", "a,Cyst,1,90", "b,Scar,2,", "c,Scar,2,", "d,normal,,"]
     assert len(read(*lines, aliases={"Cyst": "Mass", "Scar": "Mass"})) == 4
+
+
+@pytest.mark.parametrize(
+    "lines",
+    [
+        *(("image,label", "a,Edema", "b,Normal", f"c,{cell}") for cell in ("No Finding", "[]", "")),
+        ("image,Normal,Edema", "a,0,1", "b,1,0", "c,,"),
+    ],
+)
+def test_healthy_film_is_positive_for_the_healthy_class_of_a_task(read, lines):
+    assert read(*lines, class_names=("Normal", "Edema"), blank_rows="healthy")["c"] == (1, 0)
 
 
 def test_one_column_per_class(read):

@@ -79,6 +79,8 @@ class ClassNames:
                 f"the task's class_names {list(names)} differ only in case or spacing"
             )
         self._indices = dict(task_indices)
+        for key in filter(task_indices.__contains__, _NO_FINDING_NAMES if is_multilabel else ()):
+            self._indices = dict.fromkeys(_NO_FINDING_NAMES, task_indices[key]) | self._indices
         self._other_indices: dict[str, list[int]] = {}  # Empty for an ignored finding.
         self._patterns = [
             (compile_wildcards(alias), task_indices.get(normalize_text(name)))
@@ -206,7 +208,7 @@ class ClassNames:
         return len(self.split_findings(text).keys() - _NO_FINDING_NAMES)
 
     def parse_joined_findings(self, text: str) -> tuple[int, ...]:
-        names = self.split_findings(text)
+        names = self.split_findings(text) or self.split_findings("No Finding")
         label = self._unnamed_values.copy()
         for key, name in names.items():
             if self.means_no_finding(name):

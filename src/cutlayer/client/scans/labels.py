@@ -418,7 +418,9 @@ class _RowParser:
             is_healthy = True
         requires_choice = self._is_multilabel and not self._options.blank
         for column, index in self._finding_columns.items():
-            cell = cells[column] or ("0" if is_healthy else "")
+            cell = cells[column]
+            if is_healthy and not cell:
+                cell = "1" if index == self._classes.find_index("No Finding") else "0"
             if not cell and requires_choice and index not in self._unreported_indices:
                 raise ConfigurationError(
                     f"row {number} is blank in column {self._header[column]!r}; pass --blank "
