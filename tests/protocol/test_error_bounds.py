@@ -72,10 +72,10 @@ def test_large_values_do_not_erase_the_other_gradients_of_tokens(distortion):
 
 def test_large_channels_do_not_erase_the_other_gradients_of_a_feature_map():
     convert_layout, restore_layout = LAYOUTS["feature_map"]
-    gradient = convert_layout(draw_distorted_values("large_features"))
+    gradient = convert_layout(draw_distorted_values("large_features")).repeat(32, 1, 1, 1)
     _, batch, _, decoded = run_step(torch.ones_like(gradient), gradient, "int4")
     assert batch.wire_format == "int4"
-    assert measure_worst_error(restore_layout(decoded), "large_features") < 0.6
+    assert measure_worst_error(restore_layout(decoded[: SHAPE[0]]), "large_features") < 0.6
 
 
 def test_adaptive_gradient_is_unbiased():

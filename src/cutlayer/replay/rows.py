@@ -46,7 +46,7 @@ class RowCodec:
         self._payloads = PayloadCodec(self._shape[0], math.prod(self._shape[1:]))
         # Uncompressed rows have a scale for each channel, which tokens and vectors do not have.
         self._has_channels = len(axes) > 1 and not has_features_last(task.activation_shape)
-        # It saves two thirds of the bytes, and costs 60 µs for each replayed reference row. Workers
+        # It saves two thirds of the bytes, and costs 80 µs for each replayed reference row. Workers
         # turn it on if `is_budget_binding` (journal/compact-cache-rows.md).
         self.compresses_rows = False
         target_count = task.class_count if task.loss in ("cross_entropy", "multilabel") else 0

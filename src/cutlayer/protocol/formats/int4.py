@@ -88,8 +88,8 @@ def decode_activations(request: Fields, shape: Shape, dtype: torch.dtype) -> Dec
     if has_features_last(shape[1:]) and (offsets < -scales).any():
         raise InvalidBatchError(
             f"activations of shape {shape} has 4-bit codes with scales along axis 1, which corrupt "
-            'token features; upgrade cutlayer to 0.5.0, or use wire_format "bfloat16". A restart '
-            "of `cutlayer train` selects that format by default"
+            'token features; upgrade cutlayer to 0.5.0, or use wire_format "bfloat16", which '
+            "`cutlayer train` selects when it is restarted without --wire-format"
         )
     codes = _decompress_codes(request, "activations_codes", math.prod(shape))
     if bound > _MAX_BFLOAT16_LEVEL * max_scale:

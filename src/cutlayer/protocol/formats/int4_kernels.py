@@ -94,7 +94,11 @@ def choose_gradient_scale(values: Array, mask: Array, ratio: float) -> float:
     if mean_square > 0:  # A few large channels must not set the scale of all the others.
         median = np.median((sums / counts)[sums > 0])
         mean_square = min(mean_square, _MAX_MEAN_SQUARE_RATIO * median)
-    scale = max(ratio * np.sqrt(mean_square), np.sqrt(sums.sum()) / _MAX_LEVEL)
+    scale = ratio * np.sqrt(mean_square)
+    if scale * _MAX_LEVEL < np.sqrt(sums.max()):  # Only then can a level overflow.
+        for index in np.ndindex(values.shape):
+            if mask[index]:
+                scale = max(scale, abs(convert_to_float(values[index])) / _MAX_LEVEL)
     return float(min(max(scale, MIN_SCALE), _MAX_SCALE))
 
 
