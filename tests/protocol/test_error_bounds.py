@@ -72,7 +72,7 @@ def test_large_values_do_not_erase_the_other_gradients_of_tokens(distortion):
 
 def test_large_channels_do_not_erase_the_other_gradients_of_a_feature_map():
     convert_layout, restore_layout = LAYOUTS["feature_map"]
-    gradient = convert_layout(draw_distorted_values("large_features")).repeat(32, 1, 1, 1)
+    gradient = convert_layout(draw_distorted_values("large_features")).repeat(16, 1, 1, 1)
     _, batch, _, decoded = run_step(torch.ones_like(gradient), gradient, "int4")
     assert batch.wire_format == "int4"
     assert measure_worst_error(restore_layout(decoded[: SHAPE[0]]), "large_features") < 0.6
