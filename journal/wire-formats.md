@@ -1,5 +1,7 @@
 # Wire formats of activations and gradients
 
+[A later entry](bounded-wire-error.md) restricts the 4-bit codes and the masking described here.
+
 ## The problem
 
 A float32 step of 32 rows moves 2 MiB each way, which takes 17 s at 2 Mbit/s. On separate machines
