@@ -54,3 +54,34 @@ makes without any stored gain uses 8, since a trained head is more likely to hav
 
 One case remains. A cluster that starts from an export fits every gain anew, so a head that had drifted beyond level 4 gets another
 gain than before, and has to adapt to it.
+
+## The upgrade
+
+A server of 0.4.0 trained three clinics: heads scaled by 0.003 and by 100, and one with an offset of 50, whose
+channels it standardized. The table has the largest difference of an offline model's probabilities from that server's.
+
+| `finetune --epochs 0` | Export | 0.003 | 100 | Offset |
+|---|---|---|---|---|
+| 0.4.0, read by either release | 0.4.0 | 0.11 | 0.29 | 1e-6 |
+| New | 0.4.0 | 0.11 | 0.29 | 1e-6 |
+| **New** | **New** | **0** | **0** | **0** |
+| 0.4.0 | New | 0.38 | 0 | 0.12 |
+
+The upgraded server's own predictions were unchanged. A folded export does not say what was folded, so only a new one is exact.
+
+## The check against plain PyTorch
+
+`pytest -s tests/pretrained/test_one_function.py` runs `train` for one step, `predict`, `export` and `finetune`. The pretrained
+models are compared with those of transformers behind their own image processors. [The guarantees](../docs/guarantees.md)
+have the errors. It shares the loss and the conversion of logits to probabilities with the product.
+
+- Its first run found another fault. `finetune --epochs 0` counted the labels once more, which moved probabilities by up to 0.026.
+  With equally common classes that is invisible, so the reference cases have unequal ones.
+- It reported the earlier `int4` on ViT-Base, with a gradient error of 7e5.
+- **Wrong first version:** the plain model took the head's grayscale convolution divided by three. That copied the planted
+  normalization bug into the comparison. It now keeps the published weights and adds only the trained difference.
+- Three bugs are planted in the file. Two more were planted by editing the source, and found: predictions without the gain
+  on the server (0.33), and the second label count (0.022).
+- ResNet-50's head gradient is sensitive to any rounding. On three synthetic images its error is 0.17 with `float32` on the wire and
+  a bfloat16 tail, 0.25 with `int8`, and 1.06 with `int4`. With `int4` and a float32 tail it is 0.46 on 3 real films, and 0.30 on 24.
+  A bound above 1 would admit a zero gradient, so the projection onto the exact gradient is bounded too.

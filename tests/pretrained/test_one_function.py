@@ -1,0 +1,259 @@
+"""Training, `predict`, an export and an offline model compute the function of plain PyTorch.
+
+Each case runs a clinic's commands against a server, with the default wire format and precision.
+A pretrained model is skipped if its weights cannot be downloaded. `pytest -s` prints the errors.
+"""
+
+import csv
+import functools
+import inspect
+import json
+import tempfile
+from dataclasses import dataclass, field
+from pathlib import Path
+from unittest import mock
+
+import pytest
+import torch
+from PIL import Image
+from safetensors.torch import load_file, save_file
+
+from cutlayer.bench.cluster import LocalCluster
+from cutlayer.cli import clinic
+from cutlayer.client import encoded_batch, head_rules, offline_model, trainer
+from cutlayer.client.checkpoint import CheckpointStore
+from cutlayer.client.classifier import Classifier
+from cutlayer.client.models import build_head
+from cutlayer.pretrained import hub
+from cutlayer.protocol.tensors import decode_gradient
+from cutlayer.reference import model as reference
+from cutlayer.reference.images import SyntheticClinic
+from tests.examples.test_released_example import run
+from tests.pretrained.plain_model import PlainHubModel, PlainReferenceModel, build_batch_norm_tail
+
+IMAGE_COUNT = 3
+FINDINGS = ("edema", "mass", "nodule")
+HUB_MODELS = {
+    "microsoft/resnet-18": ("encoder.stages.3", 128, "--findings"),
+    "microsoft/resnet-50": ("encoder.stages.3", 224, "--classes"),
+    "google/vit-base-patch16-224": ("layers.10", 224, "--findings"),
+}
+# Probabilities have absolute errors, and the others relative ones. The projection is onto the exact
+# gradient, so it shows a wrong scale or direction, and little of the rounding noise.
+MAX_ERRORS = {
+    "training loss": 0.02,
+    "training gradient": 0.55,
+    "training gradient projection": 0.4,
+    "online probabilities": 2e-5,
+    "offline probabilities": 2e-5,
+    "finetune gradient": 0.1,
+}
+# Rounding to 4 bits switches many ReLUs of this tail, and three images do not average that out.
+MAX_ERRORS_BY_CASE = {
+    "microsoft/resnet-50": MAX_ERRORS
+    | {"training gradient": 1.4, "training gradient projection": 0.75}
+}
+
+
+@dataclass
+class Case:
+    plain_model: PlainHubModel | PlainReferenceModel
+    task_file: Path | None
+    image_size: int = reference.IMAGE_SIZE
+    class_names: tuple[str, ...] = ("0", "1")
+    train_options: list = field(default_factory=list)
+    offline_options: list = field(default_factory=list)
+
+
+def create_hub_case(name, directory):
+    layer, image_size, label_option = HUB_MODELS[name]
+    try:
+        plain_model = PlainHubModel(name, len(FINDINGS))
+    except OSError as error:
+        pytest.skip(f"{name} cannot be downloaded: {error}")
+    options = ["--layer", layer, "--image-size", image_size, label_option, ",".join(FINDINGS)]
+    run("split", name, directory, *options, "--samples", 1000)
+    return Case(plain_model, directory / "task.toml", image_size, FINDINGS)
+
+
+def write_reference_head(directory, scale=1.0):
+    weights = reference.build_head(seed=0).state_dict()
+    save_file(weights | {"3.weight": scale * weights["3.weight"]}, directory / "head.safetensors")
+    return ["--head-weights", directory / "head.safetensors"]
+
+
+def create_reference_case(directory):
+    plain_model = PlainReferenceModel(reference.build_tail())
+    return Case(plain_model, None, train_options=write_reference_head(directory))
+
+
+def create_scaled_case(directory):
+    """A head at level 5 gets the gain 1/4, which an estimate from its activations would miss."""
+    imports = "from torch import nn\nfrom cutlayer.reference import model as reference\n"
+    (directory / "scaled_tail.py").write_text(imports + inspect.getsource(build_batch_norm_tail))
+    (directory / "task.toml").write_text(
+        '[task]\ntail = "scaled_tail:build_batch_norm_tail"\n'
+        "activation_shape = [64, 16, 16]\nclass_count = 10\n"
+    )
+    return Case(
+        PlainReferenceModel(build_batch_norm_tail(), input_gain=1 / 4),
+        directory / "task.toml",
+        train_options=write_reference_head(directory, scale=5),
+        offline_options=["--tail", f"{directory / 'scaled_tail.py'}:build_batch_norm_tail"],
+    )
+
+
+CASES = {
+    "reference": create_reference_case,
+    "scaled": create_scaled_case,
+    **{name: functools.partial(create_hub_case, name) for name in HUB_MODELS},
+}
+
+
+def write_dataset(directory, case):
+    """Return the images and their class indices."""
+    pixels = SyntheticClinic(seed=1).generate_samples(range(IMAGE_COUNT))[0]
+    pixels = torch.nn.functional.interpolate(pixels, case.image_size, mode="bilinear")
+    pixels = 255 * (pixels - pixels.min()) / (pixels.max() - pixels.min())
+    images = [Image.fromarray(each[0].byte().numpy()) for each in pixels]
+    classes, lines = torch.arange(IMAGE_COUNT) % len(case.class_names), ["image,label"]
+    (directory / "images").mkdir()
+    for index, image in enumerate(images):
+        image.save(directory / "images" / f"{index}.png")
+        lines.append(f"{index}.png,{case.class_names[classes[index]]}")
+    (directory / "labels.csv").write_text("\n".join(lines))
+    return images, classes
+
+
+def record_head_gradients(module, *arguments):
+    """Run a command in which `module` updates the head once. Return its output and gradients."""
+    steps = []
+
+    def record_step(optimizer, *step_arguments):
+        steps.append(join_tensors(each.grad for each in optimizer.param_groups[0]["params"]))
+        head_rules.step_head_optimizer(optimizer, *step_arguments)
+
+    with mock.patch.object(module, "step_head_optimizer", record_step):
+        output = run(*arguments)
+    (gradients,) = steps
+    return output, gradients
+
+
+def read_head_weights(path):
+    tensors = load_file(path)
+    return {key.removeprefix("head/"): tensors[key] for key in tensors if key.startswith("head/")}
+
+
+def join_tensors(tensors):
+    return torch.cat([tensor.flatten() for tensor in tensors])
+
+
+def compute_relative_error(actual, expected):
+    return ((actual - expected).norm() / expected.norm()).item()
+
+
+def measure_errors(case_name, directory):
+    """Return the error of each key of MAX_ERRORS."""
+    torch.manual_seed(0)
+    (directory / "task").mkdir()
+    case = CASES[case_name](directory / "task")
+    images, classes = write_dataset(directory, case)
+    dataset = ["--images", directory / "images", "--labels", directory / "labels.csv"]
+    initial_export, export, model = (directory / name for name in ("initial", "export", "model"))
+
+    def predict_probabilities(*options):
+        output = directory / "predictions.csv"
+        run("predict", *dataset[:2], "--output", output, *options)
+        rows = sorted(csv.reader(output.read_text().splitlines()[1:]))
+        return torch.tensor([list(map(float, row[2:])) for row in rows])
+
+    with LocalCluster(directory / "cluster", task_file=case.task_file) as cluster:
+        (state,) = cluster.join_clients(["clinic"])
+        dataset += ["--state", state, "--holdout", 0]
+        run("export", initial_export, "--admin", cluster.admin_directory)
+        summary, training_gradients = record_head_gradients(
+            trainer, "train", *dataset, "--epochs", 1, "--no-augment", "--json", *case.train_options
+        )
+        online = predict_probabilities("--state", state)
+        run("export", export, "--admin", cluster.admin_directory)
+    finetune = ["finetune", *dataset, "--tail-weights", export, "--output", model]
+    run(*finetune, *case.offline_options, "--epochs", 0)
+    offline = predict_probabilities("--model", model, *case.offline_options)
+    _, finetune_gradients = record_head_gradients(
+        offline_model, *finetune, *case.offline_options, "--epochs", 1
+    )
+
+    checkpoint, plain_model = CheckpointStore(state).read_checkpoint(), case.plain_model
+    description = checkpoint.description
+    parameter_names = [name for name, _ in build_head(description).named_parameters()]
+    labels = torch.eye(len(FINDINGS))[classes] if description.is_multilabel else classes
+
+    def compute_plain_step(epoch_count):
+        counts = epoch_count * torch.tensor(checkpoint.label_counts).float()
+        logits = plain_model.compute_logits(images, is_training=True)
+        loss = description.create_loss().compute(logits, labels, counts)
+        head_gradients, tail_gradients = plain_model.compute_gradients(loss)
+        return loss.item(), join_tensors(map(head_gradients.get, parameter_names)), tail_gradients
+
+    initial_tail, trained_tail = load_file(initial_export), load_file(export)
+    plain_model.load_weights(load_file(directory / "task/head.safetensors"), initial_tail)
+    loss, expected_gradients, tail_gradients = compute_plain_step(epoch_count=1)
+    for name, gradient in tail_gradients.items():
+        update = trained_tail[name] - initial_tail[name]
+        assert gradient.ndim == 1 or (update * gradient).sum() < 0, f"{name} did not descend"
+
+    plain_model.load_weights(read_head_weights(state / "training/head.safetensors"), trained_tail)
+    with torch.no_grad():
+        logits = plain_model.compute_logits(images)
+    identity = torch.nn.PReLU(init=1)
+    expected = Classifier(description, identity, identity, checkpoint.label_counts).predict(logits)
+    projection = (training_gradients * expected_gradients).sum() / expected_gradients.square().sum()
+    return {
+        "training loss": abs(json.loads(summary)["loss"] / loss - 1),
+        "training gradient": compute_relative_error(training_gradients, expected_gradients),
+        "training gradient projection": abs(projection.item() - 1),
+        "online probabilities": (online - expected).abs().max().item(),
+        "offline probabilities": (offline - expected).abs().max().item(),
+        "finetune gradient": compute_relative_error(finetune_gradients, compute_plain_step(2)[1]),
+    }
+
+
+def find_violations(case_name):
+    with tempfile.TemporaryDirectory() as directory:  # pytest would keep 2 GB of ViT's files.
+        errors = measure_errors(case_name, Path(directory))
+    print(case_name, {name: f"{error:.2g}" for name, error in errors.items()})
+    max_errors = MAX_ERRORS_BY_CASE.get(case_name, MAX_ERRORS)
+    return {name: errors[name] for name in max_errors if not errors[name] <= max_errors[name]}
+
+
+@pytest.mark.parametrize("case_name", CASES)
+def test_commands_compute_the_function_of_plain_pytorch(case_name):
+    assert not find_violations(case_name)
+
+
+@pytest.mark.parametrize(
+    ("case_name", "planted_bug", "expected_violations"),
+    [
+        pytest.param(
+            "scaled",
+            (clinic, "_find_input_scaling", lambda *_: None),
+            {"offline probabilities", "finetune gradient"},
+            id="finetune-refits-the-gain",
+        ),
+        pytest.param(
+            "scaled",
+            (encoded_batch, "decode_gradient", lambda *each: 4 * decode_gradient(*each)),
+            {"training gradient", "training gradient projection"},
+            id="gradient-lacks-the-gain",
+        ),
+        pytest.param(
+            "microsoft/resnet-18",
+            (hub._ChannelAffine, "forward", lambda _, images: images),
+            {"online probabilities", "offline probabilities", "finetune gradient"},
+            id="split-ignores-the-channel-normalization",
+        ),
+    ],
+)
+def test_planted_bug_is_found(case_name, planted_bug, expected_violations, monkeypatch):
+    monkeypatch.setattr(*planted_bug)
+    assert find_violations(case_name).keys() >= expected_violations
