@@ -9,6 +9,7 @@ from cutlayer.protocol.errors import UnavailableError
 from cutlayer.server.flow_control import MAX_CHARGE_SHARE, POOL_BYTES, FlowControl
 
 WINDOW_SIZE = 64
+ROW_SIZE = 128 << 10
 
 
 async def run_ready_tasks():
@@ -26,7 +27,7 @@ class SimulatedWorker:
     async def send_batch(self, client, row_count, body_size=1, transfer_seconds=0, unread_size=0):
         credit = self.flow.open_credit(client, body_size)
         try:
-            await self.flow.reserve_body(credit)
+            await self.flow.reserve_body(credit, ROW_SIZE)
             await self.flow.reserve_rows(credit, row_count)
             async with self._replica_lock:
                 for _ in range(3):
@@ -47,7 +48,7 @@ class SimulatedWorker:
             await self.send_batch(client, row_count, body_size)
 
 
-@pytest.mark.parametrize("row_size", [1, 128 << 10], ids=["window binds", "pool binds"])
+@pytest.mark.parametrize("row_size", [1, ROW_SIZE], ids=["window binds", "pool binds"])
 async def test_clients_get_equal_rows_whatever_their_batch_sizes(row_size):
     worker, row_counts = SimulatedWorker(), Counter()
     batch_sizes = [8, 16, 32, 64] * 20
@@ -108,7 +109,7 @@ async def test_refused_and_cancelled_batches_return_all_their_credit():
     flow = FlowControl(lambda: WINDOW_SIZE)
     for _ in range(20):
         credits = [flow.open_credit(str(index), POOL_BYTES) for index in range(4)]
-        tasks = [asyncio.create_task(flow.reserve_body(credit)) for credit in credits]
+        tasks = [asyncio.create_task(flow.reserve_body(credit, ROW_SIZE)) for credit in credits]
         await run_ready_tasks()
         assert [task.done() for task in tasks] == [True, True, False, False]
         flow.refuse_waiter(credits[2], "no majority")

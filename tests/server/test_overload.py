@@ -35,6 +35,20 @@ class Tail(torch.nn.Linear):
             time.sleep(0.5)
         return super().forward(inputs[:, :4])
 """
+DELAYED_MERGE_SOURCE = """
+import asyncio, os, sys
+if "server" in sys.orig_argv:
+    from cutlayer.server.commit_driver import CommitDriver
+
+    async def delay_merge(self, action, merge=CommitDriver._merge):
+        while os.path.exists(os.path.join(os.path.dirname(__file__), "no-merge")):
+            await asyncio.sleep(0.1)
+        await merge(self, action)
+
+    CommitDriver._merge = delay_merge
+    from cutlayer.commit import timeouts
+    timeouts._BYTES_PER_SIZE_FACTOR = 0.1  # No commit times out.
+"""
 SHORT_TIMEOUTS_SOURCE = """
 import sys
 if "server" in sys.orig_argv:
@@ -55,7 +69,10 @@ def create_cluster(directory, server_count=1):
     (directory / "task/task.toml").write_text(TASK_SOURCE)
     source = TAIL_SOURCE.format(delay_file=os.fspath(directory / "delay"))
     (directory / "task/delayed_tail.py").write_text(source)
-    return LocalCluster(directory, server_count, directory / "task/task.toml")
+    prefixes = {0: ["env", f"PYTHONPATH={directory}"]}
+    return LocalCluster(
+        directory, server_count, directory / "task/task.toml", command_prefixes=prefixes
+    )
 
 
 def measure_worker_size(cluster):
@@ -63,17 +80,21 @@ def measure_worker_size(cluster):
     return worker.memory_info().rss
 
 
+def read_frame_kinds(connection, path, body):
+    connection.request("POST", path, body, {"Accept": api.STREAM_CONTENT_TYPE})
+    response = connection.getresponse()
+    assert response.status == 200, response.read()
+    while header := response.read(api.FRAME_HEADER.size):
+        kind, size = api.FRAME_HEADER.unpack(header)
+        response.read(size)
+        yield chr(kind)
+
+
 def send_once(cluster, directory, path, body):
-    """Return the kind and the payload of the reply's last frame. No retry hides a refusal."""
+    """Return the kinds of the reply's frames. No retry hides a refusal."""
     with open_connection(cluster, directory) as connection:
         connection.timeout = 120
-        connection.request("POST", path, body, {"Accept": api.STREAM_CONTENT_TYPE})
-        response = connection.getresponse()
-        assert response.status == 200, response.read()
-        while header := response.read(api.FRAME_HEADER.size):
-            kind, size = api.FRAME_HEADER.unpack(header)
-            payload = response.read(size)
-        return chr(kind), payload
+        return list(read_frame_kinds(connection, path, body))
 
 
 def test_batches_beyond_the_memory_wait_at_their_clients_and_none_is_refused(tmp_path):
@@ -92,9 +113,25 @@ def test_batches_beyond_the_memory_wait_at_their_clients_and_none_is_refused(tmp
         wait_until(lambda: any("saturated" in w for w in cluster.admin.get_status().warnings))
         assert measure_worker_size(cluster) < initial_size + 4 * POOL_BYTES
         (tmp_path / "delay").unlink()
-        assert [future.result()[0] for future in futures] == ["R"] * 40
+        assert [future.result()[-1] for future in futures] == ["R"] * 40
         assert measure_worker_size(cluster) < initial_size + 4 * POOL_BYTES
         wait_until(lambda: not cluster.admin.get_status().warnings)
+
+
+@pytest.mark.parametrize("path", ["/v1/steps/1", "/v1/step-stream"])
+def test_pending_steps_are_not_charged_for_freed_memory(tmp_path, path):
+    body = encode_batch(*create_batch(), "float32")
+    if path == "/v1/step-stream":
+        body = api.STEP_FRAME_HEADER.pack(1) + body
+        body = api.FRAME_HEADER.pack(api.FrameKind.STEP, len(body)) + body
+    (tmp_path / "sitecustomize.py").write_text(DELAYED_MERGE_SOURCE)
+    with create_cluster(tmp_path) as cluster, contextlib.ExitStack() as stack:
+        directories = cluster.join_clients(map(str, range(12)))
+        (tmp_path / "no-merge").touch()
+        for directory in directories:
+            connection = stack.enter_context(open_connection(cluster, directory))
+            assert "T" in read_frame_kinds(connection, path, body)
+        assert cluster.admin.get_status().batch_count == 0
 
 
 def test_waiting_batches_are_refused_without_a_majority(tmp_path):

@@ -98,8 +98,8 @@ class BatchService:
     def set_limits(self, settings: TaskSettings) -> None:
         self._settings = settings
         self.max_body_size = get_max_body_size(settings)
-        row_size = 4 * math.prod(settings.activation_shape)
-        self._max_window_size = min(MAX_WINDOW_ROW_COUNT, MAX_WINDOW_BYTES // row_size)
+        self._row_size = 4 * math.prod(settings.activation_shape)
+        self._max_window_size = min(MAX_WINDOW_ROW_COUNT, MAX_WINDOW_BYTES // self._row_size)
 
     def take_report(self) -> messages.Alive:
         clients, self._unreported_clients = self._unreported_clients, set()
@@ -178,7 +178,7 @@ class BatchService:
 
     async def _read_batch(self, job: BatchJob) -> Batch:
         await self._validate(job, partial(self._check_body_size, job.body_size))
-        await self._flow.reserve_body(job.credit)
+        await self._flow.reserve_body(job.credit, self._row_size)
         granted_at = time.monotonic()
         try:
             body = await job.upload.read_body(job.body_size)

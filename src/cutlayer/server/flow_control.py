@@ -92,9 +92,10 @@ class FlowControl:
         start_tag = max(account.finish_tag, self._virtual_time - account.lag_row_count)
         return Credit(account, pool, body_size, start_tag)
 
-    async def reserve_body(self, credit: Credit) -> None:
+    async def reserve_body(self, credit: Credit, dense_row_size: int) -> None:
         """Wait until the whole body fits, because partial uploads could deadlock."""
-        credit.finish_tag = credit.start_tag + credit.body_size * credit.account.rows_per_byte
+        rows_per_byte = credit.account.rows_per_byte or 1 / dense_row_size
+        credit.finish_tag = credit.start_tag + credit.body_size * rows_per_byte
         await self._wait_for_grant(credit, credit.pool.upload_waiters)
 
     async def reserve_rows(self, credit: Credit, row_count: int) -> None:

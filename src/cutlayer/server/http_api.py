@@ -82,6 +82,8 @@ class HttpApi:
                 parts, version = await self._batches.compute_tensors(job)
                 await reply.send_tensors(parts)
                 del parts
+                if is_streamed:
+                    self._batches.mark_answered(job)
                 version = await self._batches.wait_for_commit(job) or version
             return await reply.finish(create_result(job, version))
         except errors.CutlayerError as error:
