@@ -2,7 +2,9 @@ import pytest
 import torch
 from torch.nn import functional
 
-from cutlayer.tail.losses import create_loss
+from cutlayer.protocol.task import TaskSettings
+from cutlayer.tail.losses import MultilabelLoss, create_builtin_loss, create_loss
+from cutlayer.tail.replay_loss import ReplayBatch, compute_replay_losses
 from tests.tail.harness import (
     TASK_DIRECTORY,
     Harness,
@@ -80,3 +82,40 @@ def test_replay_weights_multiply_each_rows_loss(name, count_length):
     first, second = compute_gradient(1, 0), compute_gradient(0, 1)
     assert min(abs(first).max(), abs(second).max(), abs(first - second).max()) > 0.01
     torch.testing.assert_close(compute_gradient(3, 2), 3 * first + 2 * second)
+
+
+def create_offset_loss(name):
+    return create_builtin_loss(TaskSettings("", (1,), 3, name, finding_offsets=True))
+
+
+def test_finding_that_a_client_never_labels_has_almost_no_gradient():
+    loss, outputs = create_offset_loss("multilabel"), torch.full((32, 3), 2.0, requires_grad=True)
+    labels = torch.tensor([[0.0, 1, 0], [0, 1, 1]]).repeat(16, 1)
+    loss.compute(outputs, labels, torch.tensor(loss.add_label_counts((), labels))).backward()
+    never, always, sometimes = outputs.grad.abs().sum(dim=0)
+    assert max(never, always) < 0.01 * sometimes
+
+
+@pytest.mark.parametrize("finding_offsets", [False, True])
+def test_predicted_odds_are_inflated_by_the_positive_weight(finding_offsets):
+    loss, labels = MultilabelLoss(True, [3.0], finding_offsets), torch.eye(100, 1)
+    counts, logit = torch.tensor([10.0, 990]), torch.zeros(1, 1, requires_grad=True)
+    optimizer = torch.optim.Rprop([logit])
+    for _ in range(100):
+        optimizer.zero_grad()
+        loss.compute(logit.expand(100, 1), labels, counts).backward()
+        optimizer.step()
+    odds = loss.adjust_predictions(logit, (10, 990)).exp() / loss.compute_positive_weights(counts)
+    assert odds.item() == pytest.approx(1 / 99, rel=1e-3)
+
+
+@pytest.mark.parametrize(
+    ("name", "counts"),
+    [("cross_entropy", [0, 500, 500]), ("multilabel", [0, 500, 500, 1000, 500, 500])],
+)
+def test_replay_does_not_hold_the_logit_of_a_class_that_the_owner_lacks(name, counts):
+    outputs, targets = torch.eye(2, 3, requires_grad=True), torch.tensor([[0, 0.5, 0.5]] * 2)
+    replay = ReplayBatch(None, torch.zeros(2, 3), targets, torch.tensor([counts] * 2).float(), None)
+    compute_replay_losses(create_offset_loss(name), outputs, replay).sum().backward()
+    lacked, held = outputs.grad.diagonal()
+    assert 0 < lacked < 0.15 * held

@@ -67,3 +67,16 @@ def test_adamw_moves_each_weight_by_the_learning_rate_and_learns():
     batch = create_batch(200, seed=99)
     predictions = harness.replica.predict(batch.activations).argmax(dim=1)
     assert torch.sum(predictions == batch.labels) > 160
+
+
+@pytest.mark.parametrize(
+    ("settings", "sample_count", "expected"),
+    [({}, 0, 0.125), ({}, 640_000, 0.36), ({}, 10**9, 1), ({"decay_end_samples": 10**6}, 0, 1)],
+)
+def test_heavy_replay_brings_only_the_default_decay_forward(settings, sample_count, expected):
+    harness = Harness(create_task(rule="muon", **settings))
+    harness.replica.live_weight = 0.125
+    harness.replica.rebase(harness.rule.get_weights(harness.state), [], sample_count)
+    assert harness.train(create_batch(32))[1][harness.layout.slot_size - 1] == pytest.approx(
+        expected
+    )

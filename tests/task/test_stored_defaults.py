@@ -5,8 +5,14 @@ import pytest
 
 from cutlayer.commit.task_state import TaskRecord
 from cutlayer.protocol.settings import change_settings
+from cutlayer.protocol.task import convert_task
 
-TASK_TABLE = {"tail": "model:build", "activation_shape": [4], "class_count": 2}
+TASK_TABLE = {
+    "tail": "model:build",
+    "activation_shape": [4],
+    "class_count": 2,
+    "loss": "multilabel",
+}
 
 
 def create_stored_record(ratio=0.25, file_text=""):
@@ -27,3 +33,9 @@ def test_former_default_ratio_can_be_configured(key, expected):
     record = create_stored_record()
     tables = change_settings(record.decode_tables(), {f"replay.{key}": "0.25"})
     assert record.replace_tables(tables).settings.replay.ratio == expected
+
+
+def test_only_a_new_task_gets_finding_offsets():
+    assert convert_task({"task": TASK_TABLE}).task.finding_offsets
+    assert not convert_task({"task": TASK_TABLE | {"balance_labels": False}}).task.finding_offsets
+    assert not create_stored_record().settings.task.finding_offsets

@@ -139,7 +139,9 @@ def _describe_server_state(server: ServerStatus) -> str:
 def format_status(status: StatusReply) -> str:
     summary = (
         f"Version {status.version}: {status.batch_count:,} batches, "
-        f"{status.sample_count:,} samples, {len(status.clients):,} clients."
+        f"{status.sample_count:,} samples, {len(status.clients):,} clients.\n"
+        f"Learning rates: {status.learning_rate:.2g} for a merge of one batch, "
+        f"{status.local_learning_rate:.2g} for a local step."
         if status.can_commit
         else f"Cannot commit: {status.problem}"
     )

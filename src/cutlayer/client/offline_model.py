@@ -63,7 +63,12 @@ class OfflineModel:
         write_tensor_file(path, self.header, sections)
 
     def create_classifier(self) -> Classifier:
-        return Classifier(self.header.description, self.head, self.tail, self.header.label_counts)
+        header = self.header
+        return Classifier(header.description, self.head, self._run_tail, header.label_counts)
+
+    def _run_tail(self, activations: torch.Tensor) -> torch.Tensor:
+        loss = self.header.description.create_loss()
+        return loss.adjust_predictions(self.tail(activations), self.header.label_counts)
 
 
 def is_model_file(path: Path) -> bool:

@@ -35,6 +35,7 @@ class TaskRecord(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     def decode_tables(self) -> dict[str, Any]:
         """Format 1 has no marker, and holds its default `ratio` as if the task file had set it."""
         tables: dict[str, Any] = msgspec.msgpack.decode(self.encoded_tables)
+        tables["task"].setdefault("finding_offsets", False)
         if (
             tables.pop(_FORMAT_KEY, 1) == 1
             and tables["replay"]["ratio"] == _FORMAT_1_DEFAULT_RATIO

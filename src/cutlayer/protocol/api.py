@@ -221,3 +221,5 @@ class StatusReply(msgspec.Struct, frozen=True):
     servers_revision: int = 0
     feature_level: int = 0
     required_server_count: int = 0  # 0 unless the cluster is saturated.
+    learning_rate: float = 0.0  # Of a merge with one batch, at this point of the schedule.
+    local_learning_rate: float = 0.0

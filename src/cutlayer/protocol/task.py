@@ -10,6 +10,7 @@ from typing import Annotated, Any, Literal, TypeVar, cast
 
 import msgspec
 from msgspec import Meta
+from msgspec.structs import replace
 
 from cutlayer.protocol.errors import ConfigurationError
 from cutlayer.protocol.public_files import is_graph_file
@@ -52,6 +53,9 @@ class TaskSettings(Settings, frozen=True):
     precision: Tunable[Literal["float32", "bfloat16", "auto"]] = "float32"
     class_names: tuple[str, ...] = ()
     class_weights: tuple[Annotated[float, Meta(ge=1e-3, le=1e3)], ...] = ()
+    # `convert_task` turns it on in a new multilabel task. It keeps absent clinics' sensitivity
+    # within 3 points instead of 12. Stored models trained without it (journal/finding-offsets.md).
+    finding_offsets: Tunable[bool] = False
 
     def __post_init__(self) -> None:
         if self.loss not in ("cross_entropy", "multilabel") and ":" not in self.loss:
@@ -173,6 +177,9 @@ def convert_task(tables: dict[str, Any]) -> Task:
             raise msgspec.ValidationError(
                 f"{name}.{key} is unknown; [{name}] has {', '.join(known_tables[name])}"
             )
+    if "finding_offsets" not in tables["task"]:
+        has_offsets = task.task.loss == "multilabel" and task.task.balance_labels
+        task = replace(task, task=replace(task.task, finding_offsets=has_offsets))
     return task
 
 

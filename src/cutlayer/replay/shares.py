@@ -25,6 +25,11 @@ class ReplayPlan(msgspec.Struct, frozen=True):
     ratio: float = MIN_RATIO
     draw_weights: dict[str, float] = {}
 
+    @property
+    def live_weight(self) -> float:
+        """How much a live batch counts towards a merge's step size: 1 if all clients train."""
+        return MIN_RATIO / self.ratio
+
     def get_ratio(self, client: str) -> float:
         """A new client has no share yet, and may send many batches before its first commit."""
         return self.ratio if client in self.draw_weights else MAX_RATIO

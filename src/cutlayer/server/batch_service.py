@@ -294,7 +294,12 @@ class BatchService:
         row_count, lag_row_count = len(batch.activations), job.credit.lag_row_count
         scaling = job.entry.input_scaling if job.entry.step_id else job.reference_scaling
         if not job.step_id:
-            predict = partial(Replica.predict, activations=batch.activations, scaling=scaling)
+            predict = partial(
+                Replica.predict,
+                activations=batch.activations,
+                scaling=scaling,
+                label_counts=job.entry.label_counts,
+            )
             outputs, version = await self._queue.run_committed(
                 row_count, predict, is_retryable=True, lag_row_count=lag_row_count
             )

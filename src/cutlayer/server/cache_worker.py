@@ -61,6 +61,7 @@ class WorkerCache:
         self._ratio = 0.0 if output_shape is None else task.replay.ratio
         self._settings = task.replay
         self._plan = shares.ReplayPlan()
+        self._replica = replica
         self._link = link
         self._queue = queue
         self._cache_link = cache_link
@@ -168,6 +169,7 @@ class WorkerCache:
                     self._collector.discard_client(client)
         elif isinstance(instruction, PlanUpdate):
             self._plan = instruction.plan
+            self._replica.live_weight = self._plan.live_weight if self._ratio else 1.0
         else:
             for client in self._collector.list_clients():
                 self._collector.discard_client(client)

@@ -47,7 +47,10 @@ class Configuration:
         if status.coordinator != node.index or not node.pool.responsive:
             return
         if self._driver.version.task is None:
-            await self._driver.submit(SetTask(node.local_task.record))
+            record = node.local_task.record
+            if self._driver.version.batch_count:  # Release 0.3.0 trained this tail.
+                record = _change_task(record, {"task.finding_offsets": "false"})
+            await self._driver.submit(SetTask(record))
         level = min(node.list_supported_feature_levels())
         is_complete = len(status.connected_peers) + 1 == len(node.servers)
         if is_complete and level > self._driver.version.feature_level:

@@ -66,12 +66,15 @@ class Inspection:
         exposed = find_exposed_clients(version, cache_reports)
         serving = list(itertools.compress(servers, node.get_routing_weights()))
         required_count = estimate_required_servers([server.gauges for server in serving])
+        rates = node.step_statistics.compute_learning_rates(version)
         return api.StatusReply(
             can_commit=not problem,
             problem=problem,
             version=version.number,
             batch_count=version.batch_count,
             sample_count=version.sample_count,
+            learning_rate=rates.merge,
+            local_learning_rate=rates.local,
             servers=tuple(servers),
             clients=tuple(
                 _describe_client(version, name, quota, name in exposed) for name in version.clients

@@ -121,7 +121,7 @@ class Node:
         worker_task = TaskUpdate(task, local_task.code.digest)
         self.pool = WorkerPool(directory.path, data_directory, device, self.layout, worker_task)
         self.pool.prepare_code = local_task.code.write_copy
-        self.step_statistics = StepStatistics(task.merge, self.merge_rule, self.layout)
+        self.step_statistics = StepStatistics(task, self.merge_rule, self.layout)
         self._steps = StepService(
             self.driver, self.pool, self.merge_rule, directory.receipt_key, self.step_statistics
         )

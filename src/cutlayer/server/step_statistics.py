@@ -10,10 +10,10 @@ import numpy as np
 
 from cutlayer.commit.version import Version
 from cutlayer.protocol.api import LATENCY_BOUNDS_SECONDS
-from cutlayer.protocol.task import MergeSettings
+from cutlayer.protocol.task import Task
 from cutlayer.tail.merge import MergeRule
 from cutlayer.tail.model import FlatArray, Layout
-from cutlayer.tail.schedule import get_decay_factor
+from cutlayer.tail.schedule import LearningRates, compute_learning_rates
 
 _DRIFT_INTERVAL_SECONDS = 2.0
 # The norms of a large tail are estimated, because they are computed on the event loop.
@@ -27,11 +27,12 @@ class StepStatistics:
     Each request that was started must be committed or forgotten.
     """
 
-    def __init__(self, settings: MergeSettings, rule: MergeRule, layout: Layout) -> None:
+    def __init__(self, task: Task, rule: MergeRule, layout: Layout) -> None:
         self.latency_counts = [0] * len(LATENCY_BOUNDS_SECONDS)
         self.latency_sum = 0.0
         self.refusal_count = 0
-        self._settings = settings
+        self._task = task
+        self._mean_spans = [each.span for each in layout.buffers if "running_mean" in each.names[0]]
         self._rule = rule
         self._parameter_count = layout.parameter_count
         self._drift = 0.0
@@ -69,10 +70,18 @@ class StepStatistics:
         self._start_times.pop(request_id, None)
         self._slots.pop(request_id, None)
 
+    def compute_learning_rates(self, version: Version) -> LearningRates:
+        """Return the rates of a round with one batch that follows `version`."""
+        task = version.task.settings if version.task else self._task
+        means = [self._rule.get_weights(version.tensors)[span] for span in self._mean_spans]
+        is_trained = bool(means) and all(map(np.any, means))  # `init` leaves the first mean at 0.
+        return compute_learning_rates(
+            task.merge, version.sample_count, task=task.task, has_trained_statistics=is_trained
+        )
+
     def _measure_drift(self, request_ids: list[int], version: Version) -> float:
         """Return how far the busiest replica moved in one round, relative to the weights' norm."""
         sample = slice(0, self._parameter_count, self._parameter_count // _DRIFT_SAMPLE_COUNT | 1)
-        settings = version.task.settings.merge if version.task else self._settings
         slots_by_replica: dict[int, dict[int, FlatArray]] = defaultdict(dict)
         for replica, slot in map(self._slots.__getitem__, request_ids):
             slots_by_replica[replica][id(slot)] = slot[sample]  # Steps can share a slot.
@@ -81,5 +90,5 @@ class StepStatistics:
             gradient_norm = np.linalg.norm(sum(slots.values()))
             weights_norm = np.linalg.norm(self._rule.get_weights(version.tensors)[sample])
             ratio = float(gradient_norm / weights_norm)
-        rate = settings.local_learning_rate * get_decay_factor(settings, version.sample_count)
+        rate = self.compute_learning_rates(version).local
         return rate * ratio if math.isfinite(ratio) else 0.0

@@ -14,6 +14,8 @@ LabelCounts = tuple[int, ...]
 
 TEMPERATURE = 2.0
 MAX_POSITIVE_WEIGHT = 20.0
+OFFSET_PSEUDOCOUNT = 0.01
+"""It is small, so that a finding without positives has a large offset from the first batch."""
 
 
 class Loss(ABC):
@@ -24,6 +26,14 @@ class Loss(ABC):
         batch_counts = self.count_labels(labels)
         previous_counts = label_counts or (0,) * len(batch_counts)
         return tuple(map(sum, zip(previous_counts, batch_counts, strict=True)))
+
+    def add_offset(self, outputs: Tensor, label_counts: Tensor) -> Tensor:
+        """Return the logits that a client trains: `outputs` plus what its label mix explains."""
+        return outputs
+
+    def adjust_predictions(self, outputs: Tensor, label_counts: Sequence[int]) -> Tensor:
+        """Return the tail's `outputs` as the client with `label_counts` receives them."""
+        return outputs
 
     @abstractmethod
     def count_labels(self, labels: Tensor) -> list[int]: ...
@@ -68,7 +78,7 @@ class CrossEntropyLoss(BuiltinLoss):
         return torch.bincount(labels, minlength=self._class_count).tolist()
 
     def compute(self, outputs: Tensor, labels: Tensor, label_counts: Tensor) -> Tensor:
-        logits, weights = self._add_offset(outputs, label_counts), self.class_weights.to(outputs)
+        logits, weights = self.add_offset(outputs, label_counts), self.class_weights.to(outputs)
         # The default reduction divides by the weights, which cancels them in a batch of one class.
         return functional.cross_entropy(logits, labels, weights, reduction="sum") / len(labels)
 
@@ -80,24 +90,45 @@ class CrossEntropyLoss(BuiltinLoss):
     def compute_soft_label_loss(
         self, outputs: Tensor, targets: Tensor, label_counts: Tensor
     ) -> Tensor:
-        logits, weights = self._add_offset(outputs, label_counts), self.class_weights.to(outputs)
+        logits, weights = self.add_offset(outputs, label_counts), self.class_weights.to(outputs)
         return functional.cross_entropy(logits, targets, weights, reduction="none")
 
-    def _add_offset(self, outputs: Tensor, label_counts: Tensor) -> Tensor:
+    def add_offset(self, outputs: Tensor, label_counts: Tensor) -> Tensor:
         if not self._balance_labels:
             return outputs
         return outputs + label_counts.log1p().log_softmax(dim=-1)
 
 
 class MultilabelLoss(BuiltinLoss):
-    """Binary cross-entropy, averaged over known labels, with rare positives weighted up.
+    """Binary cross-entropy, averaged over known labels.
 
+    With `finding_offsets`, logits are offset by the client's log odds, so a finding that it never
+    labels teaches the tail nothing. Otherwise `balance_labels` weights rare positives up.
     Label counts hold the positives of each finding, followed by the negatives of each.
     """
 
-    def __init__(self, balance_labels: bool, class_weights: Sequence[float] = ()) -> None:
+    def __init__(
+        self,
+        balance_labels: bool,
+        class_weights: Sequence[float] = (),
+        finding_offsets: bool = False,
+    ) -> None:
         super().__init__(class_weights)
         self._max_positive_weight = MAX_POSITIVE_WEIGHT if balance_labels else 1.0
+        self._has_offsets = finding_offsets
+
+    def add_offset(self, outputs: Tensor, label_counts: Tensor) -> Tensor:
+        if not self._has_offsets:
+            return outputs
+        positives, negatives = (label_counts + OFFSET_PSEUDOCOUNT).chunk(2, dim=-1)
+        return outputs + (positives / negatives).log()
+
+    def adjust_predictions(self, outputs: Tensor, label_counts: Sequence[int]) -> Tensor:
+        """Clients divide the odds by `compute_positive_weights`, with offsets or without."""
+        if not (self._has_offsets and label_counts):
+            return outputs
+        counts = outputs.new_tensor(label_counts)
+        return self.add_offset(outputs, counts) + self._compute_balancing_weights(counts).log()
 
     def count_labels(self, labels: Tensor) -> list[int]:
         return torch.cat([labels == 1, labels == 0], dim=1).sum(dim=0).tolist()
@@ -118,19 +149,24 @@ class MultilabelLoss(BuiltinLoss):
         return self._compute_terms(outputs, targets, label_counts).mean(dim=1)
 
     def _compute_terms(self, outputs: Tensor, targets: Tensor, label_counts: Tensor) -> Tensor:
+        positive_weights = self.class_weights.to(outputs)
+        if not self._has_offsets:
+            positive_weights = self.compute_positive_weights(label_counts)
         return functional.binary_cross_entropy_with_logits(
-            outputs,
+            self.add_offset(outputs, label_counts),
             targets.clamp(min=0),
             weight=(targets >= 0).float(),
-            pos_weight=self.compute_positive_weights(label_counts),
+            pos_weight=positive_weights,
             reduction="none",
         )
 
     def compute_positive_weights(self, label_counts: Tensor) -> Tensor:
-        """Return the factor by which training inflates each finding's odds."""
+        """Return the factor by which the outputs of a prediction inflate each finding's odds."""
+        return self._compute_balancing_weights(label_counts) * self.class_weights.to(label_counts)
+
+    def _compute_balancing_weights(self, label_counts: Tensor) -> Tensor:
         positives, negatives = (label_counts + 1).chunk(2, dim=-1)
-        balancing_weights = (negatives / positives).clamp(1.0, self._max_positive_weight)
-        return balancing_weights * self.class_weights.to(balancing_weights)
+        return (negatives / positives).clamp(1.0, self._max_positive_weight)
 
 
 class CustomLoss(Loss):
@@ -163,5 +199,7 @@ def create_loss(task: Task, task_directory: Path) -> Loss:
 
 def create_builtin_loss(settings: TaskSettings) -> BuiltinLoss:
     if settings.loss == "multilabel":
-        return MultilabelLoss(settings.balance_labels, settings.class_weights)
+        return MultilabelLoss(
+            settings.balance_labels, settings.class_weights, settings.finding_offsets
+        )
     return CrossEntropyLoss(settings.class_count, settings.balance_labels, settings.class_weights)

@@ -32,8 +32,6 @@ from cutlayer.tail.row_clipping import clip_row_gradients
 # A round divides its sum by the root of its weight, so no feasible round of such gradients
 # reaches MAX_GRADIENT, which would void it.
 MAX_MUON_GRADIENT_NORM = MAX_GRADIENT / 1e6
-# Local steps overshoot in a tail that was trained with batch statistics (journal/normalization.md).
-TRAINED_STATISTICS_LOCAL_FACTOR = 0.1
 MAX_DUPLICATED_BYTES = 128 << 20
 
 logger = logging.getLogger(__name__)
@@ -65,10 +63,12 @@ class Replica:
     """
 
     def __init__(self, task: Task, task_directory: Path, device: str = "cpu") -> None:
-        self._task = task
         self._device = _parse_device(device)
         self._is_auto_precision = task.task.precision == "auto"
-        self._loss = create_loss(task, task_directory)
+        self._task_directory = task_directory
+        self.set_task(task)
+        self.live_weight = 1.0  # See ReplayPlan. It takes effect at the next `rebase`.
+        self._merge_weight = 1.0
         self._local = BoundModule(task, task_directory, self._device)
         flat = self._local.flat
         self.has_one_instance = flat.is_cpu and flat.nbytes > MAX_DUPLICATED_BYTES
@@ -84,6 +84,7 @@ class Replica:
     def set_task(self, task: Task) -> None:
         """Use other tunable settings. The local learning rate follows at the next `rebase`."""
         self._task = task
+        self._loss = create_loss(task, self._task_directory)
 
     @convert_allocation_failure()
     def rebase(
@@ -93,15 +94,16 @@ class Replica:
         merged_sample_count: int,
     ) -> None:
         """Continue from `training_weights` plus the local steps that they do not yet include."""
-        settings = self._task.merge
-        decay_factor = schedule.get_decay_factor(settings, merged_sample_count)
         self._local.load(training_weights)
-        if settings.is_adaptive and self._local.input_scaler.has_trained_statistics():
-            # The mean over findings already divides the gradient (journal/fine-tuning.md).
-            task = self._task.task
-            finding_count = task.class_count if task.loss == "multilabel" else 1
-            decay_factor *= min(1.0, TRAINED_STATISTICS_LOCAL_FACTOR * finding_count)
-        self._optimizer.learning_rate = settings.local_learning_rate * decay_factor
+        self._optimizer.learning_rate = schedule.compute_learning_rates(
+            self._task.merge,
+            merged_sample_count,
+            task=self._task.task,
+            has_trained_statistics=self._local.input_scaler.has_trained_statistics(),
+        ).local
+        self._merge_weight = schedule.get_merge_weight(
+            self._task.merge, merged_sample_count, self.live_weight
+        )
         for slot in unmerged_slots:
             self._optimizer.repeat_steps(slot)
 
@@ -143,7 +145,8 @@ class Replica:
         step = self._optimizer.collect_gradient(parameter_gradients)
         limit = schedule.get_gradient_limit(settings, row_count)
         clip_factor = self._get_clip_factor("the tail's gradient", step.norm, limit)
-        batch_weight = slot_suffix[-1] = schedule.get_batch_weight(settings, row_count)
+        batch_weight = schedule.get_batch_weight(settings, row_count)
+        slot_suffix[-1] = batch_weight * self._merge_weight
 
         self._take_step(step, batch_weight * clip_factor, slot, accumulate)
         slot[layout.parameter_count : layout.slot_size] += slot_suffix
@@ -191,7 +194,12 @@ class Replica:
 
     @convert_allocation_failure()
     def predict(
-        self, activations: Tensor, scaling: InputScaling | None = None, *, is_teacher: bool = False
+        self,
+        activations: Tensor,
+        scaling: InputScaling | None = None,
+        label_counts: LabelCounts = (),
+        *,
+        is_teacher: bool = False,
     ) -> Tensor:
         """Return the committed tail's outputs in evaluation mode. Raises InvalidBatchError."""
         activations = scale_activations(activations, scaling)
@@ -200,7 +208,7 @@ class Replica:
             outputs = self._committed.forward(activations, training=False, in_float32=in_float32)
             outputs = outputs.to("cpu", torch.float32, copy=True)
         _check_finite("the tail's output", outputs)
-        return outputs
+        return self._loss.adjust_predictions(outputs, label_counts)
 
     def _compute_gradients(
         self,

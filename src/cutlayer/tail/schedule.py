@@ -6,37 +6,60 @@ See journal/merge-rule.md and journal/fine-tuning.md.
 import math
 from collections.abc import Sequence
 from fnmatch import fnmatchcase
+from typing import NamedTuple
 
-from cutlayer.protocol.task import MergeSettings
+from cutlayer.protocol.task import MergeSettings, TaskSettings
 from cutlayer.tail.model import Layout
 
 REFERENCE_BATCH_SIZE = 32
+# Local steps overshoot in a tail that was trained with batch statistics (journal/normalization.md).
+TRAINED_STATISTICS_LOCAL_FACTOR = 0.1
+
+
+class LearningRates(NamedTuple):
+    """`get_parameter_scale` multiplies the merge's rate for single parameters."""
+
+    merge: float
+    local: float
+
+
+def compute_learning_rates(
+    settings: MergeSettings,
+    merged_sample_count: int,
+    batch_weight: float = 1.0,
+    *,
+    task: TaskSettings | None = None,
+    has_trained_statistics: bool = False,
+) -> LearningRates:
+    """Return the rates of a round whose batches have the total weight `batch_weight`.
+
+    The keyword arguments affect only the local rate.
+    """
+    if not settings.is_adaptive:
+        return LearningRates(settings.learning_rate, settings.local_learning_rate)
+    merge_rate = min(settings.learning_rate * math.sqrt(batch_weight), settings.max_learning_rate)
+    if settings.warmup_samples:
+        # The round's own samples count, so that the first round's rate is not zero.
+        sample_count = merged_sample_count + batch_weight * REFERENCE_BATCH_SIZE
+        merge_rate *= min(1.0, sample_count / settings.warmup_samples)
+    local_rate = settings.local_learning_rate
+    if has_trained_statistics:
+        # The mean over findings already divides the gradient (journal/fine-tuning.md).
+        finding_count = task.class_count if task and task.loss == "multilabel" else 1
+        local_rate *= min(1.0, TRAINED_STATISTICS_LOCAL_FACTOR * finding_count)
+    decay_factor = get_decay_factor(settings, merged_sample_count)
+    return LearningRates(merge_rate * decay_factor, local_rate * decay_factor)
 
 
 def get_decay_factor(settings: MergeSettings, merged_sample_count: int) -> float:
-    """Return the multiplier of both learning rates.
-
-    It falls linearly until `decay_end_samples` if that is set, or else as 1 / merged_sample_count.
-    """
+    """It falls linearly until `decay_end_samples` if set, or else as 1 / merged_sample_count."""
     start, end = settings.decay_start_samples, settings.decay_end_samples
-    if not settings.is_adaptive or merged_sample_count <= start:
+    if merged_sample_count <= start:
         return 1.0
     factor = start / merged_sample_count
     if end:
         factor = 1 - (1 - settings.min_decay_factor) * (merged_sample_count - start) / (end - start)
     return max(settings.min_decay_factor, factor)
-
-
-def get_merge_learning_rate(
-    settings: MergeSettings, merged_sample_count: int, batch_weight: float
-) -> float:
-    """Return the learning rate of a round whose batches have the total weight `batch_weight`."""
-    rate = min(settings.learning_rate * math.sqrt(batch_weight), settings.max_learning_rate)
-    if settings.warmup_samples:
-        # The round's own samples count, so that the first round's rate is not zero.
-        sample_count = merged_sample_count + batch_weight * REFERENCE_BATCH_SIZE
-        rate *= min(1.0, sample_count / settings.warmup_samples)
-    return rate * get_decay_factor(settings, merged_sample_count)
 
 
 def get_parameter_scale(settings: MergeSettings, names: Sequence[str]) -> float:
@@ -66,6 +89,20 @@ def get_batch_weight(settings: MergeSettings, row_count: int) -> float:
     """
     relative_size = row_count / REFERENCE_BATCH_SIZE
     return min(relative_size, math.sqrt(relative_size)) if settings.is_adaptive else 1.0
+
+
+def get_merge_weight(
+    settings: MergeSettings, merged_sample_count: int, live_weight: float
+) -> float:
+    """Return the multiplier of a batch's weight in its round, for `ReplayPlan.live_weight`.
+
+    An adaptive rule takes full steps even if mostly replay's noise drives them, and absent heads
+    cannot follow. This only brings the default decay forward; a planned schedule stays as it is.
+    """
+    if not settings.is_adaptive or settings.decay_end_samples:
+        return 1.0
+    remaining_decay = settings.min_decay_factor / get_decay_factor(settings, merged_sample_count)
+    return max(live_weight, remaining_decay**2)
 
 
 def get_gradient_limit(settings: MergeSettings, row_count: int) -> float:

@@ -89,9 +89,9 @@ class AdamRule(MergeRule):
 
     def _get_learning_rates(self, inputs: RoundInput) -> dict[tuple[str, ...], float]:
         """Return each parameter's learning rate for a round, by `Entry.names`."""
-        rate = schedule.get_merge_learning_rate(
+        rate = schedule.compute_learning_rates(
             self._settings, inputs.merged_sample_count, inputs.batch_weight
-        )
+        ).merge
         return {
             entry.names: rate * schedule.get_parameter_scale(self._settings, entry.names)
             for entry in self._layout.parameters
