@@ -20,6 +20,9 @@ timeout. Every fifth client now has one of 60 s.
 | 0.4.0 | All 2.5 s | 2.9 s, 2.9 s | 0 |
 | 0.4.0 | Every fifth 60 s | 15.0 s, 14.8 s | 4 |
 
+The first run with all faults then reported a copy of `every-server`, which may connect only to the
+server whose one worker hung. That was the checker's mistake. It now skips such calls.
+
 ## What else was wrong
 
 These were found by reading each supervisor for the new faults. Each has a test.

@@ -75,6 +75,13 @@ def test_client_without_an_answer_during_a_hang_is_a_violation():
     assert list_promises(events) == set()
 
 
+@pytest.mark.parametrize(("is_pinned", "expected"), [(False, {"P8"}), (True, set())])
+def test_only_a_call_that_can_fail_over_must_do_so(is_pinned, expected):
+    call = Call("b", 4, 8, 21, 34, 5, outcome="unavailable", is_pinned=is_pinned)
+    events = create_events() | {"hang": Fault("hang-worker", (0,), 20, 40, 1.0), "call": call}
+    assert list_promises(events) == expected
+
+
 PLANTED_DEFECTS = {
     "weights count a batch twice": ("final_a", {"cells": (2, 1, 0, 0)}, "P1"),
     "ledger counts a batch twice": ("final_b", {"sample_count": 32}, "P1"),

@@ -148,7 +148,8 @@ def _check_failover(batches: Batches, faults: Sequence[Fault]) -> Iterator[Viola
     """While one process hangs, no client's consecutive calls go without a final answer for long."""
     for fault in (each for each in faults if each.kind in HANG_FAULTS):
         waiting_since = math.inf
-        for call in sorted(itertools.chain(*batches), key=lambda call: call.finished_at):
+        calls = (call for call in itertools.chain(*batches) if not call.is_pinned)
+        for call in sorted(calls, key=lambda call: call.finished_at):
             waiting_since = max(min(waiting_since, call.started_at), fault.started_at)
             if min(call.finished_at, fault.finished_at) > waiting_since + _FAILOVER_SECONDS:
                 yield Violation("P8", f"no answer for {_FAILOVER_SECONDS} s during {fault}: {call}")

@@ -72,7 +72,8 @@ class Call(Record, frozen=True):
 
     Calls with one `batch_number` have the same payload. Only a pending step has `gradient_at`, the
     time of its early gradient. If its `wait` times out, each further `wait` is another Call.
-    `is_unapplied` means that an error listed it in `unapplied_step_ids`.
+    `is_unapplied` means that an error listed it in `unapplied_step_ids`, and `is_pinned` that the
+    caller could connect to only one server.
 
     `outcome` is ACKNOWLEDGED, an error's code, ABANDONED (a simulated crash) or STALLED (no
     acknowledgement by the end of the run). `seen_version` is the highest version in the caller's
@@ -94,6 +95,7 @@ class Call(Record, frozen=True):
     view: View | None = None
     gradient_at: float | None = None
     is_unapplied: bool = False
+    is_pinned: bool = False
 
 
 class Exclusion(Record, frozen=True):

@@ -184,4 +184,5 @@ class RecordedClient:
             started_at=time.time(),
             seen_version=self._seen_version,
             intent=intent,
+            is_pinned=len(set(self._addresses or ())) == 1,
         )
