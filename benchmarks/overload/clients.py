@@ -99,9 +99,10 @@ async def run_clients(invitations, pool, options, directory):
         rate = None
         if options["slow_links"] and index % SLOW_CLIENT_INTERVAL == SLOW_CLIENT_INTERVAL - 1:
             rate = SLOW_MBIT_RATES[index % len(SLOW_MBIT_RATES)] * 1e6 / 8
-        client = await AsyncClient.join(
-            invitation, directory / str(index), timeout=120, max_bytes_per_second=rate
-        )
+        state_directory = directory / str(index)
+        async with await AsyncClient.join(invitation, state_directory, timeout=120) as client:
+            wire_format = options["wire_format"] or (await client.get_session()).clinic.wire_format
+        client = AsyncClient(state_directory, max_bytes_per_second=rate, wire_format=wire_format)
         await client.get_session()
         return LoadClient(index, client, rate)
 
@@ -130,6 +131,7 @@ async def run_clients(invitations, pool, options, directory):
 @click.option(
     "--method", type=click.Choice(["submit_step", "train_step", "predict"]), default="submit_step"
 )
+@click.option("--wire-format", help="By default the task's, as for `cutlayer train`.")
 @click.option("--slow-links", is_flag=True, help="Limit every fifth client to 2-5 Mbit/s.")
 @click.option("--reconnect", type=(float, int), help="Seconds, and clients that reconnect then.")
 def main(admin_directory, activations_file, indexes, **options):
