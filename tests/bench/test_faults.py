@@ -23,6 +23,7 @@ from cutlayer.bench.workload import BatchSource
 from cutlayer.client.admin import AsyncAdmin
 from cutlayer.client.async_client import AsyncClient
 from cutlayer.protocol.task import load_task
+from tests.bench.single_step_client import open_single_step_client
 
 _rows = itertools.count()
 
@@ -42,21 +43,21 @@ class Recording:
         self._stack = stack
         self._source = BatchSource(load_task(COUNTING_TASK_FILE).task, seed=0)
 
-    def add_client(self, addresses=None, timeout=2.5):
+    def add_client(self, addresses=None, timeout=2.5, factory=AsyncClient):
         row = next(_rows)
         participant = Participant(f"client-{row}", row, timeout)
         (directory,) = self.cluster.join_clients([participant.name])
         self.events.append(participant)
-        open_client = functools.partial(AsyncClient, directory)
+        open_client = functools.partial(factory, directory)
         client = RecordedClient(
             participant, open_client, self._source, self.events.append, addresses
         )
         self._stack.push_async_callback(client.close)
         return client
 
-    async def add_faulty_client(self):
+    async def add_faulty_client(self, factory):
         link = self._stack.enter_context(contextlib.closing(Link()))
-        client = self.add_client(await link.open(self.cluster.addresses), timeout=30)
+        client = self.add_client(await link.open(self.cluster.addresses), 30, factory)
         faulty = FaultyClient(client, link, self.cluster.addresses, CLIENT_FAULTS, seed=0)
         self._stack.push_async_callback(faulty.close)
         return client, faulty, link
@@ -87,8 +88,9 @@ async def recording(counting_cluster):
 
 
 @pytest.mark.parametrize("kind", CLIENT_FAULTS)
-async def test_client_fault_applies_each_batch_once(recording, kind):
-    client, faulty, link = await recording.add_faulty_client()
+@pytest.mark.parametrize("factory", [AsyncClient, open_single_step_client])
+async def test_client_fault_applies_each_batch_once(recording, kind, factory):
+    client, faulty, link = await recording.add_faulty_client(factory)
     for fault in (None, kind, kind, None):
         call = await faulty.train_with_fault(client.make_batch(8), fault)
         assert call.outcome == ACKNOWLEDGED
@@ -110,8 +112,9 @@ async def test_client_fault_with_pending_steps_applies_each_batch_once(recording
         assert history.select(FinalEntry)[0].last_step_id == 8
 
 
-async def test_step_sent_to_every_server_trains_once(recording):
-    client = recording.add_client(timeout=30)
+@pytest.mark.parametrize("factory", [AsyncClient, open_single_step_client])
+async def test_step_sent_to_every_server_trains_once(recording, factory):
+    client = recording.add_client(timeout=30, factory=factory)
     copies = client.open_pinned_copies(recording.cluster.addresses)
     for step_id in range(1, 11):
         batch = client.make_batch(8)
@@ -127,10 +130,12 @@ async def test_step_sent_to_every_server_trains_once(recording):
 )
 async def test_server_fault_under_load_loses_and_repeats_nothing(recording, kind):
     clients = [recording.add_client() for _ in range(4)]
+    clients += [recording.add_client(factory=open_single_step_client) for _ in range(4)]
     window_clients = [recording.add_client() for _ in range(2)]
     if kind in HANG_FAULTS:
         # A call that times out fails over in any case.
         clients += [recording.add_client(timeout=60) for _ in range(5)]
+        clients += [recording.add_client(None, 60, open_single_step_client) for _ in range(5)]
         window_clients += [recording.add_client(timeout=60) for _ in range(5)]
     injection = asyncio.create_task(asyncio.to_thread(recording.faults.run_fault, kind, 1.5))
 
@@ -201,8 +206,9 @@ async def test_clients_join_while_the_coordinator_fails(recording, tmp_path):
     cluster.wait_until_healthy()
 
 
-async def test_batches_are_refused_without_a_majority(recording):
-    cluster, client = recording.cluster, recording.add_client(timeout=1)
+@pytest.mark.parametrize("factory", [AsyncClient, open_single_step_client])
+async def test_batches_are_refused_without_a_majority(recording, factory):
+    cluster, client = recording.cluster, recording.add_client(timeout=1, factory=factory)
     await client.train_batch(client.make_batch(8))
     coordinator = cluster.get_coordinator()
     followers = [index for index in range(3) if index != coordinator]

@@ -1,0 +1,40 @@
+"""A client that sends each step to POST /v1/steps/N, as `train_step` of release 0.4.0 does."""
+
+from unittest import mock
+
+from cutlayer.client import async_client
+from cutlayer.client.channel import is_refusal
+from cutlayer.client.connection import Request, decode_message
+from cutlayer.client.step_window import StepWindow
+from cutlayer.protocol.api import BatchResult
+
+
+class SingleStepWindow(StepWindow):
+    _connection = None
+
+    def _close_stream(self, *, is_refused=False):
+        connection, self._connection = self._connection, None
+        for step in self._steps if connection and not is_refused else ():
+            step.may_be_applied |= connection.is_request_sent
+
+    async def _run_attempt(self, attempt):
+        (step,), connection = self._steps, attempt.connection
+        path, headers = f"/steps/{step.key.step_id}", self._session.get_receipt_headers()
+        request = Request("POST", path, step.batch.body, headers, is_streamed=True)
+        self._connection, connection.is_request_sent = connection, False
+        try:
+            exchange = connection.exchange(request)
+            reply = await self._channel.watch_exchange(attempt, request, exchange)
+        except BaseException as error:
+            self._close_stream(is_refused=is_refusal(error))
+            raise
+        self._connection = None
+        result = decode_message(reply.body, BatchResult)
+        self._observe_reply(result)
+        step.gradient = step.batch.decode_reply(reply.tensors, is_step=True)
+        self._acknowledge_step(result)
+
+
+def open_single_step_client(directory, **options):
+    with mock.patch.object(async_client, "StepWindow", SingleStepWindow):
+        return async_client.AsyncClient(directory, **options)
