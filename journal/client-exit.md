@@ -41,6 +41,25 @@ The `steps` file keeps its format. It now holds 64 records or more for a program
 so `StepFile` reuses the parsed form of unchanged slots. That cache was not timed by itself. A first
 version dropped fresh records after a recovery had rolled the ledger back, because their IDs looked old.
 
+### A client that is left open
+
+At first the flush at exit finished no step, in case the program had caught an exception. That dropped
+batches without any fault. A program with a frozen head submitted 20 batches without `step_id` and
+ran three times on the counting tail, so each counter should have been 3.
+
+| The program's end | 0.4.0 | First version | Now |
+|---|---|---|---|
+| A `with` block | not run | 3 | 3 |
+| A normal exit, or garbage collection | 3 | 1 | 3 |
+| `sys.exit(0)` inside a `with` block | 3 | 1 | 3 |
+
+The loss was not limited to 64 batches, because duplicates do not count as newer steps: every later run
+trained nothing. A normal exit now counts as a `close`, unless Ctrl-C cancelled the last step. The cost
+is that a program without a `with` block, which catches an exception elsewhere, trains its resent
+batches again, as in 0.4.0. A SIGTERM handler that calls `sys.exit(0)` looks like the last row, and its
+steps must be repeated, so that row is still 1 in a program with a signal handler. So is a `with` block
+in a generator that is closed early.
+
 ## The flush at exit
 
 | Need | Options | Choice |

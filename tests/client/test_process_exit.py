@@ -12,17 +12,18 @@ from tests.client.test_pending_steps import list_digests, submit_steps, wait_unt
 
 BATCHES = [(torch.full((1, 64, 16, 16), float(value)), torch.tensor([0])) for value in range(3)]
 PROGRAM = """
-import multiprocessing, os, sys, threading, torch
+import contextlib, multiprocessing, os, signal, sys, threading, torch
 from cutlayer import Client
 
 state_directory, method, *addresses = sys.argv[1:]
 torch.set_num_threads(1)
 client = Client(state_directory, addresses=addresses)
 
-def submit_steps(client=client):
+def submit_steps(client=client, is_reported=True):
     for value in range(3):
         client.submit_step(torch.full((1, 64, 16, 16), float(value)), torch.tensor([0]))
-    print("submitted", flush=True)
+    if is_reported:
+        print("submitted", flush=True)
 
 def submit_after_main_thread():
     threading.Thread(target=lambda: (threading.main_thread().join(), submit_steps())).start()
@@ -36,7 +37,26 @@ def run_child(start_method, target):
 if __name__ == "__main__":
     if method == "main":
         submit_steps()
+    elif method == "exit_in_block":
+        with client:
+            sys.exit(submit_steps())
+    elif method == "exit_in_handler":
+        signal.signal(signal.SIGTERM, lambda *_: sys.exit(0))
+        with client:
+            submit_steps()
+            signal.raise_signal(signal.SIGTERM)
+    elif method == "exception":
+        submit_steps()
+        raise ZeroDivisionError
+    elif method == "caught_interrupt":
+        signal.signal(signal.SIGALRM, signal.default_int_handler)
+        submit_steps(is_reported=False)
+        with contextlib.suppress(KeyboardInterrupt):
+            signal.alarm(2)
+            client.train_step(torch.ones(2, 64, 16, 16), torch.tensor([0, 0]))
+        print("submitted", flush=True)
     elif method == "collected":
+        sys.last_value = ZeroDivisionError()  # An interactive session keeps its last error.
         submit_steps(Client(state_directory, addresses=addresses))
     elif method == "thread":
         submit_after_main_thread()
@@ -54,6 +74,7 @@ if __name__ == "__main__":
 METHODS = [
     "main",
     "collected",
+    "exit_in_block",
     "thread",
     "os_fork",
     "fork",
@@ -88,6 +109,15 @@ async def test_pending_steps_fail_over_during_the_exit_and_train_once(mock, exit
     mock.may_commit.set()
     assert await exiting_process.wait() == 0
     assert mock.ledger == list_digests(BATCHES)
+    async with mock.open_client() as next_epoch:
+        await submit_steps(next_epoch, BATCHES)
+    assert mock.ledger == list_digests(BATCHES * 2)
+
+
+@pytest.mark.parametrize("method", ["exception", "caught_interrupt", "exit_in_handler"])
+async def test_restart_repeats_the_steps_of_an_interrupted_program(mock, exiting_process):
+    mock.may_commit.set()
+    await exiting_process.wait()
     async with mock.open_client() as restarted:
         await submit_steps(restarted, BATCHES)
     assert mock.ledger == list_digests(BATCHES)

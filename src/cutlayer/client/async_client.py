@@ -15,6 +15,7 @@ from cutlayer.client.call import limit_call
 from cutlayer.client.connection import LinkOptions
 from cutlayer.client.encoded_batch import EncodedBatch
 from cutlayer.client.enrollment import redeem_invitation
+from cutlayer.client.finalization import is_failure
 from cutlayer.client.pending_step import AsyncPendingStep
 from cutlayer.client.pending_step import StepResult as StepResult
 from cutlayer.client.session import Session
@@ -131,9 +132,9 @@ class AsyncClient:
     async def __aenter__(self) -> Self:
         return self
 
-    async def __aexit__(self, error_type: object, *exception_info: object) -> None:
+    async def __aexit__(self, *exception_info: object) -> None:
         with preserve_interrupt():
-            await self.close_explicitly(None, is_failing=error_type is not None)
+            await self.close_explicitly(None, is_failing=is_failure(exception_info[1]))
 
     async def close(self, timeout: float | None = None) -> None:
         """Flush after the current call, and close the connection. A later call opens a new one.
@@ -141,7 +142,7 @@ class AsyncClient:
         Steps that are still pending after `timeout` are abandoned, and the error names them. Here
         None means FLUSH_ON_CLOSE_SECONDS, or FLUSH_ON_FAILURE_SECONDS during an exception.
         """
-        await self.close_explicitly(timeout, is_failing=sys.exception() is not None)
+        await self.close_explicitly(timeout, is_failing=is_failure(sys.exception()))
 
     async def close_explicitly(self, timeout: float | None, *, is_failing: bool) -> None:
         """Do `close`. A program that `is_failing` may not have saved its latest results."""
@@ -156,15 +157,18 @@ class AsyncClient:
                 await self._channel.close()
 
     async def close_implicitly(self, is_failing: bool) -> None:
-        """Close a client that its program has left open. That reports no commit to the program.
+        """Close a client that its program has left open, perhaps after catching Ctrl-C.
 
         It raises only for steps that no earlier error has listed.
         """
         listed_ids = set(self._window.timed_out_step_ids)
-        if not is_failing:
+        is_clean = not (is_failing or self._sender.was_last_step_cancelled)
+        if is_clean:
             self._unresolved_steps.confirm_results()
         try:
             await self._window.flush(_get_flush_timeout(is_failing))
+            if is_clean:
+                self._unresolved_steps.confirm_all_steps()
         except errors.CutlayerError as error:
             if error.unapplied_step_ids or not listed_ids.issuperset(error.unknown_step_ids):
                 raise

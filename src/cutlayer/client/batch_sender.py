@@ -1,5 +1,6 @@
 """Gives each step its ID and passes it to the window, and sends predictions."""
 
+import asyncio
 import contextlib
 import dataclasses
 import enum
@@ -60,6 +61,7 @@ class BatchSender:
         self._channel = session.channel
         self._records = records
         self._window = window
+        self.was_last_step_cancelled = False
 
     async def send_prediction(self, batch: EncodedBatch, timeout: float | None) -> torch.Tensor:
         def parse_reply(reply: Reply) -> torch.Tensor:
@@ -106,9 +108,13 @@ class BatchSender:
     @contextlib.asynccontextmanager
     async def _limit_call(self, description: str, timeout: float | None) -> AsyncIterator[Call]:
         """Like `limit_call`, but an error of the pending steps takes precedence."""
+        self.was_last_step_cancelled = False
         try:
             async with limit_call(description, timeout, self._window.create_timeout_error) as call:
                 yield call
+        except asyncio.CancelledError:
+            self.was_last_step_cancelled = True
+            raise
         except PendingStepsError as wrapper:
             raise wrapper.error from wrapper.error.__cause__
 

@@ -20,6 +20,7 @@ from cutlayer.client.blocking import (
     preserve_interrupt,
     run_blocking,
 )
+from cutlayer.client.finalization import is_failure
 from cutlayer.client.pending_step import AsyncPendingStep, PendingStep, StepResult
 from cutlayer.protocol.api import SessionReply
 from cutlayer.protocol.cache_records import ErasureReport
@@ -152,11 +153,11 @@ class Client(BlockingWrapper[AsyncClient]):
 
     def close(self, timeout: float | None = None) -> None:
         """Flush or raise, and close the connection. See AsyncClient.close."""
-        is_failing = sys.exception() is not None
+        is_failing = is_failure(sys.exception())
         run_blocking(self._get_instance().close_explicitly(timeout, is_failing=is_failing))
 
     def __exit__(self, *exception_info: object) -> None:
-        is_failing = exception_info[0] is not None
+        is_failing = is_failure(exception_info[1])
         with preserve_interrupt():
             run_blocking(self._get_instance().close_explicitly(None, is_failing=is_failing))
 

@@ -5,6 +5,7 @@ No caller can receive the error of such a close, so the process then exits with 
 
 import multiprocessing.util
 import os
+import signal
 import sys
 import threading
 import weakref
@@ -59,7 +60,7 @@ class _OpenClients:
     def handle_collection(self, close: Close) -> None:
         # Finalizing an inherited connection would close the parent's TLS session.
         if self._process_id == os.getpid():
-            self._close_client(close, _is_program_failing())
+            self._close_client(close, is_failure(sys.exception()))
 
     def _close_client(self, close: Close, is_failing: bool) -> None:
         if not has_loop():
@@ -82,7 +83,9 @@ class _OpenClients:
         self.closes.discard(close)
 
     def _handle_exit(self) -> None:
-        main_thread, is_failing = threading.main_thread(), _is_program_failing()
+        # An uncaught exception sets sys.last_value before the exit handlers run.
+        is_failing = is_failure(sys.exception()) or hasattr(sys, "last_value")
+        main_thread = threading.main_thread()
         if main_thread.is_alive() or threading.current_thread() is not main_thread:
             # A child of multiprocessing has not joined its other threads yet.
             threading.Thread(target=self._close_clients, args=[is_failing], daemon=False).start()
@@ -111,12 +114,19 @@ def close_when_unused(owner: object, close: Close) -> None:
         # A fork server's child imports the program first, and then discards all handlers.
         multiprocessing.util.register_after_fork(clients, _OpenClients.register_exit_handler)
     clients.closes.add(close)
-    weakref.finalize(owner, clients.handle_collection, close)
+    weakref.finalize(owner, clients.handle_collection, close).atexit = False
 
 
-def _is_program_failing() -> bool:
-    # An uncaught exception sets sys.last_value before the exit handlers run.
-    return sys.exception() is not None or hasattr(sys, "last_value")
+def is_failure(error: object) -> bool:
+    """Return whether the exception `error`, or None, may have interrupted the program's work.
+
+    sys.exit(0) has not, unless an exception handler or a signal handler can have called it.
+    """
+    if not isinstance(error, SystemExit) or error.code or error.__context__:
+        return error is not None
+    # PyTorch's DataLoader handles SIGCHLD.
+    handlers = [signal.getsignal(each) for each in signal.Signals if each.name != "SIGCHLD"]
+    return any(callable(each) and each is not signal.default_int_handler for each in handlers)
 
 
 def _list_other_foreground_threads() -> list[threading.Thread]:
