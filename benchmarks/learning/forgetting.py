@@ -40,6 +40,7 @@ SCENARIOS = {
     "peak": Scenario(150, 200, 1, 150, 150, 25, 600, 1.5, 3, 8, PEAK_MERGE_RATE),
     "long": Scenario(24, 400, 17, 32, 600, 120, 600, 60.0, 1, 4, {}),
     "short": Scenario(24, 200, 1, 8, 200, 20, 600, 1e6, 1, 4, PEAK_MERGE_RATE),
+    "few_steps": Scenario(16, 300, 3, 4, 30, 20, 600, 1e6, 1, 3, {}),
     "small": Scenario(4, 400, 1, 1, 1200, 40, 1000, 1.0, 1, 1, {}),
     "small_batch_norm": Scenario(4, 400, 1, 1, 1200, 40, 1000, 1.0, 1, 1, _BATCH_NORM),
     "three_batch_norm": Scenario(3, 400, 1, 3, 400, 40, 1000, 0.5, 1, 2, _BATCH_NORM),
