@@ -4,6 +4,7 @@ The Python of release 0.4.0 can run it too.
 """
 
 import asyncio
+import contextlib
 import contextvars
 import gc
 import json
@@ -41,6 +42,7 @@ class LoadClient:
             "uploaded_bytes": 0,
             "steps": [],
             "has_reconnected": False,
+            "is_verified": False,
             "error": "",
         }
 
@@ -61,6 +63,7 @@ class LoadClient:
             sample_count = (await self.client.get_session()).sample_count
             if sample_count != row_count * len(steps) * (method_name != "predict"):
                 raise CutlayerError(f"the ledger has {sample_count} samples of {len(steps)} steps")
+            self.record["is_verified"] = True
         except CutlayerError as error:
             self.record["error"] = str(error)
 
@@ -116,10 +119,15 @@ async def run_clients(invitations, pool, options, directory):
             offset = delay + client.index / reconnect_count
             asyncio.get_running_loop().call_later(offset, client.drop_connection)
     end = options["start_at"] + options["duration"]
-    await asyncio.gather(*(c.train_until(end, pool, task, options["method"]) for c in clients))
+    with contextlib.suppress(TimeoutError):
+        async with asyncio.timeout(options["duration"] + options["drain_timeout"]):
+            method_name = options["method"]
+            await asyncio.gather(*(c.train_until(end, pool, task, method_name) for c in clients))
     for client in clients:
         click.echo(json.dumps(client.record))
-    await asyncio.gather(*(each.client.close() for each in clients), return_exceptions=True)
+    await asyncio.gather(
+        *(each.client.close(timeout=0) for each in clients), return_exceptions=True
+    )
 
 
 @click.command(help=__doc__)
@@ -131,6 +139,7 @@ async def run_clients(invitations, pool, options, directory):
 @click.option(
     "--method", type=click.Choice(["submit_step", "train_step", "predict"]), default="submit_step"
 )
+@click.option("--drain-timeout", default=300.0, help="Seconds for the last steps.")
 @click.option("--wire-format", help="By default the task's, as for `cutlayer train`.")
 @click.option("--slow-links", is_flag=True, help="Limit every fifth client to 2-5 Mbit/s.")
 @click.option("--reconnect", type=(float, int), help="Seconds, and clients that reconnect then.")

@@ -74,6 +74,7 @@ def summarize_records(records, start, end):
         "resent_share": round(resent_count / max(1, len(steps)), 3),
         "p50_seconds": round(np.percentile(latencies, 50), 2),
         "p99_seconds": round(np.percentile(latencies, 99), 2),
+        "verified_clients": sum(record["is_verified"] for record in records),
         "errors": [record["error"] for record in records if record["error"]],
     }
 
