@@ -37,6 +37,7 @@ class Scenario:
     fault: str = ""
     start: float = 15.0
     end: float = 35.0
+    row_seconds: float = ROW_SECONDS
 
 
 SCENARIOS = {
@@ -50,6 +51,7 @@ SCENARIOS = {
     "slow CPU": Scenario(20_000, fault="cpu", start=30, end=50),
     "4 fail": Scenario(40_000, fault="failure", start=22, end=27),
     "4 return": Scenario(70_000, fault="return", start=22, end=27),
+    "large, 4 return": Scenario(0, fault="return", start=80, end=200, row_seconds=0.02),
 }
 
 
@@ -97,9 +99,9 @@ class NoMoves(TwoChoices):
 
 
 class Server:
-    def __init__(self, index, router):
+    def __init__(self, index, router, row_seconds):
         self.router = router
-        self.row_seconds = ROW_SECONDS * (1 + 0.6 * index / (SERVER_COUNT - 1))
+        self.row_seconds = row_seconds * (1 + 0.6 * index / (SERVER_COUNT - 1))
         self.bytes_per_second = random.uniform(250e6, 400e6)
         self.link_delay = self.link_idle_at = 0.0
         self.worker_idle_at = [0.0 for _ in WORKERS]
@@ -112,7 +114,10 @@ class Model:
     def __init__(self, create_router, scenario, seed):
         random.seed(seed)
         self._scenario = scenario
-        self._servers = [Server(index, create_router(index)) for index in range(SERVER_COUNT)]
+        self._servers = [
+            Server(index, create_router(index), scenario.row_seconds)
+            for index in range(SERVER_COUNT)
+        ]
         self._live = range(0, SERVER_COUNT, 2 if scenario.fault == "return" else 1)
         self._peers = defaultdict(dict)
         self._now = self._next_slot = 0.0

@@ -152,3 +152,53 @@ seeds with a standard error of 1 to 4.
 Three of the 24 seeds still lose over 5%, and the worst 31%. A lasting slowdown of over three times
 is noticed about 1 s later. In all ten scenarios above, the mean p99 of five seeds stayed within the
 range that it has without the filter. The filter was measured in the model only.
+
+## A stall, over many seeds
+
+The test of the 5% bound ran one seed. Six of seeds 0 to 99 broke the bound, and the worst kept 69% of
+its steps. In the three that were examined, one busy client had left, which is a quarter to a third of
+a server's steps. A random move was drawn at every step, so a busy client was about 30 times as likely
+to move on noise as a regular one. One extra random number, with no stall at all, changed a seed's
+count by 22%.
+
+The router now has no outlier filter and no decaying sums of durations. It takes medians or trimmed means
+of recent samples. Gains below 10% cause no random moves. They add up for each client, as in a CUSUM
+test, and move it only if they last.
+
+Each row is one variant, on 24 to 200 seeds for the stall and 2 to 4 for the rest. Latencies are p99.
+
+| Variant | Worst share after the stall | Why it was not kept |
+|---|---|---|
+| Window statistics, with the old random moves | 74% | No better. |
+| Sums of the mean gain only | 94% | A recovered server got no client back. |
+| Sums of the best peer's gain only | 93% | All servers chose the same peer: 134 ms after 4 return, against 103. |
+| Fewer moves for busy clients, and no randomness | 98% | They stayed on a slow CPU: 91 ms against 76. |
+| Sums of the mean gain, or of the best peer's up to 10% | 72% | Clients left in waves. The dense load fell from 44,600 to 29,400 samples/s. |
+| The same, and each move lowers the other sums by 10% | 76% | 152 ms after 4 return. |
+| Random moves for large gains, and sums only while some server has no queue | 74% | 7 of 200 seeds failed. |
+| The same, with a trimmed mean for the compute speed | 64% | 4 of 200 failed. A stalled worker was blocked for 2 s, so its window held only stalled steps. |
+| **The same, with a worker's last 21 queue times** | 94% | Kept. |
+
+Of seeds 0 to 99 and 200 to 299, 199 now keep over 95%. Seed 83 keeps 93.9%, on a server with no busy
+client. These seeds also guided the last two rows. A minute after a slow period, a server has a median
+of 86% of its steps back over 20 seeds, against 45%; the worst has 25%, against 3%.
+
+`python -m benchmarks.routing_model --seed-count 4` gives the p99 in ms, its range and the moves a second.
+
+| Scenario | No moves | Two choices, 2% | 0.4.0 | **Now** |
+|---|---|---|---|---|
+| 20,000 | 79 (0.0) | 93 (4.3) | 68 [64-72] (1.0) | 66 [62-70] (0.3) |
+| 80,000 | 151 (0.0) | 127 (22.6) | 92 [91-94] (1.4) | 92 [91-92] (2.5) |
+| unpaced | 239 (0.0) | 224 (38.3) | 197 [196-198] (0.8) | 198 [197-200] (1.0) |
+| 1,000 unpaced | 477 (0.0) | 490 (40.4) | 436 [434-439] (4.3) | 441 [440-442] (6.5) |
+| dense | 423 (0.0) | 384 (16.9) | 335 [324-353] (1.7) | 348 [338-368] (0.1) |
+| slow link | 81 (0.0) | 93 (4.6) | 68 [66-71] (1.5) | 65 [63-66] (2.1) |
+| dense slow link | 1094 (0.0) | 852 (5.5) | 83 [80-86] (0.5) | 81 [79-84] (2.4) |
+| slow CPU | 168 (0.0) | 153 (5.2) | 73 [71-76] (1.2) | 69 [67-70] (1.7) |
+| 4 fail | 116 (0.0) | 161 (8.0) | 96 [94-102] (4.6) | 115 [98-133] (5.2) |
+| 4 return | 365 (0.0) | 252 (31.3) | 105 [99-112] (10.2) | 103 [96-112] (7.2) |
+| large, 4 return | 18430 (0.0) | 17056 (0.7) | 12093 [11204-12886] (0.7) | 10941 [10596-11343] (2.7) |
+
+The router still beats the textbook policy in every scenario, but it is hardly simpler than before. Its
+cost is a higher p99 in the seconds after 4 servers fail, probably because medians follow a rising queue
+later. All of this was measured in the model only.

@@ -1,5 +1,7 @@
 """The router in the seeded queue model, whose results are (samples/s, p99 in ms, moves/s)."""
 
+import statistics
+
 import pytest
 
 from benchmarks.routing_model import FAULT_AT, WORKERS, Model, NoMoves, Scenario
@@ -30,8 +32,8 @@ def test_slow_server_does_not_set_the_p99(fault, row_bytes):
 class RecoveringModel(Model):
     """Server 2 is 20 times as slow for `fault_seconds`. `step_count` counts its measured steps."""
 
-    def __init__(self, fault_seconds, start):
-        super().__init__(Router, Scenario(20_000, start=start, end=start + 5), seed=0)
+    def __init__(self, fault_seconds, start, seed):
+        super().__init__(Router, Scenario(20_000, start=start, end=start + 5), seed=seed)
         self.step_count = 0
         self._fault_seconds = fault_seconds
 
@@ -46,8 +48,8 @@ class RecoveringModel(Model):
         return super()._run_step(name, index, worker, row_count)
 
 
-def count_steps(fault_seconds, start):
-    model = RecoveringModel(fault_seconds, start)
+def count_steps(fault_seconds, start, seed=0):
+    model = RecoveringModel(fault_seconds, start, seed)
     model.run()
     return model.step_count
 
@@ -58,9 +60,15 @@ def test_server_regains_clients_after_a_slow_period():
     assert count_steps(fault_seconds=10, start=85) > 0.5 * normal_count
 
 
-def test_stall_costs_a_server_few_steps():
-    normal_count = count_steps(fault_seconds=0, start=22)
-    assert count_steps(fault_seconds=0.3, start=22) > 0.95 * normal_count
+def test_recovered_server_regains_most_of_its_steps_in_the_median_run():
+    shares = [count_steps(10, 85, seed) / count_steps(0, 25, seed) for seed in range(1, 8)]
+    assert statistics.median(shares) > 0.5
+
+
+@pytest.mark.parametrize("seed", range(24))
+def test_stall_costs_a_server_few_steps(seed):
+    normal_count = count_steps(fault_seconds=0, start=22, seed=seed)
+    assert count_steps(fault_seconds=0.3, start=22, seed=seed) > 0.95 * normal_count
 
 
 def test_noisy_loads_move_few_clients():
