@@ -106,3 +106,15 @@ def test_compute_speed_ignores_a_cold_start_and_expires():
         speed.record_computations([seconds])
     assert speed.get_gauges(EXPIRY_SECONDS) == {STEP_SECONDS_GAUGE: 0.5, ROW_SECONDS_GAUGE: 0.0625}
     assert not any(speed.get_gauges(EXPIRY_SECONDS + 1).values())
+
+
+def test_router_keeps_no_name_of_an_absent_client():
+    router = Router(0)
+    for _ in range(3):
+        router.record_batch("leaver", 0, 32, is_trained=True)
+    router.record_stages(0, {"compute": [0.01] * 3})
+    router.update_gauges(0.1, [0], False, 0.0)
+    assert router.choose_move("leaver", 0, [0], {}) is None
+    for _ in range(2):
+        router.update_gauges(10.0, [0], False, 0.0)
+    assert "leaver" not in repr(vars(router))

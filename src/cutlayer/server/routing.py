@@ -151,6 +151,7 @@ class Router:
                 self._client_rows[client] = row_count * factor
             else:
                 del self._client_rows[client]
+                self._gain_sums.pop(client, None)
         self._mean_client_rows = statistics.fmean([1.0, *self._client_rows.values()])
 
 
