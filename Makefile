@@ -32,7 +32,7 @@ etcd:
 .venv/installed: pyproject.toml constraints.txt
 	$(PYTHON) -m venv .venv
 	$(PIP_INSTALL) --editable .
-	$(BIN)/python -c "import cutlayer.server.node_process, torch._dynamo"
+	$(BIN)/python -c "import cutlayer.server.node.process, torch._dynamo"
 	touch $@
 
 .venv/installed-dev: .venv/installed

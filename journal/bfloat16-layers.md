@@ -6,7 +6,7 @@ reference tail's pass is still at a quarter of its roofline.
 
 Times are CPU milliseconds on a 32-vCPU AMD EPYC (Zen 5, 1 MiB of L2) that other work kept more than
 full. Variants took turns in one process, and only figures of one table are comparable.
-`python -m benchmarks.replica_step` compares a replica's step with plain PyTorch.
+`python -m experiments.replica_step` compares a replica's step with plain PyTorch.
 
 ## The problem and the roofline
 

@@ -85,7 +85,7 @@ Swin-Tiny had no part in any choice. ConvNeXt could not be downloaded.
 
 ## Cost for the reference model
 
-`python -m benchmarks.wire_formats int4`, three runs beside release 0.4.0 on the busy machine:
+`python -m experiments.wire_formats int4`, three runs beside release 0.4.0 on the busy machine:
 
 | For each sample | 0.4.0 | Now |
 |---|---|---|

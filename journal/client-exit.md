@@ -28,7 +28,7 @@ waits and is then killed, has up to 64 batches of its next epoch answered as dup
 that to training a batch twice, and `step_id` avoids both.
 
 To compare the first and the last, a program sent 1,500 one-row batches without `step_id` to three
-servers with the counting tail of `tests/client/test_pending_cluster.py`. A run saved its position
+servers with the counting tail of `tests/client/steps/test_pending_cluster.py`. A run saved its position
 either after each `train_step`, or after a `flush` every 10 steps. It got SIGKILL or SIGINT after 0.1
 to 0.5 s and was restarted. This was one run of a throwaway script for each version.
 
@@ -100,7 +100,7 @@ interrupted batch would raise `StepExpiredError` in every later epoch.
 
 They are of release 0.3.0 or earlier, with `train_step` and float32, on a busy 32-core machine.
 
-| Situation | Result | `python -m benchmarks.` |
+| Situation | Result | `python -m experiments.` |
 |---|---|---|
 | 4 of 9 servers paused or black-holed | The slowest step of 18 clients took 0.9-1.2 s, and a first step 0.7-0.8 s. | `client_failover --rounds 4 [--black-hole]` |
 | 5 of 9 down for 10 s | All steps ended 0.9-1.2 s after their return. | the same |

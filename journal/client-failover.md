@@ -23,7 +23,7 @@ dead servers is the same code as failover; no batch is sent to a server that kno
 majority, so an outage gives `UnavailableError` and not an unknown outcome; and an outage is polled
 on open connections, with no handshakes.
 
-`python -m benchmarks.client_failover --rounds 4`, 9 servers, 18 clients, slowest step in seconds:
+`python -m experiments.client_failover --rounds 4`, 9 servers, 18 clients, slowest step in seconds:
 
 | | Round 1 | 2 | 3 | 4 |
 |---|---|---|---|---|
@@ -41,7 +41,7 @@ A probe can succeed while the step's own connection waits for a retransmission. 
 false failovers: the limit is at least half of the transfer's duration, since a failover repeats the
 transfer; and it doubles with each failover of a call.
 
-The kernel had no netem, so `benchmarks/client_link.py` delays real TCP packets behind a TUN device.
+The kernel had no netem, so `experiments/client_link.py` delays real TCP packets behind a TUN device.
 At 2 Mbit/s, 100 ms each way, a 2 s queue, 3% loss and CUBIC, with 8 steps of 8 rows, one run each:
 
 | Rules | False failovers | Bytes uploaded per payload byte | Mean step |

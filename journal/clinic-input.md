@@ -306,7 +306,7 @@ stall limit; and cuBLAS or cuDNN may report a lack of memory as another error.
 
 ## Timings up to release 0.4.0
 
-`python benchmarks/clinic_input.py --cpus 0-3 [--count N] [--film FILE] [--task FILE] [--device D]`
+`python experiments/clinic_input.py --cpus 0-3 [--count N] [--film FILE] [--task FILE] [--device D]`
 times whole commands, start-up included, against a local server with one CPU worker. The clinic had
 vCPUs of an AMD EPYC machine that was under other load. The films are `RG1_UNCR.dcm` and
 `RG1_J2KR.dcm` of the package `pydicom-data` (1841x1955, 15 bits), hard-linked, so disk reads are not

@@ -54,7 +54,7 @@ peers, of the stop signals and several of the commands' options became one each.
 
 Another model read the server, commit, cache, merge and client changes from 45be681 to 2081358, none
 of which it had written: the round's schedule, the relay, forked and replaced workers, tensor bodies
-without copies and the cache's queue. It did not review `bench/` or `benchmarks/`. It found no lost or
+without copies and the cache's queue. It did not review `bench/` or `experiments/`. It found no lost or
 doubly applied step.
 
 | Defect | Evidence | Fix |

@@ -47,7 +47,7 @@ them, with 600 clinics or with the present number if that is larger. The 600 are
 because an absent clinic's large rows cannot be replaced later.
 
 Uncompressed rows pay for being decoded one at a time. Reading, decrypting and mixing 32 took 2.5, 2.3 and
-3.1 ms, against 2.1, 2.3 and 1.9 ms in alternate runs of 0.4.0 (`python -m benchmarks.cache_costs`).
+3.1 ms, against 2.1, 2.3 and 1.9 ms in alternate runs of 0.4.0 (`python -m experiments.cache_costs`).
 
 ## Old blocks
 

@@ -16,7 +16,7 @@ generator must also offer 2,500 samples/s a core, and be ready within seconds.
 
 Training halves the upload, so a clinic's first steps cost twice the bytes of this load. Training the
 heads took 160 s on a busy machine, which rules out doing it at each start. Their weights ship with
-the package instead (153 KiB, from `benchmarks/train_load_heads.py`), which also keeps the load equal
+the package instead (153 KiB, from `experiments/train_load_heads.py`), which also keeps the load equal
 between runs.
 
 ## Fresh data

@@ -1,7 +1,7 @@
 # Enrollment at scale
 
 The goals: 600 clinics enrol in under a minute, and 10,000 enrolled clients do not slow a commit.
-All runs are `python -m benchmarks.enrollment` on one shared 32-core AMD EPYC machine, whose load
+All runs are `python -m experiments.enrollment` on one shared 32-core AMD EPYC machine, whose load
 average ranged from 20 to 170, so only alternated pairs are comparable.
 
 ## Joining

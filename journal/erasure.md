@@ -98,7 +98,7 @@ the workers at will.
 
 | Planted bug | Result |
 |---|---|
-| Shares unlinked without the overwrite | `benchmarks.erasure` recovers 32 of 32 rows through its hard links |
+| Shares unlinked without the overwrite | `experiments.erasure` recovers 32 of 32 rows through its hard links |
 | The node copies a block's rows to its heap, or leaves a checked row there | `test_no_activation_stays_in_memory_after_a_leave` fails for each |
 | A leave confirmed by 2 of 4 servers | `test_leave_on_four_servers_needs_three_erasures` fails |
 | A block listed after 2 of 5 fsyncs | `test_block_is_listed_only_after_a_majority_has_stored_it` fails |

@@ -40,11 +40,11 @@ same channel, which the cache's int8 rounds to 0. So the same check runs with re
   covered them slowly, at about 10 s a fault; the least used one is now taken, and one run of 48
   faults reached all 18 merge points and all 6 recovery points.
 - **Client crashes** cancel the call and reopen the state directory in the same process.
-  `tests/cli/test_clinic.py` kills a real one.
+  `tests/cli/clinic/test_training.py` kills a real one.
 
 ## Does the checker see bugs?
 
-`python -m benchmarks.faults.planted_bugs`; 10 s each, and 90 s for the last.
+`python -m experiments.faults.planted_bugs`; 10 s each, and 90 s for the last.
 
 | Planted in a copy of the server | Violations |
 |---|---|
@@ -74,7 +74,7 @@ servers, 68 on five, and a 30-minute soak with 116, all before replay existed.
 |---|---|---|
 | Workers logged a traceback when a connection died before its request was handled: `getpeercert` raises then. | Counting the distinct log lines of fault runs: 82 tracebacks in 10 minutes. | Fixed; the request counts as anonymous. |
 | When two servers lost only each other, a step took 2.1-2.6 s. The node without the coordinator held requests for the whole failover grace period, although no failover was coming. | `partition-pair`. | Fixed: it refuses after 0.3 s when its peers have a coordinator. 0.3-1.4 s since. |
-| After a majority is killed, training resumes 4.2 s after the restart on an idle machine and up to 8.2 s on a busy one. After a pause it takes 1.2 s. | `benchmarks.faults.refusal`. | Open. Most of it is process start-up. |
+| After a majority is killed, training resumes 4.2 s after the restart on an idle machine and up to 8.2 s on a busy one. After a pause it takes 1.2 s. | `experiments.faults.refusal`. | Open. Most of it is process start-up. |
 | A killed server stayed unhealthy for 74 s, until the load ended. | The recovery time that each fault records. | A bug in the benchmark; see below. |
 | uvloop logs an error for a TLS read or handshake that ends after its connection was dropped. | Output of the reconnect storm. | Harmless. Load processes filter it. |
 | With one worker paused, one step took 2.03 s. The other such faults cost 0.3-1.4 s. | `pause-child` on five servers, with client faults on. | Not explained. A client fault may have hit the same step. |

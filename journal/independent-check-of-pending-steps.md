@@ -82,7 +82,7 @@ Both are errors, not wrong results.
 
 `cutlayer train` ran 2 epochs over 4,000 images on 3 servers, with a tail that counts each image. It got
 SIGKILL 12 times with 2 or 3 steps pending, three times together with a server, and each run drew a new
-batch size. Every image was counted exactly twice. `tests/client/test_pending_cluster.py` has a short form.
+batch size. Every image was counted exactly twice. `tests/client/steps/test_pending_cluster.py` has a short form.
 
 ## The repeat after the last fixes (3b96157)
 

@@ -61,7 +61,7 @@ and `(1)` or `1-` as a finding's value, are refused by name.
 
 ## What failed
 
-`client/scans/` was meant not to grow, and grew from 2,801 lines to about 2,970. The heuristics that could
+`clinic/scans/` was meant not to grow, and grew from 2,801 lines to about 2,970. The heuristics that could
 have paid for it are documented behaviour. `predict` still cannot tell a lateral PNG file, since only the
 label file states its view.
 

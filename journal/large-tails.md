@@ -118,7 +118,7 @@ tail still has three, and can lose a round that way.
 
 ## Before and after, on a cluster
 
-`python -m benchmarks.large_tails resnet18 --servers 5 --clients 15`, with the data in memory. The
+`python -m experiments.large_tails resnet18 --servers 5 --clients 15`, with the data in memory. The
 commits before and at `1736b23`, which has the arithmetic, the delta and the event loop's changes,
 ran side by side on 6 cores each of one machine, three times. The workers were the limit of both,
 at 49-86 samples/s.
@@ -149,7 +149,7 @@ unload the coordinator's link, but needs a second exchange to agree on the round
 ## Measurements for release 0.4.0
 
 ```sh
-python -m benchmarks.large_tails resnet18 --operations --clients 9 --max-pending-steps 4 \
+python -m experiments.large_tails resnet18 --operations --clients 9 --max-pending-steps 4 \
     --duration 20 --warmup 6 --processes 1     # or resnet50, wide, vit
 ```
 

@@ -91,7 +91,7 @@ of 775 against 825 ms in the model, whose cost of a busy coordinator is a guess.
 
 All of the above describes 0.3.0, whose router had 16 constants and balanced bytes. With int4 the CPU
 binds, and with pending steps a client waits for its gradient, not for the commit. The router was
-compared with the textbook policy in `python -m benchmarks.routing_model`: 9 servers of 8 workers whose
+compared with the textbook policy in `python -m experiments.routing_model`: 9 servers of 8 workers whose
 speeds differ by 1.6x, and 400 clients, of which 8 are busy. The router of 0.3.0 ran through a throwaway
 adapter, which added 70 ms for the commit to each step.
 
@@ -183,7 +183,7 @@ Of seeds 0 to 99 and 200 to 299, 199 now keep over 95%. Seed 83 keeps 93.9%, on 
 client. These seeds also guided the last two rows. A minute after a slow period, a server has a median
 of 86% of its steps back over 20 seeds, against 45%; the worst has 25%, against 3%.
 
-`python -m benchmarks.routing_model --seed-count 4` gives the p99 in ms, its range and the moves a second.
+`python -m experiments.routing_model --seed-count 4` gives the p99 in ms, its range and the moves a second.
 
 | Scenario | No moves | Two choices, 2% | 0.4.0 | **Now** |
 |---|---|---|---|---|

@@ -38,7 +38,7 @@ counts from the start of the new processes.
 | All cut off from each other | 0.59 (0.56-0.60) | 0.8 (0.8-0.9) | 1.7 (1.7-1.7) |
 
 ```sh
-python -m benchmarks.faults.refusal --server-cpus 20-25
+python -m experiments.faults.refusal --server-cpus 20-25
 ```
 
 On nine separate servers of 8 vCPUs (30a5fea), five were killed for 5 s, and the first steps came
@@ -65,8 +65,8 @@ A storm is 6,400 samples of extra work. Nine servers have that much capacity to 
 6 cores do not, so they miss the target. Nothing was applied twice.
 
 ```sh
-python -m benchmarks.faults.interference slow-link stalled-connections every-server --server-cpus 20-25
-python -m benchmarks.faults.interference storm-minute storm-second --rate 2000 --server-cpus 20-25
+python -m experiments.faults.interference slow-link stalled-connections every-server --server-cpus 20-25
+python -m experiments.faults.interference storm-minute storm-second --rate 2000 --server-cpus 20-25
 ```
 
 [Benchmarking](../docs/benchmarking.md#several-load-machines) has the commands for separate machines.
@@ -75,7 +75,7 @@ python -m benchmarks.faults.interference storm-minute storm-second --rate 2000 -
 
 `python -m tests.simulation --count 100000` passed every schedule, with 2.1 million commits. The
 checkers caught all 13 bugs planted in the simulation (`pytest tests/simulation`) and all 8 planted in
-real servers (`python -m benchmarks.faults.planted_bugs`).
+real servers (`python -m experiments.faults.planted_bugs`).
 
 The runs below use the counting tail with replay on.
 
@@ -94,7 +94,7 @@ second, and a machine destroyed and replaced.
 
 ### Soak (P14)
 
-`python -m benchmarks.faults.soak OUTPUT_DIRECTORY --minutes 62 --seed 2`, on an earlier commit
+`python -m experiments.faults.soak OUTPUT_DIRECTORY --minutes 62 --seed 2`, on an earlier commit
 whose workers were not forked, and on all cores of the busy machine: three servers, the counting
 tail with replay on, 16 clients at 600 samples/s, 55,794 calls, 244 server faults and no violation.
 The first three columns are totals over the processes of the one server whose node is never killed.
@@ -187,10 +187,10 @@ were the limit. No run had a violation.
 |---|---|
 | `cutlayer bench --clients 1000 --warmup 15` | 19,100 samples/s at a p99 of 2.7 s; the slowest client took 9 steps in 20 s |
 | The same with `--servers 3` | 15,100 samples/s at a p99 of 5.1 s; 4 steps |
-| `python -m benchmarks.scenario local --servers 5 --clients 300 --duration 420 --peak-rate 2000 --output run` | 48 GB of memory, 69 GB of activations. Unpaced, 3,500 samples/s before the lost majority and 3,300 after. Every remaining clinic ended with 128 cached rows. |
+| `python -m experiments.scenario local --servers 5 --clients 300 --duration 420 --peak-rate 2000 --output run` | 48 GB of memory, 69 GB of activations. Unpaced, 3,500 samples/s before the lost majority and 3,300 after. Every remaining clinic ended with 128 cached rows. |
 
 A clinic of the scenario takes about 140 MB, so all 1,010 need more than one such machine.
-`python -m benchmarks.link_overload` saturates rate-limited links in network namespaces instead of the
+`python -m experiments.link_overload` saturates rate-limited links in network namespaces instead of the
 cores. Its 550 clients use 80-84% of the links, before and after a lost majority (three runs at
 `82f52ac`).
 

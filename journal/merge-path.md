@@ -74,7 +74,7 @@ the swap 20, and the last contributions 75 more.
 
 ### The relay
 
-`server/relay.py`. The coordinator deals a proposal to its peers in pieces of about 256 kB, and each
+`server/node/replication/relay.py`. The coordinator deals a proposal to its peers in pieces of about 256 kB, and each
 peer forwards its pieces to the others. Every link then carries about one copy each way: 17 MB in
 105 ms, where the hub's link carried 136 MB. By itself it halves the time until a majority has
 fsynced, and takes 0.6 s off a step.
@@ -103,7 +103,7 @@ on 5 servers in 200 s, nor on 7 in 180 s.
 
 ### The arithmetic
 
-`python -m benchmarks.merge_round --task FILE` times the stages. Here old and new code took turns in
+`python -m experiments.merge_round --task FILE` times the stages. Here old and new code took turns in
 one process on a busy Zen 5 machine, with OpenBLAS's AVX2 kernels. Medians in milliseconds:
 
 | | `encode_sum` | `compute_update` | `apply_update` | `get_training_weights` |
@@ -176,7 +176,7 @@ On these servers the relay gains far less than on the test bed, and the ranges n
 were short of CPU: a batch took 430 ms, so 4,132 samples/s kept 58 of the 72 cores in the tail's own
 pass. The coordinator sent 32-42 MB/s with the relay, and 143-155 with the hub.
 
-`python -m benchmarks.ceilings machine` gave 6,373 samples/s for this tail on those servers, so the
+`python -m experiments.ceilings machine` gave 6,373 samples/s for this tail on those servers, so the
 relay reaches 62-65% against the aim of 80%. Under load the merge took about 600 ms instead of 295.
 
 **A fault in the exclusion.** In a third interval, with one server slowed, both designs gave about

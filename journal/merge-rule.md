@@ -54,7 +54,7 @@ excluded by three seeds.
 
 ## The time of a merge
 
-`python -m benchmarks.tail_compute`, CPU milliseconds on one idle AMD EPYC (Zen 3) vCPU, ranges of
+`python -m experiments.tail_compute`, CPU milliseconds on one idle AMD EPYC (Zen 3) vCPU, ranges of
 three runs. The first and last rows were timed alternately.
 
 | | `compute_update`, 9 sums | `apply_update` | `encode_sum` |

@@ -50,7 +50,7 @@ The settings in [fine-tuning](fine-tuning.md) were found for `timm/resnet18.a1_i
 | microsoft/resnet-18 | 0.018 | 237, 603 |
 | facebook/dinov2-small | 0.018 | 1,313, 1,416 |
 
-First, frozen heads: 8 clinics, one server, 4,096 samples of the films in `benchmarks/learning/films.py`,
+First, frozen heads: 8 clinics, one server, 4,096 samples of the films in `experiments/learning/films.py`,
 mean AUROC on fold 0, one run each.
 
 | Model | `learning_rate` | `local_learning_rate` | AUROC |

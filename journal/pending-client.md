@@ -28,7 +28,7 @@ certificate renewal are those of `train_step`.
 A trained head sends about 3 KB a sample and receives 2. In turns, 5 Mbit/s and 80 ms allow about 92
 samples/s before any computation. With both directions busy, the upload allows about 190.
 
-`python -m benchmarks.train_link train clinic.overlap_above_seconds=0.2 clinic.overlap_above_seconds=inf`
+`python -m experiments.train_link train clinic.overlap_above_seconds=0.2 clinic.overlap_above_seconds=inf`
 times a new clinic's first 2,000 images, with loading the codec and the final flush. Alternating, and
 with overlap from the fourth step on:
 
@@ -46,7 +46,7 @@ Sending a batch as two steps with one head update needs no late gradient, but it
 samples/s before computation. It was not built.
 
 An earlier experiment with a lone clinic had found late gradients free, and overlap was made automatic
-on that basis. That was wrong. `python -m benchmarks.learning.late_gradients` trains 4 founders for 300
+on that basis. That was wrong. `python -m experiments.learning.late_gradients` trains 4 founders for 300
 steps and 2 joiners for 150 on one sequential float32 tail. The table has the change in points against
 prompt gradients with the same seed, and its standard error.
 
@@ -81,7 +81,7 @@ median of 21 exchanges, in two runs:
 The restart costs four round trips, and only the sysctl turns it off. BBR was slower on a saturated
 local network ([transport](transport.md)), so a stream switches only from a minimum round trip of 20 ms.
 
-`python -m benchmarks.train_link bench --mbit 1000 --round-trip-ms 40 --sysctl tcp_congestion_control=reno`
+`python -m experiments.train_link bench --mbit 1000 --round-trip-ms 40 --sysctl tcp_congestion_control=reno`
 with 8 clients at 400 samples/s, two alternating runs, in ms:
 
 | | Gradient p50 | Gradient p99 | Step p50 | Step p99 |

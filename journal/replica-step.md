@@ -97,8 +97,8 @@ default load. Zen 5 had one worker and replay, and Zen 3 four workers and no rep
 
 ## Against the gRPC peer
 
-`python -m benchmarks.grpc_comparison --threads 4 --threads 6 --duration 5 --repeats 1`, three times; on
-Zen 3 with 6 and 8 threads. The ceiling is `benchmarks.ceilings machine` on the same 8 vCPUs: replicas'
+`python -m experiments.grpc_comparison --threads 4 --threads 6 --duration 5 --repeats 1`, three times; on
+Zen 3 with 6 and 8 threads. The ceiling is `experiments.ceilings machine` on the same 8 vCPUs: replicas'
 steps alone. Only Zen 5 has bfloat16, and there the default load and the ceiling use it.
 
 | Samples/s | Idle VM, earlier code | Zen 3 VM, busy host | Zen 5, load average 21-48 |
@@ -117,7 +117,7 @@ with bfloat16 was measured.
 
 ## Learning
 
-`python -m benchmarks.learning forgetting quiet-synthetic-replay --seed 1 --scale 0.25`. At this scale
+`python -m experiments.learning forgetting quiet-synthetic-replay --seed 1 --scale 0.25`. At this scale
 the early clients leave while the tail still learns fast, and neither run meets T9's limits.
 
 | | Early clients' score | Lost at the end: mean, worst | Worst at any moment | Joiners' score |

@@ -5,7 +5,7 @@ Release 0.3.0 had five faults here. Options without a number were compared by re
 ## Replay taught the rolled-back tail again
 
 A cached row stores the outputs of the tail that admitted it. After a restore, replay distilled the
-bad tail into the good one. `python benchmarks/restore.py --seed N` measures the absent clinics'
+bad tail into the good one. `python experiments/restore.py --seed N` measures the absent clinics'
 balanced accuracy, on one server with one worker, in one run for each row:
 
 | | At the backup | Before the restore | 400 steps later | 800 | 1,200 |

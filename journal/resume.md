@@ -71,7 +71,7 @@ changes: a step commits only after its own predecessor's payload, so the count s
 For a changed set, the first acknowledged step no longer proves anything. It can be identical to the
 dead run's step, whose successors then still commit.
 
-The model check is now a test, `tests/client/test_trainer_crashes.py`. Every crashed run's window
+The model check is now a test, `tests/clinic/test_trainer_crashes.py`. Every crashed run's window
 commits at random later times. Seeds of 500 with a sample trained twice or never:
 
 | Option | 1 crash, 10% removed | 4 crashes, 120 or 160 rows | 4 crashes, also 10% removed |
@@ -97,7 +97,7 @@ second path. `train` warns when the checkpoint is behind the ledger.
 
 ## Checks
 
-`tests/client/test_trainer.py` crashes before the commit, after it and with a step in flight, at four
+`tests/clinic/test_trainer.py` crashes before the commit, after it and with a step in flight, at four
 positions and two batch sizes, and compares the multiset of trained samples. Planted bugs:
 
 | Planted bug | Failing tests, of 38 |

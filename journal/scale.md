@@ -87,7 +87,7 @@ Three things in our code grow with the network's delay, and add to it:
 - **Swaps.** One that took over 0.1 s was resent to further etcd members. On the restarted servers a
   swap took twice as long as before, which fits a remote member having become the preferred one.
 
-`python -m benchmarks.link_overload` has 550 unpaced clients on 5 rate-limited links with 200 ms queues.
+`python -m experiments.link_overload` has 550 unpaced clients on 5 rate-limited links with 200 ms queues.
 Versions ran at the same time on one busy machine; the ranges cover both phases of every run.
 
 | Code | Runs | New connections a second | Share of the links, before and after a lost majority |

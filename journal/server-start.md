@@ -37,7 +37,7 @@ workers inherited those wrappers; they now act only in the node.
 | Its proportional set size, with etcd | 1,616-1,637 MiB | 466-478 MiB |
 | Last client resumes after a kill of 2 of 3 (2 alternating runs of 2 kills) | 5.6-7.0 s | 4.3-6.5 s |
 
-The last row is `python -m benchmarks.faults.refusal --fault kill-majority --rate 1000 --server-cpus 26-31`.
+The last row is `python -m experiments.faults.refusal --fault kill-majority --rate 1000 --server-cpus 26-31`.
 Its ranges overlap; the load average reached 52 in the slowest run. At a load average near 20,
 on 2081358, the last client resumed after 3.5-3.7 s.
 

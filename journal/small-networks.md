@@ -39,7 +39,7 @@ not measured.
 
 ## Results
 
-`python -m benchmarks.learning forgetting small_batch_norm-synthetic-replay` on a running server, with
+`python -m experiments.learning forgetting small_batch_norm-synthetic-replay` on a running server, with
 seeds 1 and 2. `--scale 0.5` gives the shorter runs. Cells give the points lost at the end.
 
 | Steps before the departure | Mean, before | Mean, after | Worst client, before | Worst client, after |

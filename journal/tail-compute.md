@@ -11,7 +11,7 @@ Times are CPU milliseconds for 32 rows of the reference tail, on PyTorch 2.13 an
 - **Zen 5**: AMD EPYC, AVX-512 with bfloat16, shared with other work. Its times drift by up to 50%,
   so variants took turns within one process, and only figures of one run are compared.
 
-`python -m benchmarks.tail_compute [--compile]` repeats the main comparisons.
+`python -m experiments.tail_compute [--compile]` repeats the main comparisons.
 
 ## The problem and the roofline
 
@@ -91,7 +91,7 @@ thread cache and flushing denormals each changed `Replica.train` by 2% at most.
 
 A pass has a fixed cost of about 2.4 ms, so there is something to gain. But each batch needs its own
 weight gradient for clipping, and its own normalization statistics, so that its gradient depends on
-no other batch. Four batches of 8 rows on Zen 5, from `benchmarks.tail_compute`:
+no other batch. Four batches of 8 rows on Zen 5, from `experiments.tail_compute`:
 
 | | ms |
 |---|---|
@@ -134,7 +134,7 @@ whichever language emits it, and this system is written in Python on maintained 
 
 ## What this means for T3
 
-`python -m benchmarks.grpc_comparison --threads 4 --threads 6 --threads 8 --duration 8 --repeats 1`,
+`python -m experiments.grpc_comparison --threads 4 --threads 6 --threads 8 --duration 8 --repeats 1`,
 three times at `69ed8fb` on Zen 3. Medians and ranges:
 
 | Server | Samples/s | Per CPU-second |

@@ -45,7 +45,7 @@ Later updates are not synced: losing one leaves the step unresolved, which is sa
 can share one sync. SQLite was not tried, because its connections must not cross a fork, and
 `Client` may.
 
-`python -m benchmarks.step_records`: 400 clients in one process, 625 steps/s (20,000 samples/s), one
+`python -m experiments.step_records`: 400 clients in one process, 625 steps/s (20,000 samples/s), one
 virtual disk, on 32 shared vCPUs with a load average of 15 to 17. CPU time includes the benchmark's
 own timers.
 

@@ -19,7 +19,7 @@ _client_numbers = itertools.count()
 
 
 def _run_cluster(tmp_path_factory, server_count):
-    from cutlayer.bench.cluster import LocalCluster
+    from cutlayer.bench.cluster.local import LocalCluster
 
     with LocalCluster(tmp_path_factory.mktemp("cluster"), server_count) as local_cluster:
         yield local_cluster
@@ -69,3 +69,12 @@ def make_batch():
         return activations, torch.randint(10, (row_count,), generator=generator)
 
     return make_reference_batch
+
+
+@pytest.fixture
+async def mock(tmp_path):
+    """Three scripted servers on the test's event loop."""
+    from tests.client.mock_cluster import MockCluster
+
+    async with MockCluster(tmp_path, 3) as cluster:
+        yield cluster

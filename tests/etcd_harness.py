@@ -9,16 +9,16 @@ import time
 
 import psutil
 
-from cutlayer.bench.ports import reserve_port_block
-from cutlayer.commit.etcd_contents import BARRIER_KEY, encode_record
-from cutlayer.commit.etcd_gateway import EtcdGateway
-from cutlayer.commit.etcd_log import EtcdLog
+from cutlayer.bench.cluster.ports import reserve_port_block
 from cutlayer.commit.log import CommitRecord
-from cutlayer.protocol.certificates import Authority, encode_certificate
-from cutlayer.protocol.deployment import ServerConfig, ServerDirectory, write_config
+from cutlayer.deployment.certificates import Authority, encode_certificate
+from cutlayer.deployment.directories import ServerConfig, ServerDirectory, write_config
+from cutlayer.etcd.contents import BARRIER_KEY, encode_record
+from cutlayer.etcd.gateway import EtcdGateway
+from cutlayer.etcd.log import EtcdLog
+from cutlayer.etcd.member import EtcdMember
 from cutlayer.protocol.errors import OutcomeUnknownError
 from cutlayer.protocol.records import ServerAddress
-from cutlayer.server.etcd_member import EtcdMember
 
 
 def make_record(number):

@@ -20,11 +20,11 @@ from cutlayer.protocol.errors import (
 )
 
 if TYPE_CHECKING:
-    from cutlayer.client.admin import Admin, AsyncAdmin
+    from cutlayer.admin.client import Admin, AsyncAdmin
     from cutlayer.client.async_client import AsyncClient
     from cutlayer.client.client import Client
-    from cutlayer.client.pending_step import PendingStep, StepResult
-    from cutlayer.client.trainer import Trainer
+    from cutlayer.client.steps.pending_step import PendingStep, StepResult
+    from cutlayer.clinic.trainer import Trainer
 
 __all__ = [
     "Admin",
@@ -51,17 +51,17 @@ __all__ = [
 
 # Imported on first use, so that the admin commands start without torch.
 _MODULES_BY_NAME = {
-    "Admin": "admin",
-    "AsyncAdmin": "admin",
-    "AsyncClient": "async_client",
-    "Client": "client",
-    "PendingStep": "pending_step",
-    "StepResult": "pending_step",
-    "Trainer": "trainer",
+    "Admin": "admin.client",
+    "AsyncAdmin": "admin.client",
+    "AsyncClient": "client.async_client",
+    "Client": "client.client",
+    "PendingStep": "client.steps.pending_step",
+    "StepResult": "client.steps.pending_step",
+    "Trainer": "clinic.trainer",
 }
 
 
 def __getattr__(name: str) -> object:
     if name not in _MODULES_BY_NAME:
         raise AttributeError(f"module {__name__!r} has no attribute {name!r}")
-    return getattr(importlib.import_module(f"cutlayer.client.{_MODULES_BY_NAME[name]}"), name)
+    return getattr(importlib.import_module(f"cutlayer.{_MODULES_BY_NAME[name]}"), name)

@@ -3,10 +3,10 @@
 from unittest import mock
 
 from cutlayer.client import async_client
-from cutlayer.client.channel import is_refusal
-from cutlayer.client.connection import Request, decode_message
-from cutlayer.client.step_window import StepWindow
+from cutlayer.client.steps.window import StepWindow
 from cutlayer.protocol.api import BatchResult
+from cutlayer.transport.channel import is_refusal
+from cutlayer.transport.connection import Request, decode_message
 
 
 class SingleStepWindow(StepWindow):

@@ -44,11 +44,15 @@ def find_posix_names(path):
 def test_help_and_clinic_commands_import_no_posix_only_code():
     output = subprocess.check_output([sys.executable, "-c", LIST_IMPORTED_FILES], text=True)
     paths = list(map(Path, output.splitlines()))
-    assert {"clinic.py", "join.py", "doctor.py", "erasure.py"} <= {path.name for path in paths}
-    assert [path for path in paths if path.parent.name in ("server", "bench")] == []
+    assert {"training.py", "join.py", "doctor.py", "erasure.py"} <= {path.name for path in paths}
+    assert [
+        path
+        for path in paths
+        if {"server", "bench"} & set(path.relative_to(Path(cutlayer.__file__).parent).parts)
+    ] == []
     assert {path.name: names for path in paths if (names := find_posix_names(path))} == {}
 
 
 @pytest.mark.parametrize("package", ["server", "bench"])
 def test_posix_only_code_is_recognized(package):
-    assert any(map(find_posix_names, (Path(cutlayer.__file__).parent / package).glob("*.py")))
+    assert any(map(find_posix_names, (Path(cutlayer.__file__).parent / package).rglob("*.py")))

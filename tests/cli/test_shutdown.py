@@ -8,9 +8,14 @@ import sys
 import pytest
 from click.testing import CliRunner
 
-from cutlayer.bench.cluster import wait_until
-from cutlayer.bench.ports import reserve_port_block
-from cutlayer.bench.processes import has_exited, list_process_tree, signal_group, start_process
+from cutlayer.bench.cluster.local import wait_until
+from cutlayer.bench.cluster.ports import reserve_port_block
+from cutlayer.bench.cluster.processes import (
+    has_exited,
+    list_process_tree,
+    signal_group,
+    start_process,
+)
 from cutlayer.cli.main import main
 
 

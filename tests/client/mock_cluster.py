@@ -10,13 +10,13 @@ import msgspec
 from aiohttp import web
 
 from cutlayer import AsyncAdmin, AsyncClient
+from cutlayer.deployment.certificates import get_request_fingerprint
+from cutlayer.deployment.directories import ServerDirectory
 from cutlayer.protocol import api, errors
-from cutlayer.protocol.certificates import get_request_fingerprint
-from cutlayer.protocol.deployment import ServerDirectory
 from cutlayer.protocol.invitation import digest_secret
 from cutlayer.protocol.records import MAX_PENDING_STEPS, ServerAddress
 from cutlayer.protocol.tensors import decode_batch, encode_gradient, encode_tensor
-from cutlayer.server.initialize import create_cluster_directory
+from cutlayer.server.setup.initialize import create_cluster_directory
 from tests.client.mock_stream import MockStream
 
 

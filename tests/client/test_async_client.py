@@ -17,9 +17,9 @@ from cutlayer import (
     StepConflictError,
     UnavailableError,
 )
-from cutlayer.client import channel
-from cutlayer.client.call import generate_backoff_delays
 from cutlayer.protocol.api import FRAME_HEADER, RECEIPT_HEADER, FrameKind
+from cutlayer.transport import channel
+from cutlayer.transport.call import generate_backoff_delays
 from tests.client.mock_cluster import (
     apply_then_disconnect,
     apply_then_hold,

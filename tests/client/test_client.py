@@ -11,8 +11,8 @@ import safetensors.torch
 import torch
 
 from cutlayer import Client, StepConflictError
-from cutlayer.client import blocking
 from cutlayer.reference.model import build_tail
+from cutlayer.transport import blocking
 
 
 def test_steps_duplicates_and_conflicts(cluster, client, make_batch):

@@ -12,17 +12,17 @@ import msgspec
 import pytest
 from click.testing import CliRunner
 
-from cutlayer.bench.ports import reserve_port_block
+from cutlayer.bench.cluster.ports import reserve_port_block
 from cutlayer.cli.main import main
 from cutlayer.client import doctor
-from cutlayer.client.channel import create_caller_context
 from cutlayer.client.enrollment import write_identity
 from cutlayer.client.state import StateDirectory
-from cutlayer.protocol import certificates
-from cutlayer.protocol.certificates import Authority
-from cutlayer.protocol.deployment import ServerDirectory
+from cutlayer.deployment import certificates
+from cutlayer.deployment.certificates import Authority
+from cutlayer.deployment.directories import ServerDirectory
 from cutlayer.protocol.invitation import Invitation
 from cutlayer.protocol.records import ServerAddress
+from cutlayer.transport.channel import create_caller_context
 from tests.scan_files import write_scans
 
 DAY = datetime.timedelta(days=1)

@@ -8,8 +8,9 @@ from pathlib import Path
 import pytest
 
 from cutlayer import Client
-from tests.client import example_runner, test_pending_cluster
+from tests.client import example_runner
 from tests.client.example_runner import BATCH_COUNT
+from tests.client.steps import test_pending_cluster
 
 counting_cluster = test_pending_cluster.counting_cluster
 

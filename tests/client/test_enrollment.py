@@ -9,14 +9,14 @@ import pytest
 
 from cutlayer import AsyncClient, AuthenticationError, ConfigurationError, OutcomeUnknownError
 from cutlayer.client import renewal
-from cutlayer.client import router as router_module
-from cutlayer.client.call import Call
-from cutlayer.client.connection import LinkOptions
 from cutlayer.client.enrollment import write_identity
-from cutlayer.client.router import Router
 from cutlayer.client.state import StateDirectory
-from cutlayer.protocol import certificates
+from cutlayer.deployment import certificates
 from cutlayer.protocol.api import Route
+from cutlayer.transport import router as router_module
+from cutlayer.transport.call import Call
+from cutlayer.transport.connection import LinkOptions
+from cutlayer.transport.router import Router
 from tests.client.mock_cluster import MockCluster
 
 

@@ -8,7 +8,7 @@ import pytest
 import torch
 
 from cutlayer import AuthenticationError
-from tests.client.test_pending_steps import list_digests, submit_steps, wait_until
+from tests.client.steps.test_pending_steps import list_digests, submit_steps, wait_until
 
 BATCHES = [(torch.full((1, 64, 16, 16), float(value)), torch.tensor([0])) for value in range(3)]
 PROGRAM = """

@@ -7,9 +7,9 @@ from functools import partial
 
 from cutlayer.commit import actions
 from cutlayer.commit.admission import Request
-from cutlayer.commit.ledger import Step
 from cutlayer.commit.machine import CommitMachine
 from cutlayer.protocol.records import Identity
+from cutlayer.state.ledger import Step
 from tests.simulation.model import CountingRule, create_first_state, create_slot, get_counts
 
 TICK_SECONDS = 0.01

@@ -2,9 +2,9 @@ from cutlayer.commit.actions import ApplyDelta, Context, Send, WriteDelta, Write
 from cutlayer.commit.chain import Chain
 from cutlayer.commit.log import CommitRecord
 from cutlayer.commit.messages import Contribution, Synced
-from cutlayer.commit.registry import RevokeInvitations
 from cutlayer.commit.round import merge_round
-from cutlayer.commit.version import create_first_version
+from cutlayer.state.registry import RevokeInvitations
+from cutlayer.state.version import create_first_version
 
 FIRST = create_first_version("cluster", {}, ())
 

@@ -7,9 +7,10 @@ import os
 import pytest
 from msgspec.structs import replace
 
-from cutlayer.commit import embedded_log, etcd_log
-from cutlayer.commit.embedded_log import PAGE_SIZE, EmbeddedLog
+from cutlayer.etcd import log as etcd_log
 from cutlayer.protocol.errors import ConfigurationError, FormatVersionError, OutcomeUnknownError
+from cutlayer.storage import embedded_log
+from cutlayer.storage.embedded_log import PAGE_SIZE, EmbeddedLog
 from tests.etcd_harness import INITIAL, EtcdHarness, make_record, swap_until_known
 
 

@@ -2,10 +2,10 @@ from types import SimpleNamespace
 
 from cutlayer.commit.actions import Context
 from cutlayer.commit.contributor import Contributor
-from cutlayer.commit.registry import RevokeInvitations
-from cutlayer.commit.version import Cursor
 from cutlayer.protocol.errors import UnavailableError
-from cutlayer.server.peers import _Outbox
+from cutlayer.server.node.replication.peers import _Outbox
+from cutlayer.state.registry import RevokeInvitations
+from cutlayer.state.version import Cursor
 from tests.simulation.model import CountingRule, create_slot
 
 

@@ -5,7 +5,7 @@ from cutlayer.commit.chain import Chain
 from cutlayer.commit.coordinator import Coordinator
 from cutlayer.commit.log import CommitRecord
 from cutlayer.commit.messages import Contribution
-from cutlayer.commit.version import create_first_version
+from cutlayer.state.version import create_first_version
 
 
 def commit_first_round(merge_seconds):

@@ -6,8 +6,8 @@ import pytest
 
 from cutlayer.commit.actions import Publish, ReportDiscard
 from cutlayer.commit.messages import Synced
-from cutlayer.commit.registry import SetClientState
 from cutlayer.commit.slowness import ROW_SECONDS_GAUGE, STEP_SECONDS_GAUGE
+from cutlayer.state.registry import SetClientState
 from tests.commit.scripted_cluster import ScriptedCluster
 
 

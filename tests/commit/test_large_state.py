@@ -4,8 +4,8 @@ from functools import partial
 
 from cutlayer.commit import actions
 from cutlayer.commit.messages import Contribution
-from cutlayer.commit.registry import RevokeInvitations
 from cutlayer.commit.timeouts import create_timeouts
+from cutlayer.state.registry import RevokeInvitations
 from tests.commit.scripted_cluster import ScriptedCluster
 
 WRITE_SECONDS = 0.3

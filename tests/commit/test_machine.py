@@ -2,8 +2,8 @@ from cutlayer.commit.actions import Context, Refuse, ReportDiscard, Swap, WriteS
 from cutlayer.commit.log import CommitRecord
 from cutlayer.commit.machine import CommitMachine
 from cutlayer.commit.messages import Rejection
-from cutlayer.commit.registry import RevokeInvitations
-from cutlayer.commit.version import create_first_version
+from cutlayer.state.registry import RevokeInvitations
+from cutlayer.state.version import create_first_version
 
 
 def start_single_node():

@@ -2,7 +2,7 @@ import pytest
 
 from cutlayer.commit.actions import ApplyDelta, Publish, WriteSnapshot
 from cutlayer.commit.messages import Synced
-from cutlayer.commit.registry import SetClientState
+from cutlayer.state.registry import SetClientState
 from tests.commit.scripted_cluster import ScriptedCluster
 
 

@@ -5,8 +5,8 @@ import pytest
 from cutlayer import AuthenticationError, OutcomeUnknownError, StepGapError, UnavailableError
 from cutlayer.commit.actions import AllowRead, AllowTraining, Publish
 from cutlayer.commit.messages import Contribution
-from cutlayer.commit.registry import SetClientState
 from cutlayer.protocol.records import MAX_PENDING_STEPS
+from cutlayer.state.registry import SetClientState
 from tests.commit.scripted_cluster import ScriptedCluster
 
 

@@ -3,8 +3,8 @@
 import pytest
 
 from cutlayer.commit import actions
-from cutlayer.commit.registry import RevokeInvitations
 from cutlayer.protocol.cache_records import CacheCommand, Erasure
+from cutlayer.state.registry import RevokeInvitations
 from tests.commit.scripted_cluster import ScriptedCluster
 
 

@@ -10,7 +10,7 @@ import torch
 from click.testing import CliRunner
 from safetensors.torch import load_file, save_file
 
-from cutlayer.bench.cluster import LocalCluster
+from cutlayer.bench.cluster.local import LocalCluster
 from cutlayer.cli.main import main
 from cutlayer.reference import resnet
 from tests.scan_files import write_scans

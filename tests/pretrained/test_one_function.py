@@ -18,12 +18,13 @@ import torch
 from PIL import Image
 from safetensors.torch import load_file, save_file
 
-from cutlayer.bench.cluster import LocalCluster
-from cutlayer.cli import clinic
-from cutlayer.client import encoded_batch, head_rules, offline_model, trainer
-from cutlayer.client.checkpoint import CheckpointStore
-from cutlayer.client.classifier import Classifier
-from cutlayer.client.models import build_head
+from cutlayer.bench.cluster.local import LocalCluster
+from cutlayer.cli.clinic import training as clinic
+from cutlayer.client.steps import encoded_batch
+from cutlayer.clinic import head_rules, offline_model, trainer
+from cutlayer.clinic.checkpoint import CheckpointStore
+from cutlayer.clinic.classifier import Classifier
+from cutlayer.clinic.models import build_head
 from cutlayer.pretrained import hub
 from cutlayer.protocol.tensors import decode_gradient
 from cutlayer.reference import model as reference

@@ -12,11 +12,11 @@ import transformers
 from click.testing import CliRunner
 from safetensors.torch import load_file
 
-from cutlayer.bench.cluster import LocalCluster
+from cutlayer.bench.cluster.local import LocalCluster
 from cutlayer.cli.main import main
-from cutlayer.client.scans.dataset import preprocess_pixels
+from cutlayer.clinic.scans.dataset import preprocess_pixels
+from cutlayer.model.graph import build_graph_module
 from cutlayer.protocol.task import load_task
-from cutlayer.tail.graph import build_graph_module
 from tests.examples.test_released_example import run
 from tests.pretrained.test_cutting import CNN_SIZES, VIT_SIZES
 from tests.scan_files import write_scans

@@ -2,11 +2,11 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from benchmarks.cache_year import count_violations, simulate_year
 from cutlayer.protocol.cache_records import BlockRef, CacheCommand, Erasure
 from cutlayer.protocol.records import ClientRecord
 from cutlayer.protocol.task import ReplaySettings
 from cutlayer.replay.quota import QuotaPolicy
+from experiments.cache_year import count_violations, simulate_year
 
 ROW_SIZE = 2**14
 

@@ -5,7 +5,7 @@ import pytest
 import torch
 
 from cutlayer import Client
-from cutlayer.bench.cluster import LocalCluster, wait_until
+from cutlayer.bench.cluster.local import LocalCluster, wait_until
 from cutlayer.protocol.task import ReplaySettings, TaskSettings
 from cutlayer.replay.quota import Quota, get_quota, is_budget_binding
 from cutlayer.replay.rows import RowCodec

@@ -6,7 +6,6 @@ import msgspec
 
 from cutlayer.commit.messages import Contribution
 from cutlayer.commit.round import merge_round
-from cutlayer.commit.version import Version
 from cutlayer.protocol.cache_records import CacheHealth, ErasureReport
 from cutlayer.protocol.errors import UnavailableError
 from cutlayer.protocol.records import ClientRecord, Identity, ServerAddress
@@ -14,13 +13,14 @@ from cutlayer.replay.admission import NewBlock
 from cutlayer.replay.escrow import ESCROW_OWNER
 from cutlayer.replay.owned_files import get_owner_tag
 from cutlayer.replay.quota import EMPTY_CACHE_ENTRY, QuotaPolicy
-from cutlayer.server.cache_erasure import ErasureApi
-from cutlayer.server.cache_host import compare_versions
-from cutlayer.server.cache_messages import CacheUpdate, NodeInstruction, PlanUpdate
-from cutlayer.server.cache_node import NodeCache
-from cutlayer.server.control_api import ControlApi
-from cutlayer.server.row_file import RowFile, create_memory_file
-from cutlayer.server.worker_messages import ControlRequest, Failed
+from cutlayer.server.cache.service import NodeCache
+from cutlayer.server.ipc.cache_host import compare_versions
+from cutlayer.server.ipc.cache_messages import CacheUpdate, NodeInstruction, PlanUpdate
+from cutlayer.server.ipc.row_file import RowFile, create_memory_file
+from cutlayer.server.ipc.worker_messages import ControlRequest, Failed
+from cutlayer.server.node.control.api import ControlApi
+from cutlayer.server.node.control.erasure import ErasureApi
+from cutlayer.state.version import Version
 
 ROW_SIZE = 100
 

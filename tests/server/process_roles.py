@@ -1,6 +1,6 @@
 """Tells the processes of a local server apart."""
 
-from cutlayer.bench import processes
+from cutlayer.bench.cluster import processes
 
 
 def get_process_roles(cluster, index=0):

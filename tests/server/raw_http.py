@@ -4,9 +4,9 @@ import contextlib
 import http.client
 import json
 
-from cutlayer.client.channel import create_caller_context
 from cutlayer.client.state import StateDirectory
-from cutlayer.protocol.deployment import CredentialDirectory
+from cutlayer.deployment.directories import CredentialDirectory
+from cutlayer.transport.channel import create_caller_context
 
 
 def create_context(cluster, directory=None):

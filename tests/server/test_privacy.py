@@ -12,9 +12,9 @@ import torch
 from click.testing import CliRunner
 from PIL import Image
 
-from benchmarks.erasure import read_disk
-from cutlayer.bench.cluster import LocalCluster, wait_until
+from cutlayer.bench.cluster.local import LocalCluster, wait_until
 from cutlayer.cli.main import main
+from experiments.erasure import read_disk
 from tests.scan_files import write_dicom
 from tests.server.raw_http import send_request
 

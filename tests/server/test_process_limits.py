@@ -4,7 +4,7 @@ import contextlib
 import socket
 
 from cutlayer import Client
-from cutlayer.bench.cluster import LocalCluster, wait_until
+from cutlayer.bench.cluster.local import LocalCluster, wait_until
 
 
 def test_a_server_logs_its_descriptor_limit_and_recovers(tmp_path, make_batch):

@@ -11,8 +11,8 @@ from cryptography.hazmat.primitives import hashes, serialization
 from cutlayer import AuthenticationError, Client, InvalidRequestError
 from cutlayer.client.enrollment import write_identity
 from cutlayer.client.state import StateDirectory
-from cutlayer.protocol import certificates
-from cutlayer.protocol.deployment import AdminDirectory
+from cutlayer.deployment import certificates
+from cutlayer.deployment.directories import AdminDirectory
 from cutlayer.protocol.invitation import Invitation
 from cutlayer.protocol.tensors import encode_batch
 from tests.server.raw_http import create_context, open_connection, send_request

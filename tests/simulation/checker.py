@@ -3,9 +3,9 @@
 import math
 
 from cutlayer.commit.actions import AllowRead, Publish
-from cutlayer.commit.ledger import EMPTY_ENTRY
-from cutlayer.commit.registry import Invite
 from cutlayer.protocol import errors
+from cutlayer.state.ledger import EMPTY_ENTRY
+from cutlayer.state.registry import Invite
 from tests.simulation.model import CLIENT_NAMES, MAX_STEP_COUNT, get_counts
 
 

@@ -5,9 +5,9 @@ from dataclasses import dataclass, field
 from functools import partial
 
 from cutlayer.commit.actions import AllowRead, Publish
-from cutlayer.commit.registry import Invite, SetClientState
 from cutlayer.protocol.errors import AuthenticationError, StepConflictError
 from cutlayer.protocol.records import InvitationRecord
+from cutlayer.state.registry import Invite, SetClientState
 from tests.simulation.model import CLIENT_NAMES, MAX_STEP_COUNT
 
 RESEND_SECONDS = 0.7

@@ -3,7 +3,7 @@
 from dataclasses import dataclass, field
 
 from cutlayer.commit.actions import WriteDelta
-from cutlayer.commit.version import Version
+from cutlayer.state.version import Version
 
 
 @dataclass

@@ -3,8 +3,8 @@
 import numpy as np
 
 from cutlayer.commit.log import CommitRecord
-from cutlayer.commit.version import Version
 from cutlayer.protocol.records import ClientRecord
+from cutlayer.state.version import Version
 
 CLIENT_NAMES = ("a", "b", "c")
 MAX_STEP_COUNT = 48

@@ -2,8 +2,8 @@
 
 from collections import deque
 
-from cutlayer.commit.etcd_log import SWAP_TIMEOUT_SECONDS
 from cutlayer.commit.messages import Proposal
+from cutlayer.etcd.log import SWAP_TIMEOUT_SECONDS
 
 
 class Network:

@@ -4,9 +4,9 @@ from collections import deque
 
 from cutlayer.commit import actions
 from cutlayer.commit.admission import Request
-from cutlayer.commit.ledger import Step
 from cutlayer.commit.machine import CommitMachine
 from cutlayer.protocol.records import Identity
+from cutlayer.state.ledger import Step
 from tests.simulation.disk import Disk
 from tests.simulation.model import create_slot
 

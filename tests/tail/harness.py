@@ -5,10 +5,10 @@ from pathlib import Path
 import numpy as np
 import torch
 
+from cutlayer.model.layout import build_tail
 from cutlayer.protocol.task import MergeSettings, Task, TaskSettings
 from cutlayer.protocol.tensors import Batch
 from cutlayer.tail.merge import create_merge_rule
-from cutlayer.tail.model import build_tail
 from cutlayer.tail.replay_loss import ReplayBatch
 from cutlayer.tail.replica import Replica
 from tests.tail.sample_tails import ACTIVATION_SHAPE, CLASS_COUNT

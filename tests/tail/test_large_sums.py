@@ -1,8 +1,8 @@
 import numpy as np
 from torch import nn
 
-from cutlayer.tail.orthogonalization import orthogonalize
-from tests.tail.test_muon import compute_update, create_rule, create_slot
+from cutlayer.tail.merge.orthogonalization import orthogonalize
+from tests.tail.merge.test_muon import compute_update, create_rule, create_slot
 
 
 def test_large_tail_contributes_in_int4_and_takes_nearly_the_same_step():

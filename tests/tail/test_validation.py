@@ -4,7 +4,7 @@ import pytest
 
 from cutlayer import ConfigurationError
 from cutlayer.protocol.records import ServerAddress
-from cutlayer.server.initialize import create_cluster_directory
+from cutlayer.server.setup.initialize import create_cluster_directory
 
 TASK = '[task]\ntail = "checked_tail:build_tail"\nactivation_shape = [5]\nclass_count = 2\n'
 MODULE = """

@@ -7,8 +7,9 @@ from msgspec.structs import replace
 from cutlayer.protocol.records import ServerAddress
 from cutlayer.protocol.settings import describe_table
 from cutlayer.protocol.task import ClinicSettings, load_task
-from cutlayer.server.handshake import PEER_PROTOCOL_VERSION, Handshake, Hello, Profile
-from cutlayer.server.task_code import compute_code_digest, read_task_files
+from cutlayer.server.node.replication.handshake import PEER_PROTOCOL_VERSION, Handshake, Hello
+from cutlayer.state.profile import Profile
+from cutlayer.storage.task_code import compute_code_digest, read_task_files
 
 LOCAL = Profile({"merge.rule": '"sum"', "merge.learning_rate": "1.0"}, "digest", False, 0)
 COMMITTED = replace(LOCAL, is_committed=True, feature_level=1)

@@ -7,12 +7,12 @@ import torch
 from click.testing import CliRunner
 
 from cutlayer import Client, ConfigurationError
-from cutlayer.bench.cluster import LocalCluster
-from cutlayer.bench.task_variant import write_task_variant
+from cutlayer.bench.cluster.local import LocalCluster
+from cutlayer.bench.cluster.task_variant import write_task_variant
 from cutlayer.cli.main import main
 from cutlayer.protocol.records import ServerAddress
 from cutlayer.protocol.task import REFERENCE_TASK_FILE
-from cutlayer.server.initialize import create_cluster_directory
+from cutlayer.server.setup.initialize import create_cluster_directory
 from tests.task.task_harness import TASK_FILE, read_weight
 
 

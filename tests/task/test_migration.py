@@ -9,11 +9,11 @@ import xxhash
 from msgspec.structs import replace
 
 from cutlayer import Client
-from cutlayer.bench.cluster import LocalCluster, wait_until
-from cutlayer.client.blocking import run_blocking
-from cutlayer.client.operations import restore_backup
-from cutlayer.protocol.deployment import AdminDirectory, ServerDirectory, write_config
-from cutlayer.server.recovery import create_recovery_directory
+from cutlayer.admin.operations import restore_backup
+from cutlayer.bench.cluster.local import LocalCluster, wait_until
+from cutlayer.deployment.directories import AdminDirectory, ServerDirectory, write_config
+from cutlayer.server.setup.recovery import create_recovery_directory
+from cutlayer.transport.blocking import run_blocking
 from tests.task.task_harness import TASK_FILE, edit_file, read_weight, train_step
 
 FIXTURE_DIRECTORY = Path(__file__).with_name("release_0_3_0")

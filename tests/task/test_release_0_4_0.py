@@ -9,13 +9,13 @@ import torch
 from msgspec.structs import replace
 
 from cutlayer import Client
-from cutlayer.bench.cluster import LocalCluster, wait_until
-from cutlayer.client.blocking import run_blocking
-from cutlayer.client.operations import restore_backup
-from cutlayer.client.router import Router
+from cutlayer.admin.operations import restore_backup
+from cutlayer.bench.cluster.local import LocalCluster, wait_until
+from cutlayer.deployment.directories import AdminDirectory, ServerDirectory, write_config
 from cutlayer.protocol.api import Route
-from cutlayer.protocol.deployment import AdminDirectory, ServerDirectory, write_config
-from cutlayer.server.recovery import create_recovery_directory
+from cutlayer.server.setup.recovery import create_recovery_directory
+from cutlayer.transport.blocking import run_blocking
+from cutlayer.transport.router import Router
 from tests.task.normalized_task.normalized_tail import build_tail
 from tests.task.write_release_0_4_0 import (
     BATCH_SIZE,

@@ -4,7 +4,7 @@ import pytest
 from click.testing import CliRunner
 
 from cutlayer import Client, InvalidBatchError
-from cutlayer.bench.cluster import LocalCluster, wait_until
+from cutlayer.bench.cluster.local import LocalCluster, wait_until
 from cutlayer.cli.main import main
 from tests.task.task_harness import TASK_FILE, edit_file, read_warnings, read_weight, train_step
 

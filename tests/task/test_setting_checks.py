@@ -5,11 +5,11 @@ import torch
 from click.testing import CliRunner
 
 from cutlayer import Client, ConfigurationError, InvalidRequestError, Trainer
-from cutlayer.bench.cluster import LocalCluster
+from cutlayer.bench.cluster.local import LocalCluster
 from cutlayer.cli.main import main
 from cutlayer.protocol.records import ServerAddress
 from cutlayer.protocol.task import REFERENCE_TASK_FILE
-from cutlayer.server import initialize
+from cutlayer.server.setup import initialize
 
 INVALID_VALUES = [
     ("merge.weight_decay", "1e4"),

@@ -8,11 +8,13 @@ from msgspec.structs import asdict, replace
 
 from cutlayer.commit.actions import WriteDelta, WriteSnapshot
 from cutlayer.commit.messages import Contribution, Transfer
-from cutlayer.commit.registry import Enroll, Invite, RevokeInvitations
 from cutlayer.commit.round import merge_round
-from cutlayer.commit.store import VersionStore
-from cutlayer.commit.task_state import RaiseFeatureLevel, SetTask, TaskRecord
-from cutlayer.commit.version import (
+from cutlayer.protocol.errors import FormatVersionError
+from cutlayer.protocol.records import InvitationRecord, LedgerEntry
+from cutlayer.protocol.task import load_task
+from cutlayer.state.registry import Enroll, Invite, RevokeInvitations
+from cutlayer.state.task_state import RaiseFeatureLevel, SetTask, TaskRecord
+from cutlayer.state.version import (
     Candidate,
     Delta,
     Version,
@@ -20,9 +22,7 @@ from cutlayer.commit.version import (
     create_first_version,
     is_intact,
 )
-from cutlayer.protocol.errors import FormatVersionError
-from cutlayer.protocol.records import InvitationRecord, LedgerEntry
-from cutlayer.protocol.task import load_task
+from cutlayer.storage.versions import VersionStore
 
 FIRST = create_first_version("cluster", {"weights": b"\1" * 64}, ())
 TASK = TaskRecord(msgspec.msgpack.encode(load_task()), "digest", "")

@@ -3,9 +3,9 @@
 import msgspec
 import pytest
 
-from cutlayer.commit.task_state import TaskRecord
 from cutlayer.protocol.settings import change_settings
 from cutlayer.protocol.task import convert_task
+from cutlayer.state.task_state import TaskRecord
 
 TASK_TABLE = {
     "tail": "model:build",

@@ -10,7 +10,7 @@ import safetensors.torch
 import torch
 
 from cutlayer import Client
-from cutlayer.bench.cluster import LocalCluster, wait_until
+from cutlayer.bench.cluster.local import LocalCluster, wait_until
 
 FIXTURE_DIRECTORY = Path(__file__).with_name("release_0_4_0")
 TASK_FILE = Path(__file__).with_name("normalized_task") / "task.toml"

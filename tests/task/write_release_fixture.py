@@ -9,7 +9,7 @@ from pathlib import Path
 import torch
 
 from cutlayer import Client
-from cutlayer.bench.cluster import LocalCluster
+from cutlayer.bench.cluster.local import LocalCluster
 
 
 def main():

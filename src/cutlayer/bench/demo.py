@@ -12,10 +12,10 @@ import numpy as np
 from torch import nn
 from tqdm import tqdm
 
-from cutlayer.bench.cluster import LocalCluster
-from cutlayer.bench.process_pool import create_process_pool
+from cutlayer.bench.cluster.local import LocalCluster
+from cutlayer.bench.cluster.process_pool import create_process_pool
 from cutlayer.client.client import Client
-from cutlayer.client.head_rules import adjust_logits, create_head_optimizer, step_head_optimizer
+from cutlayer.clinic.head_rules import adjust_logits, create_head_optimizer, step_head_optimizer
 from cutlayer.protocol.records import ClientName
 from cutlayer.reference.images import SyntheticClinic
 from cutlayer.reference.model import build_head

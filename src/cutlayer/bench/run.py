@@ -9,21 +9,21 @@ from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
-from cutlayer.bench.cluster import LocalCluster
-from cutlayer.bench.cpus import build_pinning_prefix, split_cpus
-from cutlayer.bench.fault_kinds import NETWORK_FAULTS
-from cutlayer.bench.history import Event, Fault, Phase
-from cutlayer.bench.load import LoadGenerator, LoadSettings, limit_process_count
-from cutlayer.bench.monitor import (
+from cutlayer.admin.client import Admin
+from cutlayer.bench.cluster.cpus import build_pinning_prefix, split_cpus
+from cutlayer.bench.cluster.local import LocalCluster
+from cutlayer.bench.cluster.monitor import (
     export_counts,
     observe_digests,
     observe_periodically,
     observe_usage,
 )
-from cutlayer.bench.network import PrivateNetwork
-from cutlayer.bench.server_faults import ServerFaults
-from cutlayer.bench.task_variant import write_task_variant
-from cutlayer.client.admin import Admin
+from cutlayer.bench.cluster.network import PrivateNetwork
+from cutlayer.bench.cluster.task_variant import write_task_variant
+from cutlayer.bench.faults.kinds import NETWORK_FAULTS
+from cutlayer.bench.faults.servers import ServerFaults
+from cutlayer.bench.history.events import Event, Fault, Phase
+from cutlayer.bench.load.launcher import LoadGenerator, LoadSettings, limit_process_count
 from cutlayer.protocol.task import REFERENCE_TASK_FILE
 
 _HOLD_SECONDS = (1.0, 6.0)

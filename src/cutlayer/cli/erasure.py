@@ -11,15 +11,15 @@ from pathlib import Path
 import click
 import msgspec
 
-from cutlayer.cli.admin import format_table
+from cutlayer.admin.client import AsyncAdmin
+from cutlayer.admin.erasure import audit_client, remove_client
 from cutlayer.cli.options import admin_option, json_option, proxy_option, state_option
-from cutlayer.client.admin import AsyncAdmin
-from cutlayer.client.channel import Channel
-from cutlayer.client.connection import LinkOptions
-from cutlayer.client.erasure import audit_client, remove_client
+from cutlayer.cli.tables import format_table
 from cutlayer.client.session import Session
 from cutlayer.client.state import StateDirectory
 from cutlayer.protocol.cache_records import ErasureReport
+from cutlayer.transport.channel import Channel
+from cutlayer.transport.connection import LinkOptions
 
 _AUDIT_TIMEOUT_SECONDS = 15.0
 

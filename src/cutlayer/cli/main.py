@@ -9,27 +9,28 @@ import click
 from cutlayer.protocol.errors import CutlayerError
 
 _COMMANDS_BY_MODULE = {
-    "split": ("split",),
-    "cluster": ("init", "server", "up"),
-    "trust_disk": ("trust-disk",),
-    "admin": ("invite", "status", "export"),
-    "operations": (
+    "admin.split": ("split",),
+    "server.cluster": ("init", "server", "up"),
+    "server.trust_disk": ("trust-disk",),
+    "admin.invite": ("invite",),
+    "admin.inspection": ("status", "export"),
+    "admin.operations": (
         *("suspend", "resume", "invitations", "revoke"),
         *("backup", "restore", "recover", "replace-server", "dashboard"),
     ),
-    "configure": ("configure",),
-    "join": ("join",),
-    "clinic": ("train", "finetune"),
-    "clinic_prediction": ("evaluate", "predict"),
-    "doctor": ("doctor",),
+    "admin.configure": ("configure",),
+    "clinic.join": ("join",),
+    "clinic.training": ("train", "finetune"),
+    "clinic.prediction": ("evaluate", "predict"),
+    "clinic.doctor": ("doctor",),
     "erasure": ("leave", "remove", "audit"),
-    "demo": ("demo",),
-    "bench": ("bench", "bench-report"),
+    "bench.demo": ("demo",),
+    "bench.benchmark": ("bench", "bench-report"),
 }
 _MODULE_BY_COMMAND = {
     command: module for module, commands in _COMMANDS_BY_MODULE.items() for command in commands
 }
-_SERVER_MODULES = ("cluster", "trust_disk", "demo", "bench")
+_LINUX_PACKAGES = ("server.", "bench.")
 IS_WINDOWS = sys.platform == "win32"
 
 
@@ -47,7 +48,7 @@ class _LazyGroup(click.Group):
     def get_command(self, ctx: click.Context, cmd_name: str) -> click.Command | None:
         if cmd_name not in _MODULE_BY_COMMAND:
             return None
-        if IS_WINDOWS and _MODULE_BY_COMMAND[cmd_name] in _SERVER_MODULES:
+        if IS_WINDOWS and _MODULE_BY_COMMAND[cmd_name].startswith(_LINUX_PACKAGES):
             return _refuse_server_command
         if _MODULE_BY_COMMAND[cmd_name].startswith("clinic"):
             # Read when torch is imported. Threads that spin halve a head's speed on a machine

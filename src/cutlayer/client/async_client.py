@@ -9,27 +9,27 @@ from typing import Self, TypedDict, Unpack, get_args
 
 import torch
 
-from cutlayer.client.batch_sender import BatchSender, SendMode
-from cutlayer.client.blocking import CLOSE_TIMEOUT_SECONDS, preserve_interrupt
-from cutlayer.client.call import limit_call
-from cutlayer.client.connection import LinkOptions
-from cutlayer.client.encoded_batch import EncodedBatch
 from cutlayer.client.enrollment import redeem_invitation
-from cutlayer.client.finalization import is_failure
-from cutlayer.client.pending_step import AsyncPendingStep
-from cutlayer.client.pending_step import StepResult as StepResult
 from cutlayer.client.session import Session
 from cutlayer.client.state import StateDirectory
-from cutlayer.client.step_file import StepKey
-from cutlayer.client.step_window import StepWindow
-from cutlayer.client.unresolved_steps import UnresolvedSteps
+from cutlayer.client.steps.encoded_batch import EncodedBatch
+from cutlayer.client.steps.file import StepKey
+from cutlayer.client.steps.pending_step import AsyncPendingStep
+from cutlayer.client.steps.pending_step import StepResult as StepResult
+from cutlayer.client.steps.sender import BatchSender, SendMode
+from cutlayer.client.steps.unresolved import UnresolvedSteps
+from cutlayer.client.steps.window import StepWindow
+from cutlayer.deployment.directories import parse_address
 from cutlayer.protocol import errors
 from cutlayer.protocol.api import SessionReply
 from cutlayer.protocol.cache_records import ErasureReport
-from cutlayer.protocol.deployment import parse_address
 from cutlayer.protocol.invitation import Invitation
 from cutlayer.protocol.records import ServerAddress
 from cutlayer.protocol.tensors import WireFormat, compute_batch_digest, encode_batch
+from cutlayer.transport.blocking import CLOSE_TIMEOUT_SECONDS, preserve_interrupt
+from cutlayer.transport.call import limit_call
+from cutlayer.transport.connection import LinkOptions
+from cutlayer.transport.finalization import is_failure
 
 DEFAULT_MAX_PENDING_STEPS = 32
 DEFAULT_MAX_PENDING_BYTES = 128 << 20

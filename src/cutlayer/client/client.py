@@ -12,19 +12,19 @@ from typing import Self, Unpack
 import torch
 
 from cutlayer.client.async_client import AsyncClient, ClientOptions
-from cutlayer.client.background_loop import start_coroutine
-from cutlayer.client.batch_sender import SendMode
-from cutlayer.client.blocking import (
+from cutlayer.client.steps.pending_step import AsyncPendingStep, PendingStep, StepResult
+from cutlayer.client.steps.sender import SendMode
+from cutlayer.protocol.api import SessionReply
+from cutlayer.protocol.cache_records import ErasureReport
+from cutlayer.protocol.tensors import compute_batch_digest
+from cutlayer.transport.background_loop import start_coroutine
+from cutlayer.transport.blocking import (
     BlockingWrapper,
     InterruptibleCall,
     preserve_interrupt,
     run_blocking,
 )
-from cutlayer.client.finalization import is_failure
-from cutlayer.client.pending_step import AsyncPendingStep, PendingStep, StepResult
-from cutlayer.protocol.api import SessionReply
-from cutlayer.protocol.cache_records import ErasureReport
-from cutlayer.protocol.tensors import compute_batch_digest
+from cutlayer.transport.finalization import is_failure
 
 
 class Client(BlockingWrapper[AsyncClient]):

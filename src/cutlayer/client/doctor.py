@@ -10,8 +10,13 @@ from dataclasses import dataclass
 import aiohttp
 import msgspec
 
-from cutlayer.client.channel import create_caller_context
-from cutlayer.client.connection import (
+from cutlayer.client.state import StateDirectory
+from cutlayer.deployment.certificates import load_certificate
+from cutlayer.protocol.api import HealthReply, SessionReply
+from cutlayer.protocol.errors import AuthenticationError, CutlayerError
+from cutlayer.protocol.records import ServerAddress
+from cutlayer.transport.channel import create_caller_context
+from cutlayer.transport.connection import (
     CONNECTION_ERRORS,
     MAX_MESSAGE_SIZE,
     Connection,
@@ -21,11 +26,6 @@ from cutlayer.client.connection import (
     describe_error,
     select_proxy,
 )
-from cutlayer.client.state import StateDirectory
-from cutlayer.protocol.api import HealthReply, SessionReply
-from cutlayer.protocol.certificates import load_certificate
-from cutlayer.protocol.errors import AuthenticationError, CutlayerError
-from cutlayer.protocol.records import ServerAddress
 
 MAX_CLOCK_OFFSET_SECONDS = 300
 

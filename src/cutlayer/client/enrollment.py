@@ -9,9 +9,16 @@ import filelock
 import msgspec
 from cryptography import x509
 
-from cutlayer.client.call import Call, limit_call
-from cutlayer.client.channel import Channel, create_caller_context
-from cutlayer.client.connection import (
+from cutlayer.client.state import ClientConfig, StateDirectory
+from cutlayer.deployment import certificates
+from cutlayer.protocol.api import CertificateReply, JoinRequest, Route
+from cutlayer.protocol.errors import AuthenticationError, ConfigurationError
+from cutlayer.protocol.invitation import Invitation, digest_secret
+from cutlayer.protocol.records import ServerAddress
+from cutlayer.system.files import write_atomically
+from cutlayer.transport.call import Call, limit_call
+from cutlayer.transport.channel import Channel, create_caller_context
+from cutlayer.transport.connection import (
     MAX_MESSAGE_SIZE,
     BadReplyError,
     LinkOptions,
@@ -20,14 +27,7 @@ from cutlayer.client.connection import (
     WrongServerError,
     decode_message,
 )
-from cutlayer.client.router import Router
-from cutlayer.client.state import ClientConfig, StateDirectory
-from cutlayer.protocol import certificates
-from cutlayer.protocol.api import CertificateReply, JoinRequest, Route
-from cutlayer.protocol.errors import AuthenticationError, ConfigurationError
-from cutlayer.protocol.files import write_atomically
-from cutlayer.protocol.invitation import Invitation, digest_secret
-from cutlayer.protocol.records import ServerAddress
+from cutlayer.transport.router import Router
 
 
 async def redeem_invitation(

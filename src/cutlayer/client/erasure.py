@@ -1,9 +1,7 @@
-"""Leaving, and the admin's removal and audit. This module imports no tensor library."""
+"""A client's request to leave. This module imports no tensor library."""
 
-from cutlayer.client.admin import AsyncAdmin
-from cutlayer.client.channel import Channel
-from cutlayer.protocol.cache_records import ErasureReport, ErasureRequest
-from cutlayer.protocol.invitation import check_client_name
+from cutlayer.protocol.cache_records import ErasureReport
+from cutlayer.transport.channel import Channel
 
 
 async def request_leave(channel: Channel, timeout: float | None) -> ErasureReport:
@@ -12,22 +10,3 @@ async def request_leave(channel: Channel, timeout: float | None) -> ErasureRepor
     Repeating the call is safe, and returns the receipt as of then.
     """
     return await channel.call("POST", "/leave", None, ErasureReport, timeout)
-
-
-async def remove_client(admin: AsyncAdmin, name: str, timeout: float | None) -> ErasureReport:
-    """Do as if the client `name` had called `request_leave`."""
-    return await _request_report(admin, "/admin/remove", name, timeout)
-
-
-async def audit_client(admin: AsyncAdmin, name: str, timeout: float | None) -> ErasureReport:
-    """Return the state of a client's erasure, and change nothing."""
-    return await _request_report(admin, "/admin/audit", name, timeout)
-
-
-async def _request_report(
-    admin: AsyncAdmin, path: str, name: str, timeout: float | None
-) -> ErasureReport:
-    check_client_name(name)
-    report = await admin.call("POST", path, ErasureRequest(name), ErasureReport, timeout)
-    await admin.store_membership()
-    return report

@@ -8,15 +8,15 @@ import time
 
 import msgspec
 
-from cutlayer.client.call import Call, logger
-from cutlayer.client.channel import Channel, create_caller_context
-from cutlayer.client.connection import MAX_MESSAGE_SIZE, Request
 from cutlayer.client.enrollment import parse_certificate_reply, write_identity
-from cutlayer.client.router import Router
 from cutlayer.client.state import StateDirectory
-from cutlayer.protocol import certificates
+from cutlayer.deployment import certificates
 from cutlayer.protocol.errors import AuthenticationError, CutlayerError
 from cutlayer.protocol.operations import RenewalRequest
+from cutlayer.transport.call import Call, logger
+from cutlayer.transport.channel import Channel, create_caller_context
+from cutlayer.transport.connection import MAX_MESSAGE_SIZE, Request
+from cutlayer.transport.router import Router
 
 _EARLY_RENEWAL_TIMEOUT_SECONDS = 2.0
 _MAX_RETRY_SECONDS = 3600.0

@@ -5,10 +5,16 @@ from collections.abc import Mapping
 
 from msgspec.structs import replace
 
-from cutlayer.client.acknowledged_steps import store_session_digests
-from cutlayer.client.call import Call, logger
-from cutlayer.client.channel import Channel
-from cutlayer.client.connection import (
+from cutlayer.client.erasure import request_leave
+from cutlayer.client.renewal import Renewal
+from cutlayer.client.state import ClientConfig, Observation, StateDirectory
+from cutlayer.client.steps.acknowledged import store_session_digests
+from cutlayer.protocol.api import RECEIPT_HEADER, BatchResult, Route, SessionReply
+from cutlayer.protocol.cache_records import ErasureReport
+from cutlayer.protocol.records import ServerAddress
+from cutlayer.transport.call import Call, logger
+from cutlayer.transport.channel import Channel
+from cutlayer.transport.connection import (
     BadReplyError,
     LinkOptions,
     Reply,
@@ -16,13 +22,7 @@ from cutlayer.client.connection import (
     WrongServerError,
     decode_message,
 )
-from cutlayer.client.erasure import request_leave
-from cutlayer.client.renewal import Renewal
-from cutlayer.client.router import Router
-from cutlayer.client.state import ClientConfig, Observation, StateDirectory
-from cutlayer.protocol.api import RECEIPT_HEADER, BatchResult, Route, SessionReply
-from cutlayer.protocol.cache_records import ErasureReport
-from cutlayer.protocol.records import ServerAddress
+from cutlayer.transport.router import Router
 
 _MAX_RECEIPT_LENGTH = 1024
 

@@ -8,7 +8,7 @@ from typing import Annotated
 import msgspec
 import xxhash
 
-from cutlayer.protocol.deployment import FORMAT_VERSION, ConfigFile, read_config, write_config
+from cutlayer.deployment.directories import FORMAT_VERSION, ConfigFile, read_config, write_config
 from cutlayer.protocol.records import ServerAddress
 
 

@@ -7,12 +7,12 @@ from typing import Any, TypeVar
 from cutlayer.commit.log import CommitRecord
 from cutlayer.commit.messages import Message
 from cutlayer.commit.timeouts import CommitTimeouts, create_timeouts
-from cutlayer.commit.version import Candidate, MergeRule, Version
 from cutlayer.protocol.cache_records import CacheCommand, CacheEntry
 from cutlayer.protocol.errors import CutlayerError
 from cutlayer.protocol.quorum import get_majority
 from cutlayer.protocol.records import ClientRecord
 from cutlayer.protocol.task import ReplaySettings
+from cutlayer.state.version import Candidate, MergeRule, Version
 
 CachePolicy = Callable[
     [

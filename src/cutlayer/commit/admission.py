@@ -5,11 +5,11 @@ from dataclasses import dataclass
 
 from cutlayer.commit.actions import AllowRead, AllowTraining, Context, Refuse
 from cutlayer.commit.chain import Chain
-from cutlayer.commit.ledger import EMPTY_ENTRY, is_new_step, require_active_client
 from cutlayer.commit.log import CommitRecord
 from cutlayer.commit.messages import ClaimGrant, ClaimRecall, ClaimRelease, ClaimRequest
 from cutlayer.protocol.errors import CutlayerError, UnavailableError
 from cutlayer.protocol.records import MAX_PENDING_STEPS, Identity
+from cutlayer.state.ledger import EMPTY_ENTRY, is_new_step, require_active_client
 
 READ_RETRY_SECONDS = 0.02
 

@@ -7,7 +7,7 @@ from functools import partial
 from cutlayer.commit.actions import ApplyDelta, Context, Swap, Write, WriteDelta, WriteSnapshot
 from cutlayer.commit.log import CommitRecord
 from cutlayer.commit.messages import Fetch, Synced, Transfer
-from cutlayer.commit.version import Candidate, Delta, Version, apply_delta
+from cutlayer.state.version import Candidate, Delta, Version, apply_delta
 
 MAX_PENDING_WRITES = 8
 MAX_CANDIDATES = 32

@@ -9,12 +9,12 @@ import numpy as np
 from numpy.typing import NDArray
 
 from cutlayer.commit.actions import Context, Refuse
-from cutlayer.commit.ledger import Step
 from cutlayer.commit.messages import Command, Contribution, FlushNotice, has_urgent_command
 from cutlayer.commit.schedule import MAX_SUBMITTED_COUNT, is_flush_due
-from cutlayer.commit.version import Cursor, Delta, Version
-from cutlayer.protocol.buffers import Buffer
 from cutlayer.protocol.errors import OutcomeUnknownError, UnavailableError
+from cutlayer.state.ledger import Step
+from cutlayer.state.version import Cursor, Delta, Version
+from cutlayer.system.buffers import Buffer
 
 NONCE_BITS = 24
 

@@ -10,7 +10,6 @@ from msgspec.structs import replace
 from cutlayer.commit.actions import Context, MergeResult, RunMerge
 from cutlayer.commit.chain import Chain
 from cutlayer.commit.claims import ClaimTable, Holder
-from cutlayer.commit.ledger import EMPTY_ENTRY
 from cutlayer.commit.log import CommitRecord
 from cutlayer.commit.messages import (
     ClaimRelease,
@@ -27,7 +26,8 @@ from cutlayer.commit.schedule import (
     RoundSchedule,
     schedule_round,
 )
-from cutlayer.commit.version import Candidate, Cursor
+from cutlayer.state.ledger import EMPTY_ENTRY
+from cutlayer.state.version import Candidate, Cursor
 
 SWAP_RETRY_SECONDS = 0.02
 

@@ -27,12 +27,12 @@ from cutlayer.commit.chain import Chain
 from cutlayer.commit.contributor import Contributor
 from cutlayer.commit.coordinator import Coordinator
 from cutlayer.commit.election import HEARTBEAT_SECONDS, Election
-from cutlayer.commit.ledger import Step
 from cutlayer.commit.log import CommitRecord
 from cutlayer.commit.slowness import LatencyMeter
 from cutlayer.commit.status import CommitStatus
-from cutlayer.commit.version import Candidate, Version
 from cutlayer.protocol.errors import UnavailableError
+from cutlayer.state.ledger import Step
+from cutlayer.state.version import Candidate, Version
 
 MAX_TICK_GAP_SECONDS = 0.2
 

@@ -4,13 +4,13 @@ from collections.abc import Iterable
 
 import msgspec
 
-from cutlayer.commit.ledger import Step
 from cutlayer.commit.log import CommitRecord
-from cutlayer.commit.registry import RegistryCommand
-from cutlayer.commit.task_state import TaskCommand
-from cutlayer.commit.version import Version, is_intact
-from cutlayer.protocol.buffers import Buffer
 from cutlayer.protocol.cache_records import CacheCommand
+from cutlayer.state.ledger import Step
+from cutlayer.state.registry import RegistryCommand
+from cutlayer.state.task_state import TaskCommand
+from cutlayer.state.version import Version, is_intact
+from cutlayer.system.buffers import Buffer
 
 Command = RegistryCommand | CacheCommand | TaskCommand
 

@@ -3,11 +3,13 @@
 from collections.abc import Sequence
 
 from cutlayer.commit.actions import CachePolicy, MergeResult
-from cutlayer.commit.ledger import EMPTY_ENTRY, record_step
 from cutlayer.commit.messages import Contribution
-from cutlayer.commit.registry import RegistryChanges
-from cutlayer.commit.task_state import TaskCommand, find_feature_level, find_new_task
-from cutlayer.commit.version import (
+from cutlayer.protocol.cache_records import CacheCommand
+from cutlayer.protocol.records import LedgerEntry
+from cutlayer.state.ledger import EMPTY_ENTRY, record_step
+from cutlayer.state.registry import RegistryChanges
+from cutlayer.state.task_state import TaskCommand, find_feature_level, find_new_task
+from cutlayer.state.version import (
     Cursor,
     Delta,
     MergeRule,
@@ -16,8 +18,6 @@ from cutlayer.commit.version import (
     compute_checksum,
     seal_delta,
 )
-from cutlayer.protocol.cache_records import CacheCommand
-from cutlayer.protocol.records import LedgerEntry
 
 
 def merge_round(

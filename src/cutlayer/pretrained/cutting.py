@@ -8,9 +8,7 @@ from msgspec.structs import replace
 from torch import Tensor, nn
 from torch.utils._pytree import tree_map_only
 
-from cutlayer.pretrained.tracing import Trace
-from cutlayer.protocol.errors import ConfigurationError
-from cutlayer.tail.graph import (
+from cutlayer.model.graph import (
     INPUT_NAME,
     OPERATORS,
     Graph,
@@ -18,6 +16,8 @@ from cutlayer.tail.graph import (
     Reference,
     build_graph_module,
 )
+from cutlayer.pretrained.tracing import Trace
+from cutlayer.protocol.errors import ConfigurationError
 
 _MAX_RELATIVE_ERROR = 1e-3
 

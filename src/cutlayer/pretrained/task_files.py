@@ -13,7 +13,7 @@ import torch
 
 from cutlayer.pretrained.cutting import Part, SplitModel
 from cutlayer.protocol.errors import ConfigurationError
-from cutlayer.protocol.files import write_atomically
+from cutlayer.system.files import write_atomically
 
 FILE_NAMES = ("head.json", "head.safetensors", "tail.json", "tail.safetensors", "task.toml")
 

@@ -6,7 +6,7 @@ import torch
 from torch import Tensor, fx, nn
 from torch.fx.operator_schemas import normalize_function
 
-from cutlayer.tail.graph import (
+from cutlayer.model.graph import (
     BATCH_SIZE_NAME,
     INPUT_NAME,
     Graph,

@@ -13,7 +13,7 @@ import numba
 from numba.core.serialize import dumps
 
 from cutlayer.protocol.checked_format import decode_checked, encode_checked
-from cutlayer.protocol.files import write_atomically
+from cutlayer.system.files import write_atomically
 
 _FORMAT_VERSION = 1
 

@@ -9,8 +9,8 @@ from typing import Annotated, Literal
 
 import msgspec
 
-from cutlayer.protocol.buffers import Buffer
 from cutlayer.protocol.records import ClientName, InvitationRecord, ServerAddress
+from cutlayer.system.buffers import Buffer
 
 VersionNumber = Annotated[int, msgspec.Meta(ge=0, lt=2**63 - 1)]
 """JSON integers are unbounded, and the nodes' MessagePack holds 64 bits."""

@@ -7,6 +7,8 @@ from typing import Annotated, Literal
 
 import msgspec
 
+from cutlayer.protocol.errors import AuthenticationError
+
 ClientName = Annotated[str, msgspec.Meta(min_length=1, max_length=64)]
 ClientState = Literal["active", "suspended", "left"]
 Role = Literal["anonymous", "client", "admin"]
@@ -128,3 +130,10 @@ class ServerAddress(msgspec.Struct, frozen=True):
     @property
     def etcd_peer_port(self) -> int:
         return self.port + 3
+
+
+def require_role(identity: Identity, role: Role) -> None:
+    if role not in ("anonymous", identity.role):
+        raise AuthenticationError(
+            f"this request needs a certificate of role {role!r}; the caller is {identity.role!r}"
+        )

@@ -8,7 +8,7 @@ import re
 from pathlib import Path
 
 from cutlayer.protocol.errors import FormatVersionError
-from cutlayer.protocol.files import sync_directory
+from cutlayer.system.files import sync_directory
 
 FORMAT_VERSION = 1
 _SUFFIX = f".v{FORMAT_VERSION}"

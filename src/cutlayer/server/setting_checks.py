@@ -8,12 +8,12 @@ import math
 import operator
 from collections.abc import Iterator
 
-from cutlayer.commit.version import Version
+from cutlayer.model.layout import Layout
 from cutlayer.protocol.task import Task, TaskSettings
 from cutlayer.protocol.views import KNOWN_VIEWS, check_views, expand_views
 from cutlayer.replay.quota import QuotaPolicy
-from cutlayer.tail.model import Layout
-from cutlayer.tail.schedule import find_scale_problem, get_parameter_scale
+from cutlayer.state.version import Version
+from cutlayer.tail.merge.schedule import find_scale_problem, get_parameter_scale
 
 MIN_CONFIRMED_FACTOR = 10
 MAX_MERGE_INTERVAL_SECONDS = 30

@@ -9,13 +9,13 @@ import torch
 from torch import Tensor, nn
 from torch.utils._pytree import tree_leaves, tree_map_only
 
+from cutlayer.model.input_scaling import InputScaler
+from cutlayer.model.layer_graph import find_redundant_biases
+from cutlayer.model.layout import MATRIX_LAYERS, FlatArray, Layout, build_tail
+from cutlayer.model.normalization import find_running_statistics
 from cutlayer.protocol.task import Task, TaskSettings
 from cutlayer.tail.buffers import find_buffer_updates, find_owner, restore_buffers
 from cutlayer.tail.cpu.layers import Bfloat16Layers
-from cutlayer.tail.input_scaling import InputScaler
-from cutlayer.tail.layer_graph import find_redundant_biases
-from cutlayer.tail.model import MATRIX_LAYERS, FlatArray, Layout, build_tail
-from cutlayer.tail.normalization import find_running_statistics
 
 
 class BoundModule:

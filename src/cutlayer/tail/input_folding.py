@@ -5,9 +5,9 @@ from collections.abc import Mapping
 import torch
 from torch import Tensor, nn
 
+from cutlayer.model.input_scaling import decode_channels
+from cutlayer.model.layout import INPUT_GAIN_KEY
 from cutlayer.protocol.records import InputScaling
-from cutlayer.tail.input_scaling import decode_channels
-from cutlayer.tail.model import INPUT_GAIN_KEY
 
 INPUT_SHIFT_KEY = "cutlayer_input_shift"
 

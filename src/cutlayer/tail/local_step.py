@@ -9,11 +9,11 @@ import numpy as np
 import torch
 from torch import Tensor
 
+from cutlayer.model.layout import FlatArray
 from cutlayer.protocol.bfloat16 import view_as_array
 from cutlayer.tail.bound_module import BoundModule
 from cutlayer.tail.cpu import kernels
 from cutlayer.tail.cpu.layers import pack_weight
-from cutlayer.tail.model import FlatArray
 
 
 class Gradient(NamedTuple):

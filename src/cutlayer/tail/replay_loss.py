@@ -5,7 +5,7 @@ from dataclasses import dataclass
 import torch
 from torch import Tensor
 
-from cutlayer.tail.losses import Loss
+from cutlayer.model.losses import Loss
 
 LABEL_WEIGHT = 0.25
 

@@ -12,20 +12,20 @@ import torch
 from torch import Tensor
 from torch.nn import functional
 
+from cutlayer.model.batch_size import REFERENCE_BATCH_SIZE
+from cutlayer.model.input_scaling import scale_activations
+from cutlayer.model.layout import FlatArray
+from cutlayer.model.losses import LabelCounts, create_loss
+from cutlayer.model.normalization import find_extreme_rows, uses_batch_statistics
 from cutlayer.protocol.bfloat16 import view_as_array
 from cutlayer.protocol.errors import ConfigurationError, InvalidBatchError
 from cutlayer.protocol.records import InputScaling
 from cutlayer.protocol.task import Task
 from cutlayer.protocol.tensors import Batch
-from cutlayer.tail import schedule
 from cutlayer.tail.allocation import convert_allocation_failure
 from cutlayer.tail.bound_module import BoundModule
-from cutlayer.tail.input_scaling import scale_activations
 from cutlayer.tail.local_step import Gradient, create_local_optimizer
-from cutlayer.tail.losses import LabelCounts, create_loss
-from cutlayer.tail.merge import MAX_GRADIENT
-from cutlayer.tail.model import FlatArray
-from cutlayer.tail.normalization import find_extreme_rows, uses_batch_statistics
+from cutlayer.tail.merge import MAX_GRADIENT, schedule
 from cutlayer.tail.replay_loss import ReplayBatch, compute_replay_losses
 from cutlayer.tail.row_clipping import clip_row_gradients
 
@@ -260,7 +260,7 @@ class Replica:
         if local.input_scaler.graph.norm_names:
             weights = weights * ~find_extreme_rows(activations)
         weights = weights.to(self._device)
-        row_limit = self._task.merge.max_gradient_norm * math.sqrt(schedule.REFERENCE_BATCH_SIZE)
+        row_limit = self._task.merge.max_gradient_norm * math.sqrt(REFERENCE_BATCH_SIZE)
         with clip_row_gradients(local.module, weights * row_limit):
             outputs = local.forward(activations, training=False)
         losses = compute_replay_losses(self._loss, outputs, replay)

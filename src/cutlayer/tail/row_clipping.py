@@ -6,8 +6,8 @@ from contextlib import ExitStack, contextmanager
 
 from torch import Tensor, nn
 
-from cutlayer.tail.model import MATRIX_LAYERS
-from cutlayer.tail.normalization import compute_row_rms, scale_rows
+from cutlayer.model.layout import MATRIX_LAYERS
+from cutlayer.model.normalization import compute_row_rms, scale_rows
 
 
 @contextmanager

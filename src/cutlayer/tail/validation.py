@@ -11,10 +11,10 @@ import torch
 from torch import Tensor
 from torch.utils._pytree import tree_leaves
 
+from cutlayer.model.layout import FlatArray
 from cutlayer.protocol.errors import ConfigurationError
 from cutlayer.protocol.task import Task, TaskSettings, import_function
 from cutlayer.tail.bound_module import BoundModule
-from cutlayer.tail.model import FlatArray
 
 ROW_COUNT = 3
 

@@ -9,7 +9,7 @@ from cutlayer.replay.block_store import is_block_intact
 from cutlayer.replay.escrow import open_share
 from cutlayer.replay.key_shares import SharedKey
 from cutlayer.replay.owned_files import get_owner_tag
-from cutlayer.server.cache_erasure import build_report
+from cutlayer.server.node.control.erasure import build_report
 from tests.simulation.checker import ViolationError
 
 DURABILITY = "no listed row is lost to a minority"

@@ -77,8 +77,8 @@ def run_simulated(coroutine, generator):
         "os.fsync": lambda descriptor: None,
         "os.listdir": lambda path: sorted(list_directory(path)),
         "secrets.token_bytes": generator.randbytes,
-        "cutlayer.server.cache_repair.random": generator,
-        "cutlayer.server.cache_local.ThreadPoolExecutor": lambda *_: DiskThread(generator),
+        "cutlayer.server.cache.repair.random": generator,
+        "cutlayer.server.cache.local.ThreadPoolExecutor": lambda *_: DiskThread(generator),
         "cutlayer.replay.escrow.X25519PrivateKey.generate": (
             lambda: X25519PrivateKey.from_private_bytes(generator.randbytes(32))
         ),

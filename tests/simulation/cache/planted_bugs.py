@@ -1,10 +1,10 @@
 """Bugs in the production cache that its simulation must catch."""
 
-from cutlayer.server.cache_erasure import Eraser
-from cutlayer.server.cache_health import HealthMonitor
-from cutlayer.server.cache_local import LocalCache
-from cutlayer.server.cache_repair import Repairer
-from cutlayer.server.cache_replication import Replicator
+from cutlayer.server.cache.erasure import Eraser
+from cutlayer.server.cache.health import HealthMonitor
+from cutlayer.server.cache.local import LocalCache
+from cutlayer.server.cache.repair import Repairer
+from cutlayer.server.cache.replication import Replicator
 from tests.simulation.cache.checker import DURABILITY, ERASURE, HEALTH, LIVENESS, MEMORY
 from tests.simulation.planted_bugs import PlantedBug
 

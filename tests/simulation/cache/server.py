@@ -8,9 +8,9 @@ import msgspec
 
 from cutlayer.protocol.cache_records import CacheHealth
 from cutlayer.protocol.errors import CutlayerError, OutcomeUnknownError, UnavailableError
-from cutlayer.server.cache_host import compare_versions
-from cutlayer.server.cache_messages import NewBlock
-from cutlayer.server.cache_node import NodeCache
+from cutlayer.server.cache.service import NodeCache
+from cutlayer.server.ipc.cache_host import compare_versions
+from cutlayer.server.ipc.cache_messages import NewBlock
 
 ROW_SIZE = 16
 COMMAND_TIMEOUT_SECONDS = 15

@@ -9,12 +9,12 @@ import time
 from collections import Counter
 from pathlib import Path
 
-from cutlayer.commit.registry import SetClientState
-from cutlayer.commit.version import Version
 from cutlayer.protocol.cache_records import CacheCommand
 from cutlayer.protocol.records import ClientRecord, ServerAddress
 from cutlayer.protocol.task import ReplaySettings
 from cutlayer.replay.quota import QuotaPolicy
+from cutlayer.state.registry import SetClientState
+from cutlayer.state.version import Version
 from tests.server.cache_harness import commit_command
 from tests.simulation.cache.checker import Checker
 from tests.simulation.cache.environment import run_simulated

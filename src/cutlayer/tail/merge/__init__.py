@@ -1,10 +1,10 @@
 """The merge rules by their names in a task file."""
 
+from cutlayer.model.layout import Layout
 from cutlayer.protocol.task import Task
 from cutlayer.tail.merge.adam import AdamRule
 from cutlayer.tail.merge.base import MAX_GRADIENT, MeanRule, MergeRule, SumRule, Tensors
 from cutlayer.tail.merge.muon import MuonRule
-from cutlayer.tail.model import Layout
 
 __all__ = ["MAX_GRADIENT", "MergeRule", "create_merge_rule", "get_state_sizes"]
 

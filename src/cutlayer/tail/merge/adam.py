@@ -8,9 +8,10 @@ from typing import NamedTuple
 
 import numpy as np
 
-from cutlayer.protocol.buffers import Buffer, allocate_buffer
+from cutlayer.model.layout import Entry, FlatArray, Layout
 from cutlayer.protocol.task import MergeSettings
-from cutlayer.tail import schedule
+from cutlayer.system.buffers import Buffer, allocate_buffer
+from cutlayer.tail.merge import schedule
 from cutlayer.tail.merge.base import (
     MAX_GRADIENT,
     MergeRule,
@@ -19,8 +20,7 @@ from cutlayer.tail.merge.base import (
     is_bounded,
     view_floats,
 )
-from cutlayer.tail.model import Entry, FlatArray, Layout
-from cutlayer.tail.quantization import SPAN_LENGTH, VectorFormat, split_span
+from cutlayer.tail.merge.quantization import SPAN_LENGTH, VectorFormat, split_span
 
 MOMENTUM = 0.9
 VARIANCE_DECAY = 0.99

@@ -17,10 +17,10 @@ from typing import Self
 
 import numpy as np
 
-from cutlayer.protocol.buffers import Buffer, allocate_buffer, view_bytes
+from cutlayer.model.layout import FlatArray, Layout
 from cutlayer.protocol.task import MergeSettings
-from cutlayer.tail.model import FlatArray, Layout
-from cutlayer.tail.quantization import VectorFormat
+from cutlayer.system.buffers import Buffer, allocate_buffer, view_bytes
+from cutlayer.tail.merge.quantization import VectorFormat
 
 Tensors = dict[str, Buffer]
 

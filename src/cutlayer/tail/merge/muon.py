@@ -4,8 +4,9 @@ import math
 
 import numpy as np
 
-from cutlayer.protocol.buffers import Buffer, view_bytes
+from cutlayer.model.layout import Entry, FlatArray, Layout
 from cutlayer.protocol.task import MergeSettings
+from cutlayer.system.buffers import Buffer, view_bytes
 from cutlayer.tail.merge.adam import (
     MOMENTUM,
     AdamRule,
@@ -16,9 +17,8 @@ from cutlayer.tail.merge.adam import (
     get_step_count,
 )
 from cutlayer.tail.merge.base import Tensors, view_floats
-from cutlayer.tail.model import Entry, FlatArray, Layout
-from cutlayer.tail.orthogonalization import orthogonalize
-from cutlayer.tail.quantization import VectorFormat, create_dither, split_span
+from cutlayer.tail.merge.orthogonalization import orthogonalize
+from cutlayer.tail.merge.quantization import VectorFormat, create_dither, split_span
 
 SHARD_ROW_COUNT = 128
 """Rows that are orthogonalized together. The cost of a parameter is proportional to it."""

@@ -1,0 +1,29 @@
+"""`python -m experiments.learning EXPERIMENT [VARIANT]...`"""
+
+import click
+
+from experiments.learning import (
+    concurrency,
+    film_forgetting,
+    forgetting,
+    paper,
+    radiographs,
+    real_films,
+    resnet_example,
+    small_clinics,
+    weight_norm,
+)
+
+if __name__ == "__main__":
+    modules = (
+        concurrency,
+        film_forgetting,
+        forgetting,
+        paper,
+        radiographs,
+        real_films,
+        resnet_example,
+        small_clinics,
+        weight_norm,
+    )
+    click.Group(commands=[module.command for module in modules])()

@@ -1,0 +1,218 @@
+"""The admin's requests. This module imports no tensor library."""
+
+import collections
+import functools
+import math
+from collections.abc import Iterable, Mapping
+from pathlib import Path
+
+import filelock
+from msgspec.structs import replace
+
+from cutlayer.deployment.certificates import (
+    get_certificate_fingerprint,
+    list_expiry_warnings,
+    load_certificate,
+)
+from cutlayer.deployment.directories import (
+    AdminDirectory,
+    parse_address,
+    store_addresses,
+    write_config,
+)
+from cutlayer.deployment.membership import Membership, get_membership_file, read_membership
+from cutlayer.protocol.api import InviteReply, InviteRequest, Route, ServerStatus, StatusReply
+from cutlayer.protocol.errors import CutlayerError, InvalidRequestError
+from cutlayer.protocol.invitation import (
+    Invitation,
+    check_client_name,
+    digest_secret,
+    generate_secret,
+)
+from cutlayer.protocol.settings import ConfigureRequest, SettingsReply, format_value, parse_value
+from cutlayer.transport.blocking import BlockingWrapper, run_blocking
+from cutlayer.transport.call import logger
+from cutlayer.transport.channel import Channel, create_caller_context
+from cutlayer.transport.connection import LinkOptions
+from cutlayer.transport.router import Router
+
+DEFAULT_INVITATION_SECONDS = 7 * 86400.0
+MAX_INVITATION_COUNT = 10_000
+STATUS_TIMEOUT_SECONDS = 5.0
+INVITE_TIMEOUT_SECONDS = 15.0
+CONFIGURE_TIMEOUT_SECONDS = 15.0
+EXPORT_TIMEOUT_SECONDS = 60.0
+
+
+class AsyncAdmin(Channel):
+    """An admin's connection. `call` sends any other control request."""
+
+    def __init__(self, admin_directory: Path | str, *, proxy: str | None = None) -> None:
+        self.directory = directory = AdminDirectory(admin_directory)
+        routes = [Route(address, 1.0) for address in directory.config.servers]
+        context = create_caller_context(
+            directory.server_ca_file, directory.certificate_file, directory.key_file
+        )
+        super().__init__(Router(routes, LinkOptions(context, proxy)))
+
+    async def invite(
+        self,
+        names: Iterable[str],
+        *,
+        lifetime_seconds: float = DEFAULT_INVITATION_SECONDS,
+        replaces_key: bool = False,
+        timeout: float | None = INVITE_TIMEOUT_SECONDS,
+    ) -> dict[str, str]:
+        """Return an invitation for each name; all commit together. Servers see only digests."""
+        names = [names] if isinstance(names, str) else list(names)
+        _check_names(names)
+        if not 0 < lifetime_seconds < math.inf:
+            raise InvalidRequestError(f"lifetime_seconds is {lifetime_seconds}; use more than 0")
+        secrets = {name: generate_secret() for name in names}
+        digests = {name: digest_secret(secret) for name, secret in secrets.items()}
+        request = InviteRequest(digests, lifetime_seconds, replaces_key)
+        reply = await self.call("POST", "/admin/invite", request, InviteReply, timeout)
+        if replaces_key:
+            await self.store_membership()
+        fingerprint = get_certificate_fingerprint(load_certificate(self.directory.server_ca_file))
+        return {
+            name: Invitation(name, reply.servers, fingerprint, secret).encode()
+            for name, secret in secrets.items()
+        }
+
+    async def get_status(self, *, timeout: float | None = STATUS_TIMEOUT_SECONDS) -> StatusReply:
+        """Ask a server that has a majority or, if there is none, any server that answers."""
+        status = await self.call(
+            "GET", "/admin/status", None, StatusReply, timeout, requires_majority=False
+        )
+        if status.servers_revision > self.directory.config.servers_revision:
+            self._store_addresses(status)
+        warnings = list_expiry_warnings("the admin", self.directory.read_expiry_time())
+        return replace(status, warnings=(*status.warnings, *warnings))
+
+    async def store_membership(self) -> None:
+        """Copy the registry to the admin's directory, where `cutlayer recover` finds it.
+
+        A failure is logged, because the command that preceded this call has succeeded.
+        """
+        path = get_membership_file(self.directory)
+        try:
+            latest = await self.call(
+                "GET", "/admin/membership", None, Membership, STATUS_TIMEOUT_SECONDS
+            )
+            with filelock.FileLock(path.with_suffix(".lock"), STATUS_TIMEOUT_SECONDS, mode=0o600):
+                write_config(path, read_membership(self.directory).merge(latest))
+        except (CutlayerError, OSError) as error:
+            logger.warning("cannot update %s, which `cutlayer recover` reads: %s", path, error)
+
+    def create_failed_status(self, problem: str) -> StatusReply:
+        """Return the status of a cluster of which no server answers."""
+        servers = tuple(
+            ServerStatus(str(address), False, False, 0, "", 0, {})
+            for address in self.directory.config.servers
+        )
+        return StatusReply(False, problem, 0, 0, 0, servers, ())
+
+    def _store_addresses(self, status: StatusReply) -> None:
+        directory = self.directory
+        servers = tuple(parse_address(server.address) for server in status.servers)
+        self.router.routes = [Route(address, 1.0) for address in servers]
+        directory.config = store_addresses(
+            directory.config_file, directory.config, servers, status.servers_revision
+        )
+
+    async def get_settings(
+        self, *, timeout: float | None = CONFIGURE_TIMEOUT_SECONDS
+    ) -> dict[str, object]:
+        """Return the committed settings by key, such as "merge.learning_rate"."""
+        reply = await self.call("GET", "/admin/settings", None, SettingsReply, timeout)
+        return {key: parse_value(text) for key, text in reply.settings.items()}
+
+    async def configure(
+        self,
+        changes: Mapping[str, object],
+        *,
+        confirm: bool = False,
+        allow_eviction: bool = False,
+        timeout: float | None = CONFIGURE_TIMEOUT_SECONDS,
+    ) -> int:
+        """Commit all `changes` or none, and return a version that has them.
+
+        A string is read as a TOML value. Raises InvalidRequestError for an invalid key or value,
+        and without `confirm` for a change that can do harm. `allow_eviction` confirms only that
+        cached rows are evicted.
+        """
+        texts = {
+            key: value if isinstance(value, str) else format_value(value)
+            for key, value in changes.items()
+        }
+        seen = await self.call("GET", "/admin/settings", None, SettingsReply, timeout)
+        request = ConfigureRequest(texts, seen.version, allow_eviction, confirm)
+        return (await self.call("POST", "/admin/settings", request, SettingsReply, timeout)).version
+
+    async def export(self, *, timeout: float | None = EXPORT_TIMEOUT_SECONDS) -> bytes:
+        """Return the latest committed tail's state_dict as safetensors."""
+        return await self.download("/admin/export", timeout)
+
+
+def _check_names(names: list[str]) -> None:
+    if not 1 <= len(names) <= MAX_INVITATION_COUNT:
+        raise InvalidRequestError(
+            f"there are {len(names)} names; invite 1 to {MAX_INVITATION_COUNT} at a time"
+        )
+    for name, count in collections.Counter(names).items():
+        check_client_name(name)
+        if count > 1:
+            raise InvalidRequestError(f"name {name!r} occurs {count} times; names must be unique")
+
+
+class Admin(BlockingWrapper[AsyncAdmin]):
+    """The blocking form of AsyncAdmin."""
+
+    def __init__(self, admin_directory: Path | str, *, proxy: str | None = None) -> None:
+        directory = Path(admin_directory).absolute()
+        super().__init__(functools.partial(AsyncAdmin, directory, proxy=proxy))
+
+    @property
+    def async_admin(self) -> AsyncAdmin:
+        """For other control requests: pass its coroutines to `run_blocking`."""
+        return self._get_instance()
+
+    def invite(
+        self,
+        names: Iterable[str],
+        *,
+        lifetime_seconds: float = DEFAULT_INVITATION_SECONDS,
+        replaces_key: bool = False,
+        timeout: float | None = INVITE_TIMEOUT_SECONDS,
+    ) -> dict[str, str]:
+        return run_blocking(
+            self.async_admin.invite(
+                names, lifetime_seconds=lifetime_seconds, replaces_key=replaces_key, timeout=timeout
+            )
+        )
+
+    def get_status(self, *, timeout: float | None = STATUS_TIMEOUT_SECONDS) -> StatusReply:
+        return run_blocking(self.async_admin.get_status(timeout=timeout))
+
+    def get_settings(
+        self, *, timeout: float | None = CONFIGURE_TIMEOUT_SECONDS
+    ) -> dict[str, object]:
+        return run_blocking(self.async_admin.get_settings(timeout=timeout))
+
+    def configure(
+        self,
+        changes: Mapping[str, object],
+        *,
+        confirm: bool = False,
+        allow_eviction: bool = False,
+        timeout: float | None = CONFIGURE_TIMEOUT_SECONDS,
+    ) -> int:
+        return run_blocking(
+            self.async_admin.configure(
+                changes, confirm=confirm, allow_eviction=allow_eviction, timeout=timeout
+            )
+        )
+
+    def export(self, *, timeout: float | None = EXPORT_TIMEOUT_SECONDS) -> bytes:
+        return run_blocking(self.async_admin.export(timeout=timeout))

@@ -1,0 +1,1 @@
+"""A cluster of real server processes on this machine."""

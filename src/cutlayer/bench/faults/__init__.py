@@ -1,0 +1,1 @@
+"""Fault injection into servers, clients and their links."""

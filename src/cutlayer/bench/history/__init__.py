@@ -1,0 +1,1 @@
+"""A benchmark's recorded events, their checker and their summary."""

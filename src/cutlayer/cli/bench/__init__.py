@@ -1,0 +1,1 @@
+"""The benchmark and demo commands."""

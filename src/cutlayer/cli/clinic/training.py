@@ -1,0 +1,313 @@
+"""The commands that train a clinic's head: `train` and `finetune`."""
+
+import contextlib
+import math
+import signal
+from collections.abc import Iterator
+from pathlib import Path
+from typing import get_args
+
+import click
+import msgspec
+import torch
+from torch import nn
+
+from cutlayer.cli.clinic import input as clinic_input
+from cutlayer.cli.clinic.input import EXISTING_FILE, DatasetSource
+from cutlayer.cli.options import json_option, proxy_option
+from cutlayer.client.async_client import ClientOptions
+from cutlayer.client.client import Client
+from cutlayer.clinic.checkpoint import Checkpoint, CheckpointStore, load_initial_head
+from cutlayer.clinic.models import build_tail, list_layer_types
+from cutlayer.clinic.offline_model import (
+    ModelHeader,
+    OfflineModel,
+    finetune_head,
+    is_model_file,
+    load_export,
+)
+from cutlayer.clinic.scans.dataset import ScanDataset
+from cutlayer.clinic.scans.preview import render_preview
+from cutlayer.clinic.scans.samples import Sample
+from cutlayer.clinic.scans.training_record import TrainingRecord
+from cutlayer.clinic.schedule import compute_sample_ids
+from cutlayer.clinic.task_description import TaskDescription
+from cutlayer.clinic.task_download import fetch_description, load_public_weights
+from cutlayer.clinic.trainer import Trainer
+from cutlayer.model.normalization import find_running_statistics
+from cutlayer.protocol.errors import CutlayerError
+from cutlayer.protocol.records import InputScaling
+from cutlayer.protocol.task import WireFormat
+from cutlayer.system.files import write_atomically
+from cutlayer.system.runtime import tune_process
+
+_BYTES_PER_MEGABIT = 125_000
+_OFFLINE_TIMEOUT_SECONDS = 5.0
+_MAX_SINGLE_THREAD_PARAMETER_COUNT = 100_000
+
+
+class _TerminatedError(BaseException):
+    """The process received SIGTERM."""
+
+
+@contextlib.contextmanager
+def _unwind_on_sigterm() -> Iterator[None]:
+    """Let `systemctl stop` and a shutdown save the head, and then die of the signal."""
+
+    def raise_terminated(*_: object) -> None:
+        raise _TerminatedError
+
+    previous_handler = signal.signal(signal.SIGTERM, raise_terminated)
+    try:
+        yield
+    except _TerminatedError:
+        signal.signal(signal.SIGTERM, signal.SIG_DFL)
+        signal.raise_signal(signal.SIGTERM)
+        raise SystemExit(128 + signal.SIGTERM) from None  # Process 1 ignores the signal.
+    finally:
+        signal.signal(signal.SIGTERM, previous_handler)
+
+
+@click.command("train")
+@clinic_input.state_option(required=True)
+@clinic_input.dataset_options
+@click.option(
+    "--epochs",
+    type=click.IntRange(1),
+    default=10,
+    show_default=True,
+    help="Passes over the images in total, earlier runs included.",
+)
+@click.option("--batch-size", type=click.IntRange(1), help="[default: the task's]")
+@clinic_input.holdout_option
+@click.option("--max-mbit", type=click.FloatRange(0.01, 1e6), help="A bandwidth cap in Mbit/s.")
+@click.option(
+    "--wire-format",
+    type=click.Choice(get_args(WireFormat)),
+    help="The encoding of activations and gradients.  [default: the task's]",
+)
+@clinic_input.head_option
+@click.option(
+    "--head-weights",
+    type=EXISTING_FILE,
+    help="A new head's weights, as safetensors.  [default: the task's]",
+)
+@click.option(
+    "--augment/--no-augment",
+    default=None,
+    help="Vary each image's position and exposure.  [default: the task's]",
+)
+@clinic_input.device_option
+@click.option("--check", is_flag=True, help="Train nothing: count the samples, write a preview.")
+@json_option
+@proxy_option
+@clinic_input.show_log()
+@_unwind_on_sigterm()
+def train_command(
+    state: Path,
+    source: DatasetSource,
+    epochs: int,
+    batch_size: int | None,
+    holdout: float,
+    max_mbit: float | None,
+    wire_format: WireFormat | None,
+    head: str | None,
+    head_weights: Path | None,
+    augment: bool | None,
+    device: torch.device,
+    check: bool,
+    as_json: bool,
+    proxy: str | None,
+) -> None:
+    """Train on a directory of scans and a label file. Run it again to resume."""
+    store = CheckpointStore(state)
+    if check:
+        description = _load_description(state, proxy)
+        if head:
+            store.build_head(description, head)
+        _check_dataset(state, source, description, holdout, as_json)
+        return
+    rate = max_mbit and max_mbit * _BYTES_PER_MEGABIT
+    options = ClientOptions(proxy=proxy, max_bytes_per_second=rate)
+    if wire_format:
+        options["wire_format"] = wire_format
+    with clinic_input.connect(state, **options) as (client, session):
+        description = fetch_description(client, session)
+        head_module = store.build_head(description, head)
+        if checkpoint := store.read_checkpoint():
+            unused = ", not from --head-weights" if head_weights else ""
+            click.echo(f"The head continues from step {checkpoint.step_id}{unused}", err=True)
+        elif head_weights:
+            head_module = load_initial_head(head_weights, description, head)
+        elif not (head or session.public_files.head_weights):
+            click.echo(
+                "The head starts from random weights; the task has no head_weights", err=True
+            )
+        if augment is None:
+            augment = description.clinic.augment
+        _tune_process_for(head_module)
+        trainer = Trainer(
+            client, head_module.to(device), timeout=math.inf, keep_weights=bool(head_weights)
+        )
+        with source.open(state, description) as (inventory, cache):
+            source.require_samples(inventory, description)
+            # Not earlier, and in no other command: an unmounted share would empty the cache.
+            cache.remove_deleted_files()
+            samples, held_out = _split_samples(state, inventory.samples, holdout, save=True)
+            click.echo(f"{len(samples)} training images, {len(held_out)} held out", err=True)
+            summary = trainer.train(
+                ScanDataset(samples, cache, description.clinic, augment=augment),
+                epochs,
+                batch_size=batch_size,
+                sample_keys=[sample.key for sample in samples],
+            )
+    if as_json:
+        clinic_input.print_report(msgspec.to_builtins(summary), as_json)
+    else:
+        click.echo(
+            f"Trained {summary.trained_samples} samples in {summary.trained_steps} steps. "
+            f"Epoch {summary.completed_epochs} is complete; to train more, pass "
+            f"--epochs {summary.completed_epochs + 1} or higher."
+        )
+
+
+@click.command("finetune")
+@clinic_input.state_option(required=True)
+@clinic_input.dataset_options
+@click.option(
+    "--tail-weights", type=EXISTING_FILE, required=True, help="The file from `cutlayer export`."
+)
+@clinic_input.output_option("--output", required=True, help="The model file to write.")
+@click.option("--epochs", type=click.IntRange(0), default=2, show_default=True)
+@clinic_input.holdout_option
+@clinic_input.head_option
+@clinic_input.tail_option
+@clinic_input.device_option
+@proxy_option
+@clinic_input.show_log()
+def finetune_command(
+    state: Path,
+    source: DatasetSource,
+    tail_weights: Path,
+    output: Path,
+    epochs: int,
+    holdout: float,
+    head: str | None,
+    tail: str | None,
+    device: torch.device,
+    proxy: str | None,
+) -> None:
+    """Fit a copy of the head to an exported tail, and save both for offline use."""
+    clinic_input.refuse_overwrite(output, is_model_file)
+    description = _load_description(state, proxy)
+    store = CheckpointStore(state)
+    head_module, tail_module = store.build_head(description, head), build_tail(description, tail)
+    is_unscaled_export = load_export(tail_module, tail_weights, description)
+    checkpoint = store.load_head(head_module) or Checkpoint(description, 0, 0)
+    if not (checkpoint.update_count or epochs):
+        raise click.UsageError(
+            f"--state {state} has no trained head; run `cutlayer train`, or raise --epochs"
+        )
+    if description.clinic.head_weights and not checkpoint.update_count:
+        with clinic_input.connect(state, proxy=proxy) as (client, session):
+            if digest := session.public_files.head_weights:
+                load_public_weights(client, digest, head_module, math.inf)
+    input_scaling = None
+    if checkpoint.update_count and find_running_statistics(tail_module):
+        if is_unscaled_export:
+            input_scaling = _find_input_scaling(checkpoint, state, proxy)
+        if input_scaling is None:
+            click.echo(
+                "The head's input gain is estimated from the images. For the servers' exact gain, "
+                "pass a new export as --tail-weights while the servers are reachable",
+                err=True,
+            )
+    head_module.to(device)
+    with source.open(state, description) as (inventory, cache):
+        source.require_samples(inventory, description)
+        samples, _ = _split_samples(state, inventory.samples, holdout, save=True)
+        label_counts = finetune_head(
+            description,
+            head_module,
+            tail_module,
+            ScanDataset(samples, cache, description.clinic),
+            epochs=epochs,
+            update_count=checkpoint.update_count,
+            label_counts=checkpoint.label_counts,
+            input_scaling=input_scaling,
+        )
+        trained_ids = store.read_trained_ids().union(compute_sample_ids(s.key for s in samples))
+        header = ModelHeader(description, label_counts, trained_ids, list_layer_types(head_module))
+        model = OfflineModel(header, head_module, tail_module)
+        model.save(output)
+        # A low score reveals a tail that belongs to another network.
+        if held_out := TrainingRecord(state).select_untrained(inventory.samples, trained_ids):
+            classifier = model.create_classifier()
+            dataset = ScanDataset(held_out, cache, description.clinic)
+            evaluation = classifier.score(*classifier.predict_dataset(dataset))
+            click.echo("On the held-out patients:")
+            clinic_input.print_report(msgspec.to_builtins(evaluation), as_json=False, indent="  ")
+    click.echo(f"Wrote {output}. Pass it to `evaluate` or `predict` as --model.")
+
+
+def _find_input_scaling(
+    checkpoint: Checkpoint, state: Path, proxy: str | None
+) -> InputScaling | None:
+    """Only a checkpoint of an interrupted run, or of an earlier release, needs a server."""
+    if not checkpoint.is_scaling_current:
+        with contextlib.suppress(CutlayerError), Client(state, proxy=proxy) as client:
+            session = client.get_session(timeout=_OFFLINE_TIMEOUT_SECONDS)
+            return session.get_input_scaling() or checkpoint.input_scaling
+    return checkpoint.input_scaling
+
+
+def _tune_process_for(head: nn.Module) -> None:
+    """Give a small head one thread: on a busy machine, more are 2 to 4 times slower."""
+    thread_count = torch.get_num_threads()
+    tune_process()
+    if sum(map(torch.numel, head.parameters())) > _MAX_SINGLE_THREAD_PARAMETER_COUNT:
+        torch.set_num_threads(thread_count)
+
+
+def _load_description(state: Path, proxy: str | None) -> TaskDescription:
+    """Return the servers' task. Without a server, return it as the checkpoint has it."""
+    if (checkpoint := CheckpointStore(state).read_checkpoint()) is None:
+        with clinic_input.connect(state, proxy=proxy) as (client, session):
+            return fetch_description(client, session)
+    try:
+        with Client(state, proxy=proxy) as client:
+            session = client.get_session(timeout=_OFFLINE_TIMEOUT_SECONDS)
+    except CutlayerError:
+        click.echo("No session with a server; using the settings of the last `train`", err=True)
+        return checkpoint.description
+    return msgspec.structs.replace(checkpoint.description, task=session.task, clinic=session.clinic)
+
+
+def _split_samples(
+    state: Path, samples: list[Sample], holdout: float, *, save: bool
+) -> tuple[list[Sample], list[Sample]]:
+    trained_ids = CheckpointStore(state).read_trained_ids()
+    return TrainingRecord(state).split_samples(samples, holdout, trained_ids, save=save)
+
+
+def _check_dataset(
+    state: Path, source: DatasetSource, description: TaskDescription, holdout: float, as_json: bool
+) -> None:
+    preview_path = state / "preview.png"
+    with source.open(state, description) as (inventory, cache):
+        if inventory.samples:
+            preview = render_preview(inventory.samples, cache, description.class_names)
+            write_atomically(preview_path, preview)
+    training, held_out = _split_samples(state, inventory.samples, holdout, save=False)
+    report = {
+        "usable_samples": len(inventory.samples),
+        "training_samples": len(training),
+        "holdout_samples": len(held_out),
+        "patients": len({sample.group for sample in inventory.samples}),
+        "class_counts": inventory.count_classes(description.class_names),
+        "skipped": inventory.count_skipped(),
+        "preview": str(preview_path) if inventory.samples else None,
+    }
+    details = {"problems": inventory.problems, "notes": inventory.notes}
+    clinic_input.print_report(report | details if as_json else report, as_json)
+    source.require_samples(inventory, description)

@@ -1,0 +1,1 @@
+"""A client's steps, from their encoding to their acknowledgement."""

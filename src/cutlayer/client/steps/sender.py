@@ -1,0 +1,212 @@
+"""Gives each step its ID and passes it to the window, and sends predictions."""
+
+import asyncio
+import contextlib
+import dataclasses
+import enum
+import math
+import operator
+import sys
+from collections.abc import AsyncIterator
+from dataclasses import dataclass
+
+import msgspec
+import torch
+
+from cutlayer.client.session import Session
+from cutlayer.client.steps.encoded_batch import EncodedBatch
+from cutlayer.client.steps.file import StepKey
+from cutlayer.client.steps.pending_step import AsyncPendingStep
+from cutlayer.client.steps.unresolved import UnresolvedSteps
+from cutlayer.client.steps.window import StepWindow
+from cutlayer.client.steps.window_step import PendingStepsError, WindowStep
+from cutlayer.protocol import errors
+from cutlayer.protocol.api import MAX_STEP_ID, BatchResult
+from cutlayer.protocol.tensors import compute_batch_digest, decode_batch
+from cutlayer.transport.call import Call, limit_call
+from cutlayer.transport.connection import BadReplyError, Reply, Request, decode_message
+
+_MAX_FRAME_SIZE = 1 << 32
+
+
+class SendMode(enum.Enum):
+    """When a step's call returns: with the acknowledgement, or else with the gradient.
+
+    A PIPELINED step has a `step_id`, and lets the next call start before its gradient arrives.
+    Its caller may not know that the preceding step has failed, so it then raises StepGapError.
+    """
+
+    ACKNOWLEDGED = enum.auto()
+    PENDING = enum.auto()
+    PIPELINED = enum.auto()
+
+
+@dataclass(frozen=True)
+class _StepCall:
+    """Closing `held_lock` releases the channel's lock."""
+
+    batch: EncodedBatch
+    digest: bytes
+    mode: SendMode
+    needs_synced_record: bool
+    call: Call
+    held_lock: contextlib.AsyncExitStack
+
+
+class BatchSender:
+    """The steps and predictions of one AsyncClient, whose methods state the contracts."""
+
+    def __init__(self, session: Session, records: UnresolvedSteps, window: StepWindow) -> None:
+        self._session = session
+        self._channel = session.channel
+        self._records = records
+        self._window = window
+        self.was_last_step_cancelled = False
+
+    async def send_prediction(self, batch: EncodedBatch, timeout: float | None) -> torch.Tensor:
+        def parse_reply(reply: Reply) -> torch.Tensor:
+            result = decode_message(reply.body, BatchResult)
+            outputs = batch.decode_reply(reply.tensors, is_step=False)
+            if result.step_id:
+                raise BadReplyError(f"the reply is for step {result.step_id}; expected 0")
+            self._session.observe_version(result.version, result.receipt)
+            self._session.observe_result(result)
+            return outputs
+
+        async with limit_call("the prediction", timeout) as call, self._channel.lock:
+            await self._window.wait_until_empty(call)
+            await self._check_size(batch, call)
+            headers = self._session.get_receipt_headers()
+            request = Request(
+                "POST", "/predictions", batch.body, headers, _MAX_FRAME_SIZE, is_streamed=True
+            )
+            return await self._channel.send(request, parse_reply, call, is_read_only=True)
+
+    async def send_step(
+        self, batch: EncodedBatch, step_id: int | None, timeout: float | None, mode: SendMode
+    ) -> AsyncPendingStep:
+        if step_id is not None:
+            step_id = _check_step_id(step_id)
+        self._records.confirm_results()
+        digest = compute_batch_digest(batch.body)
+        # After a power loss, a program that names its pending steps finds them in the ledger.
+        needs_sync = step_id is None or mode is SendMode.ACKNOWLEDGED
+        async with self._limit_call("the step", timeout) as call:
+            step = _StepCall(batch, digest, mode, needs_sync, call, contextlib.AsyncExitStack())
+            self._find_unresolved_step(step, step_id)
+            async with step.held_lock:
+                await step.held_lock.enter_async_context(self._channel.lock)
+                try:
+                    if step_id is not None:
+                        return await self._send_numbered_step(step, step_id)
+                    return await self._send_next_step(step)
+                except (errors.InvalidRequestError, errors.AuthenticationError) as error:
+                    if call.may_be_applied:
+                        self._report_unknown_outcome(batch, call, error)
+                    raise
+
+    @contextlib.asynccontextmanager
+    async def _limit_call(self, description: str, timeout: float | None) -> AsyncIterator[Call]:
+        """Like `limit_call`, but an error of the pending steps takes precedence."""
+        self.was_last_step_cancelled = False
+        try:
+            async with limit_call(description, timeout, self._window.create_timeout_error) as call:
+                yield call
+        except asyncio.CancelledError:
+            self.was_last_step_cancelled = True
+            raise
+        except PendingStepsError as wrapper:
+            raise wrapper.error from wrapper.error.__cause__
+
+    def _find_unresolved_step(self, step: _StepCall, step_id: int | None) -> int | None:
+        """Return the ID of the step that `step` repeats, and set its call's `may_be_applied`."""
+        step_ids = (
+            each for each in self._records.list_step_ids(step.digest) if step_id in (None, each)
+        )
+        repeated_id = next(step_ids, None)
+        step.call.may_be_applied = repeated_id is not None
+        return repeated_id
+
+    async def _send_next_step(self, step: _StepCall) -> AsyncPendingStep:
+        call, is_ledger_known = step.call, False
+        await self._session.get_reply(call)
+        while True:
+            step_id = self._find_unresolved_step(step, None) or self._window.next_step_id
+            if is_ledger_known:
+                # A crashed run's step can commit only after its predecessors. Taking the ID of
+                # one of them rules that out.
+                step_id = min(step_id, self._window.next_step_id)
+            if step.mode is SendMode.PENDING and self._records.has_conflicting_record(
+                StepKey(step_id, step.digest)
+            ):
+                # The step can take another ID only until its call returns.
+                step = dataclasses.replace(step, mode=SendMode.ACKNOWLEDGED)
+            try:
+                result = await self._send_numbered_step(step, step_id)
+                if call.may_be_applied:
+                    return result
+            except errors.StepConflictError:
+                pass
+            except errors.StepExpiredError:
+                if call.may_be_applied:
+                    raise
+            # Another call took the ID, so no attempt of this one can ever be applied under it.
+            self._find_unresolved_step(step, None)
+            await self._session.refresh(call)
+            is_ledger_known = True
+
+    async def _send_numbered_step(self, step: _StepCall, step_id: int) -> AsyncPendingStep:
+        batch, call, key = step.batch, step.call, StepKey(step_id, step.digest)
+        call.description = f"step {step_id}"
+        is_pipelined = step.mode is SendMode.PIPELINED
+        is_old_id = step.mode is SendMode.PENDING and step_id < self._window.next_step_id
+        waits_for_commit = step.mode is SendMode.ACKNOWLEDGED or is_old_id
+        if waits_for_commit:
+            await self._window.wait_until_empty(call)
+        else:
+            await self._window.wait_for_capacity(step_id, len(batch.body), call)
+        self._window.raise_unreported_error()
+        await self._check_size(batch, call)
+        if is_pipelined:
+            await step.held_lock.aclose()
+        return await self._window.submit(
+            WindowStep(key, batch, waits_for_commit, step.needs_synced_record, is_pipelined), call
+        )
+
+    def _report_unknown_outcome(
+        self, batch: EncodedBatch, call: Call, error: errors.CutlayerError
+    ) -> None:
+        """Raise an error that, unlike `error`, leaves open whether an earlier attempt applied."""
+        message = f"{error}. An earlier attempt of {call.description} may have been applied"
+        if isinstance(error, errors.AuthenticationError | errors.StepGapError):
+            raise type(error)(message) from error
+        if self._session.reply is not None:
+            # The limits can change between attempts. A batch that is invalid without them was
+            # invalid on every server.
+            unlimited_task = msgspec.structs.replace(
+                self._session.reply.task,
+                max_batch_size=sys.maxsize,
+                max_label_values=sys.maxsize,
+                max_activation=math.inf,
+            )
+            decode_batch(batch.body, unlimited_task, labeled=True)
+        raise errors.OutcomeUnknownError(f"{message}; continue with the next batch") from error
+
+    async def _check_size(self, batch: EncodedBatch, call: Call) -> None:
+        session = await self._session.get_reply(call)
+        if batch.exceeds_limits(session.task):
+            # The operator may have raised the limit.
+            session = await self._session.refresh(call)
+        if batch.exceeds_limits(session.task):
+            raise errors.BatchTooLargeError(
+                f"activations has shape {tuple(batch.shape)}; the task expects at most "
+                f"max_batch_size={session.task.max_batch_size} rows "
+                f"of shape {session.task.activation_shape}"
+            )
+
+
+def _check_step_id(step_id: int) -> int:
+    is_integer = hasattr(step_id, "__index__") and not isinstance(step_id, bool)
+    if not is_integer or not 1 <= step_id <= MAX_STEP_ID:
+        raise errors.InvalidBatchError(f"step_id is {step_id!r}; use an integer from 1, or None")
+    return operator.index(step_id)

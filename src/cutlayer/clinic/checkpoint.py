@@ -1,0 +1,126 @@
+"""What training keeps in the state directory: the head with its optimizer, and the schedule."""
+
+import contextlib
+from collections.abc import Iterator
+from pathlib import Path
+
+import filelock
+import msgspec
+import torch
+from torch import nn
+
+from cutlayer.clinic.models import build_head, load_weights
+from cutlayer.clinic.schedule import Schedule
+from cutlayer.clinic.task_description import TaskDescription
+from cutlayer.clinic.tensor_file import read_safetensors, read_tensor_file, write_tensor_file
+from cutlayer.protocol.errors import ConfigurationError
+from cutlayer.protocol.records import InputScaling
+
+
+class Checkpoint(msgspec.Struct, frozen=True):
+    """The header of the head's file: the head has had `update_count` updates, up to `step_id`.
+
+    `label_counts` are the clinic's totals, as in the ledger. `input_scaling` is the last that the
+    servers reported, and `is_scaling_current` unless a step has followed that report.
+    """
+
+    description: TaskDescription
+    step_id: int
+    update_count: int
+    label_counts: tuple[int, ...] = ()
+    layer_types: tuple[str, ...] = ()
+    input_scaling: InputScaling | None = None
+    is_scaling_current: bool = False
+
+
+class _HeadHeader(msgspec.Struct, frozen=True):
+    """What the headers of a checkpoint and of an offline model share."""
+
+    layer_types: tuple[str, ...] = ()
+
+
+def load_initial_head(
+    path: Path, description: TaskDescription, own_function: str | None
+) -> nn.Module:
+    """Build a head from a checkpoint, an offline model, or a plain safetensors state dict."""
+    metadata, weights = read_safetensors(path)
+    header = _HeadHeader()
+    if {"format_version", "header"} <= metadata.keys():
+        header, sections = read_tensor_file(path, _HeadHeader)
+        weights = sections.get("head", {})
+    head = build_head(description, own_function, header.layer_types)
+    load_weights(head, weights, "head", path)
+    return head
+
+
+class CheckpointStore:
+    """The `training` subdirectory of a state directory. Every write is atomic."""
+
+    def __init__(self, state_directory: Path) -> None:
+        self._directory = state_directory / "training"
+        self._head_path = self._directory / "head.safetensors"
+        self._schedule_path = self._directory / "schedule.safetensors"
+
+    @contextlib.contextmanager
+    def lock(self) -> Iterator[None]:
+        """Exclude other writers. The operating system releases the lock if the process dies."""
+        self._directory.mkdir(mode=0o700, exist_ok=True)
+        lock = filelock.FileLock(self._directory / "lock", mode=0o600)
+        try:
+            lock.acquire(blocking=False)
+        except filelock.Timeout:
+            raise ConfigurationError(
+                f"another process is training with the state directory {self._directory.parent}; "
+                "wait for it or stop it"
+            ) from None
+        try:
+            for interrupted_write in self._directory.glob(".*.tmp"):
+                interrupted_write.unlink()
+            yield
+        finally:
+            lock.release()
+
+    def read_checkpoint(self) -> Checkpoint | None:
+        if not self._head_path.exists():
+            return None
+        return read_tensor_file(self._head_path, Checkpoint)[0]
+
+    def build_head(self, description: TaskDescription, own_function: str | None) -> nn.Module:
+        """Build a head that can take the checkpoint's weights. They are not loaded."""
+        checkpoint = self.read_checkpoint()
+        return build_head(description, own_function, checkpoint.layer_types if checkpoint else ())
+
+    def load_head(
+        self, head: nn.Module, optimizer: torch.optim.Optimizer | None = None
+    ) -> Checkpoint | None:
+        """Restore `head` and `optimizer`. Without a checkpoint, change nothing and return None."""
+        if not self._head_path.exists():
+            return None
+        checkpoint, sections = read_tensor_file(self._head_path, Checkpoint)
+        load_weights(head, sections.pop("head", {}), "head", self._head_path)
+        if optimizer is not None:
+            state = {int(name.removeprefix("optimizer.")): sections[name] for name in sections}
+            optimizer.load_state_dict({**optimizer.state_dict(), "state": state})
+        return checkpoint
+
+    def save_head(
+        self, checkpoint: Checkpoint, head: nn.Module, optimizer: torch.optim.Optimizer
+    ) -> int:
+        """Return the size of the file in bytes."""
+        state = optimizer.state_dict()["state"]
+        sections = {f"optimizer.{index}": tensors for index, tensors in state.items()}
+        write_tensor_file(self._head_path, checkpoint, {"head": head.state_dict(), **sections})
+        return self._head_path.stat().st_size
+
+    def read_schedule(self) -> Schedule | None:
+        if not self._schedule_path.exists():
+            return None
+        return read_tensor_file(self._schedule_path, Schedule)[0]
+
+    def save_schedule(self, schedule: Schedule) -> None:
+        write_tensor_file(self._schedule_path, schedule, {})
+
+    def read_trained_ids(self) -> frozenset[int]:
+        """Return the ID of every sample that was ever scheduled for training."""
+        schedule = self.read_schedule()
+        return schedule.known_ids if schedule else frozenset()

@@ -1,0 +1,115 @@
+"""Building heads and tails at a clinic.
+
+A name from the servers only selects among the built-in models, and a network description among
+fixed layers and operators. Any other code comes from a function that the clinic itself names.
+"""
+
+import secrets
+from collections.abc import Callable, Mapping
+from pathlib import Path
+
+import torch
+from torch import Tensor, nn
+
+from cutlayer.clinic.task_description import TaskDescription
+from cutlayer.model.graph import build_graph_module
+from cutlayer.protocol.errors import ConfigurationError
+from cutlayer.protocol.task import import_function
+from cutlayer.reference import model, resnet
+from cutlayer.reference.heads import BUILT_IN_HEADS
+from cutlayer.tail.input_folding import load_folded_state
+
+_Builders = Mapping[str, Callable[[], nn.Module]]
+
+_BUILT_IN_TAILS: _Builders = {"cutlayer.reference.model:build_tail": model.build_tail}
+
+
+def list_layer_types(head: nn.Module) -> tuple[str, ...]:
+    """Name the innermost modules, which tells apart most heads with equal parameter shapes."""
+    return tuple(type(layer).__name__ for layer in head.modules() if not list(layer.children()))
+
+
+def build_head(
+    description: TaskDescription,
+    own_function: str | None = None,
+    trained_layer_types: tuple[str, ...] = (),
+) -> nn.Module:
+    """Build the task's head, or call `own_function`, from a private seed, and check its output.
+
+    The task's head is refused if the weights that it will get were trained with other layers.
+    """
+    with torch.random.fork_rng(devices=[]):
+        torch.default_generator.manual_seed(secrets.randbits(63))
+        if description.head_graph and own_function is None:
+            head = resnet.convert_to_channels_last(build_graph_module(description.head_graph))
+        else:
+            head = _build_module("head", description.clinic.head, BUILT_IN_HEADS, own_function)
+        if own_function is None and trained_layer_types not in ((), list_layer_types(head)):
+            raise ConfigurationError(
+                f"the head was trained with layers {list(trained_layer_types[:12])}, which are not "
+                f"those of the task's head {description.clinic.head!r}; pass the same --head again"
+            )
+        if not any(parameter.requires_grad for parameter in head.parameters()):
+            raise ConfigurationError(f"--head {own_function} has no trainable parameter")
+        input_shape = (1, description.clinic.image_size, description.clinic.image_size)
+        try:
+            with torch.no_grad():
+                output_shape = tuple(head.eval()(torch.zeros(2, *input_shape)).shape[1:])
+        except Exception as error:
+            raise ConfigurationError(
+                f"the head fails on images of shape {input_shape}: {error!r}"
+            ) from error
+    if output_shape != description.task.activation_shape:
+        raise ConfigurationError(
+            f"the head turns images of shape {input_shape} into {output_shape}, and the task's "
+            f"activation_shape is {description.task.activation_shape}; pass a matching --head, "
+            "or have the operator correct the task's [clinic] table"
+        )
+    return head
+
+
+def build_tail(description: TaskDescription, own_function: str | None = None) -> nn.Module:
+    """Build the task's tail if it is data or built in, or call `own_function`. It is frozen."""
+    if description.tail_graph and own_function is None:
+        tail: nn.Module = build_graph_module(description.tail_graph)
+    else:
+        tail = _build_module("tail", description.task.tail, _BUILT_IN_TAILS, own_function)
+    return tail.eval().requires_grad_(False)
+
+
+def load_weights(module: nn.Module, weights: Mapping[str, Tensor], role: str, path: Path) -> None:
+    """Load the `weights` read from `path` into the head or tail, as `role` says."""
+    try:
+        load_folded_state(module, weights)
+    except RuntimeError as error:
+        raise ConfigurationError(
+            f"the weights in {path} do not fit this {role}; pass the --{role} that they were "
+            f"trained with ({' '.join(str(error).split())[:300]})"
+        ) from error
+
+
+def _build_module(
+    role: str, name: str, built_ins: _Builders, own_function: str | None
+) -> nn.Module:
+    if own_function is None:
+        if name not in built_ins:
+            raise ConfigurationError(
+                f"the task's {role} is {name!r}, which is not built in ({', '.join(built_ins)}); "
+                f"get its source file from the operator and pass --{role} FILE.py:FUNCTION"
+            )
+        return built_ins[name]()
+    source, _, function_name = own_function.rpartition(":")
+    if not (source and function_name.isidentifier()):
+        raise ConfigurationError(f"--{role} is {own_function!r}; expected FILE.py:FUNCTION")
+    path = Path(source)
+    reference = f"{path.name.removesuffix('.py')}:{function_name}"
+    build_module = import_function(f"--{role}", reference, path.parent)
+    try:
+        module = build_module()
+    except Exception as error:
+        raise ConfigurationError(f"--{role} {own_function} failed: {error!r}") from error
+    if not isinstance(module, nn.Module):
+        raise ConfigurationError(
+            f"--{role} {own_function} returned {type(module).__name__}, not a torch.nn.Module"
+        )
+    return module

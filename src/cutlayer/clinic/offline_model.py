@@ -1,0 +1,141 @@
+"""A model to keep: a head fine-tuned against an exported tail, stored with it in one file."""
+
+import logging
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+import msgspec
+import torch
+from torch import nn
+from torch.utils.data import DataLoader, Dataset
+from tqdm import tqdm
+
+from cutlayer.clinic.classifier import Classifier, run_head
+from cutlayer.clinic.head_rules import create_head_optimizer, step_head_optimizer
+from cutlayer.clinic.models import build_head, build_tail, load_weights
+from cutlayer.clinic.task_description import TaskDescription
+from cutlayer.clinic.tensor_file import read_safetensors, read_tensor_file, write_tensor_file
+from cutlayer.model.input_scaling import InputScaler
+from cutlayer.model.layout import EXPORT_FORMAT_KEY, EXPORT_FORMAT_VERSION, INPUT_GAIN_KEY
+from cutlayer.protocol.errors import ConfigurationError, FormatVersionError
+from cutlayer.protocol.records import InputScaling
+from cutlayer.tail.input_folding import attach_scaling
+
+_logger = logging.getLogger("cutlayer.client")
+
+
+class ModelHeader(msgspec.Struct, frozen=True):
+    """The header of a model file. `trained_ids` keeps trained samples out of evaluations."""
+
+    description: TaskDescription
+    label_counts: tuple[int, ...]
+    trained_ids: frozenset[int]
+    layer_types: tuple[str, ...] = ()
+
+
+@dataclass(frozen=True)
+class OfflineModel:
+    """A head and a frozen tail that predict without any server."""
+
+    header: ModelHeader
+    head: nn.Module
+    tail: nn.Module
+
+    @classmethod
+    def load(
+        cls, path: Path, head_function: str | None = None, tail_function: str | None = None
+    ) -> "OfflineModel":
+        """Read a model file. It holds no code: name the functions of models not built in."""
+        try:
+            header, sections = read_tensor_file(path, ModelHeader)
+        except FormatVersionError as error:
+            hint = "a model file is the --output of `cutlayer finetune`, not an exported tail"
+            raise FormatVersionError(f"{error}; {hint}") from error
+        head = build_head(header.description, head_function, header.layer_types)
+        tail = build_tail(header.description, tail_function)
+        load_weights(head, sections.get("head", {}), "head", path)
+        load_weights(tail, sections.get("tail", {}), "tail", path)
+        return cls(header, head, tail)
+
+    def save(self, path: Path) -> None:
+        sections = {"head": self.head.state_dict(), "tail": self.tail.state_dict()}
+        write_tensor_file(path, self.header, sections)
+
+    def create_classifier(self) -> Classifier:
+        header = self.header
+        return Classifier(header.description, self.head, self._run_tail, header.label_counts)
+
+    def _run_tail(self, activations: torch.Tensor) -> torch.Tensor:
+        loss = self.header.description.create_loss()
+        return loss.adjust_predictions(self.tail(activations), self.header.label_counts)
+
+
+def is_model_file(path: Path) -> bool:
+    try:
+        read_tensor_file(path, ModelHeader)
+    except (ConfigurationError, FormatVersionError):
+        return False
+    return True
+
+
+def load_export(tail: nn.Module, path: Path, description: TaskDescription) -> bool:
+    """Load an exported tail. Return whether it is certain that no scaling is folded into it."""
+    metadata, weights = read_safetensors(path)
+    if (version := metadata.get(EXPORT_FORMAT_KEY)) not in (None, EXPORT_FORMAT_VERSION):
+        raise FormatVersionError(
+            f"{path} has export format {version}, and this release reads {EXPORT_FORMAT_VERSION} "
+            "or lower; upgrade cutlayer"
+        )
+    load_weights(tail, weights, "tail", path)
+    if version or INPUT_GAIN_KEY in weights:
+        return True
+    # Release 0.4.0 made all running means nonzero when it folded a scaling.
+    return not InputScaler(tail, description.task.activation_shape).has_trained_statistics()
+
+
+def finetune_head(
+    description: TaskDescription,
+    head: nn.Module,
+    tail: nn.Module,
+    dataset: Dataset[Any],
+    *,
+    epochs: int,
+    update_count: int = 0,
+    label_counts: tuple[int, ...] = (),
+    input_scaling: InputScaling | None = None,
+) -> tuple[int, ...]:
+    """Train `head` against the frozen `tail` with the task's loss, and return the label counts.
+
+    `update_count` and `label_counts` are those of the head's training so far. Both continue, so a
+    class that `dataset` lacks is still predicted. `tail` keeps `input_scaling`, or else an
+    estimate from one batch. With `epochs` = 0, the model stays the one that the servers compute.
+    """
+    loss = description.create_loss()
+    loader = DataLoader(dataset, batch_size=description.default_batch_size, shuffle=True)
+    if epochs or not label_counts:
+        for _, labels in loader:
+            label_counts = loss.add_label_counts(label_counts, labels)
+    counts = torch.tensor(label_counts, dtype=torch.float32)
+    shape = description.task.activation_shape
+    if input_scaling is None:
+        with torch.no_grad():
+            activations = run_head(head.eval(), next(iter(loader))[0])
+        input_scaling = InputScaler(tail, shape).estimate_scaling(activations)
+    attach_scaling(tail, input_scaling, 1 + len(shape))
+    optimizer = create_head_optimizer(head.train())
+    tail.eval()
+    for epoch in range(1, epochs + 1):
+        loss_sum = 0.0
+        for images, labels in tqdm(loader, f"epoch {epoch}/{epochs}", unit="batch", disable=None):
+            batch_loss = loss.compute(tail(run_head(head, images)), labels, counts)
+            if not batch_loss.isfinite():
+                raise ConfigurationError(f"the loss is {batch_loss.item()}; export the tail again")
+            torch.autograd.backward(batch_loss)
+            update_count += 1
+            step_head_optimizer(
+                optimizer, update_count, description.clinic.head_learning_rate_scale
+            )
+            loss_sum += batch_loss.item()
+        _logger.info("epoch %d/%d: loss %.4f", epoch, epochs, loss_sum / len(loader))
+    return label_counts

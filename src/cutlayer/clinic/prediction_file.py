@@ -1,0 +1,51 @@
+"""The CSV file of predictions."""
+
+import csv
+import io
+import math
+from collections.abc import Sequence
+from pathlib import Path
+
+from torch import Tensor
+
+from cutlayer.clinic.task_description import TaskDescription
+from cutlayer.system.files import write_atomically
+
+_FORMULA_PREFIXES = ("=", "+", "-", "@")
+_FINDING_THRESHOLD = 0.5
+_HEADER_START = '"image","prediction",'
+
+
+def write_predictions(
+    path: Path, description: TaskDescription, image_names: Sequence[str], probabilities: Tensor
+) -> None:
+    """Write the columns `image`, `prediction`, and one probability per class or finding."""
+    class_names = description.class_names
+    output = io.StringIO()
+    writer = csv.writer(output, quoting=csv.QUOTE_NONNUMERIC)
+    writer.writerow(map(_escape_formula, ["image", "prediction", *class_names]))
+    for image_name, row in zip(image_names, probabilities.tolist(), strict=True):
+        if description.is_multilabel:
+            findings = zip(class_names, row, strict=True)
+            positives = [name for name, value in findings if value >= _FINDING_THRESHOLD]
+            prediction = "|".join(positives) or "No Finding"
+        else:
+            prediction = class_names[row.index(max(row))]
+        text_cells = map(_escape_formula, [image_name, prediction])
+        numbers = ("" if math.isnan(value) else round(value, 6) for value in row)
+        writer.writerow([*text_cells, *numbers])
+    text = output.getvalue()
+    # Excel reads UTF-8 only after a byte-order mark, which some other readers trip over.
+    encoding = "ascii" if text.isascii() else "utf-8-sig"
+    write_atomically(path, text.encode(encoding, errors="backslashreplace"))
+
+
+def is_prediction_file(path: Path) -> bool:
+    """Return whether `path` starts as `write_predictions` starts it."""
+    with path.open(encoding="utf-8-sig", errors="replace") as file:
+        return file.read(len(_HEADER_START)) == _HEADER_START
+
+
+def _escape_formula(text: str) -> str:
+    """Prefix an apostrophe to text that a spreadsheet would evaluate."""
+    return f"'{text}" if text.lstrip().startswith(_FORMULA_PREFIXES) else text

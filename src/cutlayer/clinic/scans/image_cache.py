@@ -1,0 +1,153 @@
+"""The decoded-image cache: a private SQLite file, so that each image is decoded once."""
+
+import contextlib
+import os
+import sqlite3
+from collections.abc import Iterator, Mapping, Sequence
+from dataclasses import dataclass
+from pathlib import Path
+
+import msgspec
+import numpy as np
+import xxhash
+from numpy.typing import NDArray
+
+from cutlayer.clinic.scans.decoder_pool import decode_images, read_headers
+from cutlayer.clinic.scans.headers import HEADER_REVISION, FileHeader
+from cutlayer.clinic.scans.images import DECODER_REVISION, DecodeFailure
+from cutlayer.protocol.errors import ConfigurationError, FormatVersionError
+
+FORMAT_VERSION = 1
+
+_SCHEMA = f"""
+PRAGMA journal_mode = WAL;
+PRAGMA synchronous = NORMAL;
+PRAGMA secure_delete = ON;
+CREATE TABLE IF NOT EXISTS images
+    (path BLOB PRIMARY KEY, signature TEXT, digest TEXT, patient TEXT, pixels BLOB);
+CREATE TABLE IF NOT EXISTS headers (path BLOB PRIMARY KEY, signature TEXT, content BLOB);
+PRAGMA user_version = {FORMAT_VERSION};
+"""
+
+
+@dataclass(frozen=True)
+class CachedImage:
+    """The digest of an image's pixels as first decoded, and its DICOM PatientID or ""."""
+
+    digest: str
+    patient: str
+
+
+class ImageCache:
+    """Decoded images by absolute path. Several processes may share one `directory`."""
+
+    def __init__(self, directory: Path, image_size: int) -> None:
+        directory.mkdir(mode=0o700, exist_ok=True)
+        self._directory = directory
+        self._image_size = image_size
+        path = directory / "images.sqlite"
+        path.touch(mode=0o600)  # SQLite gives its journal files the same mode.
+        with self._translate_errors():
+            self._database = sqlite3.connect(path, timeout=60, isolation_level=None)
+            (version,) = self._database.execute("PRAGMA user_version").fetchone()
+            if version not in (0, FORMAT_VERSION):
+                raise FormatVersionError(
+                    f"{path} has format version {version}, not {FORMAT_VERSION}; delete {directory}"
+                )
+            self._database.executescript(_SCHEMA)
+
+    def close(self) -> None:
+        self._database.close()
+
+    def update(self, paths: Sequence[Path]) -> dict[Path, CachedImage | DecodeFailure]:
+        """Decode the files that are new or have changed. Failures are not cached."""
+        results: dict[Path, CachedImage | DecodeFailure] = {}
+        stale_signatures, known_digests = {}, {}
+        with self._translate_errors():
+            for path in paths:
+                try:
+                    file_signature = self._read_signature(path)
+                except OSError as error:
+                    results[path] = DecodeFailure("unreadable", str(error))
+                    continue
+                signature = f"{file_signature}/{DECODER_REVISION}"
+                row = self._database.execute(
+                    "SELECT signature, digest, patient FROM images WHERE path = ?",
+                    [os.fsencode(path)],
+                ).fetchone()
+                if row and row[0] == signature:
+                    results[path] = CachedImage(*row[1:])
+                    continue
+                stale_signatures[path] = signature
+                # The digest identifies a sample, which a new decoder must not make untrained.
+                if row and row[0].partition("/")[0] == file_signature:
+                    known_digests[path] = row[1]
+            images = decode_images(list(stale_signatures), self._image_size)
+            for (path, signature), image in zip(stale_signatures.items(), images, strict=True):
+                if isinstance(image, DecodeFailure):
+                    self._database.execute("DELETE FROM images WHERE path = ?", [os.fsencode(path)])
+                    results[path] = image
+                    continue
+                pixels = image.pixels.astype("<u2").tobytes()
+                digest = known_digests.get(path) or xxhash.xxh3_64_hexdigest(pixels)
+                self._database.execute(
+                    "REPLACE INTO images VALUES (?, ?, ?, ?, ?)",
+                    (os.fsencode(path), signature, digest, image.patient, pixels),
+                )
+                results[path] = CachedImage(digest, image.patient)
+        return results
+
+    def read_headers(self, paths: Mapping[str, Path]) -> dict[str, FileHeader]:
+        """Return the header for each key of `paths`. That of an unreadable file is empty."""
+        results = dict.fromkeys(paths, FileHeader())
+        stale_keys = {}
+        with self._translate_errors():
+            for name, path in paths.items():
+                with contextlib.suppress(OSError):
+                    key = os.fsencode(path), f"{self._read_signature(path)}/{HEADER_REVISION}"
+                    if row := self._database.execute(
+                        "SELECT content FROM headers WHERE path = ? AND signature = ?", key
+                    ).fetchone():
+                        results[name] = msgspec.json.decode(row[0], type=FileHeader)
+                    else:
+                        stale_keys[name] = key
+            headers = read_headers([paths[name] for name in stale_keys])
+            for (name, key), header in zip(stale_keys.items(), headers, strict=True):
+                if header is not None:
+                    results[name] = header
+                    self._database.execute(
+                        "REPLACE INTO headers VALUES (?, ?, ?)", (*key, msgspec.json.encode(header))
+                    )
+        return results
+
+    def remove_deleted_files(self) -> None:
+        """Erase the pixels and the header of every file that no longer exists."""
+        with self._translate_errors():
+            rows = self._database.execute("SELECT path FROM images UNION SELECT path FROM headers")
+            deleted_rows = [row for row in rows if not os.path.exists(row[0])]
+            for table in ("images", "headers"):
+                self._database.executemany(f"DELETE FROM {table} WHERE path = ?", deleted_rows)
+
+    def read_pixels(self, path: Path) -> NDArray[np.uint16]:
+        """Return the pixels of a file for which `update` returned a CachedImage."""
+        with self._translate_errors():
+            row = self._database.execute(
+                "SELECT pixels FROM images WHERE path = ?", [os.fsencode(path)]
+            ).fetchone()
+        if row is None:
+            raise ConfigurationError(f"{path} was deleted during this run; run the command again")
+        return np.frombuffer(row[0], "<u2").reshape(self._image_size, self._image_size)
+
+    def _read_signature(self, path: Path) -> str:
+        # The change time reveals a replacement that preserved the size and modification time.
+        status = path.stat()
+        return f"{self._image_size} {status.st_size} {status.st_mtime_ns} {status.st_ctime_ns}"
+
+    @contextlib.contextmanager
+    def _translate_errors(self) -> Iterator[None]:
+        try:
+            yield
+        except sqlite3.Error as error:
+            raise ConfigurationError(
+                f"image cache {self._directory}: {error}; free disk space, or delete the cache"
+            ) from error

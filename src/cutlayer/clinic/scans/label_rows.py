@@ -1,0 +1,76 @@
+"""How to read a label file, and the result."""
+
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass, field
+
+from cutlayer.clinic.scans.label_values import Label
+from cutlayer.clinic.scans.problems import Problem
+from cutlayer.clinic.scans.views import ViewSelection
+
+
+@dataclass(frozen=True)
+class LabelOptions:
+    """How to read a label file. `blank`, `uncertain` and `unreported` are keys of POLICIES.
+
+    `aliases` maps the file's names of classes to the task's; "" ignores a finding.
+    `conditions` are those of --where, and `reader_rule` is a key of READER_RULES.
+    """
+
+    image_column: str | None = None
+    label_column: str | None = None
+    patient_column: str | None = None
+    sheet: str | None = None
+    encoding: str = "utf-8"
+    blank: str | None = None
+    blank_rows: str = "unread"
+    unreported: str = "unknown"
+    uncertain: str = "unknown"
+    aliases: Mapping[str, str] = field(default_factory=dict)
+    conditions: Sequence[str] = ()
+    ignores_other_findings: bool = False
+    reader_column: str | None = None
+    reader_rule: str = "any"
+    ignored_columns: Sequence[str] = ()
+    view_aliases: Mapping[str, str] = field(default_factory=dict)
+
+
+@dataclass(slots=True)
+class LabelRow:
+    """A row whose label is valid. `image` and `patient` are the cells as written.
+
+    `finding_count` is the number of findings that the label cell names, ignored ones included.
+    """
+
+    number: int
+    image: str
+    label: Label
+    patient: str
+    finding_count: int = 0
+    reader: str = ""
+    view: str = ""
+
+
+@dataclass(frozen=True)
+class RejectedRow:
+    """A skipped row, with the image and the classes to which it may refer."""
+
+    problem: Problem
+    image: str
+    class_indices: set[int]
+
+
+@dataclass(frozen=True)
+class LabelFile:
+    """The valid rows, the skipped rows, and notes on how the file was understood."""
+
+    rows: list[LabelRow]
+    rejected_rows: list[RejectedRow]
+    notes: list[str]
+    image_header: str
+    reader_rule: str
+    views: ViewSelection
+    possible_patient_headers: list[str]
+
+    @property
+    def problems(self) -> list[Problem]:
+        return [row.problem for row in self.rejected_rows]

@@ -1,0 +1,61 @@
+"""Paths that were written on another machine, or under another top directory."""
+
+from collections import Counter
+from collections.abc import Mapping
+
+from cutlayer.clinic.scans.image_directory import ImageDirectory, fold_case, split_path
+from cutlayer.clinic.scans.problems import RowError
+
+Matches = dict[str, list[str] | RowError]
+"""For each image cell, the names of its files or the reason why it has none."""
+
+_SPLIT_NAMES = {"train", "training", "val", "valid", "validation", "test", "testing"}
+
+
+def relocate_paths(
+    matches: Matches, targets: Mapping[str, list[str]], directory: ImageDirectory
+) -> Matches:
+    """Match each cell without files that ends in the whole relative path of one of `targets`.
+
+    The prefix must not be that of other images with equal names, as in `test/1.png`.
+    """
+    unmatched = {
+        cell: parts
+        for cell, match in matches.items()
+        if isinstance(match, RowError) and match.reason != "ambiguous_image"
+        if len(parts := split_path(fold_case(cell))) > 1 and ".." not in parts
+    }
+    if not unmatched:
+        return matches
+    key_counts = Counter(map(fold_case, targets))
+    files_by_key = {fold_case(name): files for name, files in targets.items()}
+    other_directories = _list_other_directories(directory)
+    prefixes, relocated = {}, {}
+    for cell, parts in unmatched.items():
+        suffixes = ((start, "/".join(parts[start:])) for start in range(1, len(parts)))
+        start, key = next((suffix for suffix in suffixes if suffix[1] in key_counts), (0, ""))
+        if key_counts[key] == 1 and parts[start - 1] not in other_directories:
+            prefixes[cell], relocated[cell] = "/".join(parts[:start]), files_by_key[key]
+    claims = {(match[0], "") for match in matches.values() if isinstance(match, list)}
+    claims |= {(relocated[cell][0], prefix) for cell, prefix in prefixes.items()}
+    claim_counts = Counter(name for name, _ in claims)
+    shared_names = {prefix: name for name, prefix in sorted(claims) if claim_counts[name] > 1}
+    results = matches | relocated
+    for cell, prefix in prefixes.items():
+        if name := shared_names.get(prefix):
+            results[cell] = RowError(
+                "missing_image",
+                f"image {cell!r} is not in {directory.root}, which cannot stand for {prefix!r} "
+                f"because rows name {name!r} under two directories",
+            )
+    return results
+
+
+def _list_other_directories(directory: ImageDirectory) -> set[str]:
+    """Return names that the root cannot have had: its siblings, children and other splits."""
+    root = directory.root
+    names = {fold_case(path.name) for path in root.parent.glob("*")}
+    names |= {fold_case(name.partition("/")[0]) for name in directory.paths}
+    if fold_case(root.name) in _SPLIT_NAMES:
+        names |= _SPLIT_NAMES
+    return names - {fold_case(root.name)}

@@ -1,0 +1,63 @@
+"""A clinic's stored files: safetensors, with a format version and a typed JSON header."""
+
+from collections.abc import Mapping
+from pathlib import Path
+from typing import TypeVar
+
+import msgspec
+import safetensors.torch
+import torch
+from torch import Tensor
+
+from cutlayer.protocol.errors import ConfigurationError, FormatVersionError
+from cutlayer.system.files import write_atomically
+
+FORMAT_VERSION = "1"
+
+Header = TypeVar("Header", bound=msgspec.Struct)
+Sections = dict[str, dict[str, Tensor]]
+"""Tensors by section and name. The file's keys are "section/name"."""
+
+
+def write_tensor_file(
+    path: Path, header: msgspec.Struct, sections: Mapping[str, Mapping[str, Tensor]]
+) -> None:
+    """Replace `path` atomically and durably, with mode 0600."""
+    tensors = {
+        f"{section}/{name}": tensor.detach().cpu().clone(memory_format=torch.contiguous_format)
+        for section, named_tensors in sections.items()
+        for name, tensor in named_tensors.items()
+    }
+    metadata = {"format_version": FORMAT_VERSION, "header": msgspec.json.encode(header).decode()}
+    write_atomically(path, safetensors.torch.save(tensors, metadata))
+
+
+def read_tensor_file(path: Path, header_type: type[Header]) -> tuple[Header, Sections]:
+    """Read what `write_tensor_file` wrote. Raises ConfigurationError or FormatVersionError."""
+    metadata, tensors = read_safetensors(path)
+    if (version := metadata.get("format_version")) != FORMAT_VERSION:
+        raise FormatVersionError(
+            f"{path} has format version {version}, not {FORMAT_VERSION}; another command or "
+            "another release of cutlayer wrote it"
+        )
+    try:
+        header = msgspec.json.decode(metadata.get("header", ""), type=header_type)
+    except msgspec.DecodeError as error:
+        raise ConfigurationError(f"{path} holds no {header_type.__name__}: {error}") from error
+    sections: Sections = {}
+    for key, tensor in tensors.items():
+        section, _, name = key.partition("/")
+        sections.setdefault(section, {})[name] = tensor
+    return header, sections
+
+
+def read_safetensors(path: Path) -> tuple[dict[str, str], dict[str, Tensor]]:
+    """Return the metadata and copies of the tensors of any safetensors file."""
+    try:
+        with safetensors.safe_open(path, "pt") as file:
+            names = file.keys()
+            return file.metadata() or {}, {name: file.get_tensor(name).clone() for name in names}
+    except safetensors.SafetensorError as error:
+        raise ConfigurationError(
+            f"{path} is damaged or is no safetensors file ({error}); replace it with a good copy"
+        ) from error

@@ -1,0 +1,260 @@
+"""Resumable training of a clinic's head on any PyTorch dataset."""
+
+import contextlib
+import functools
+import logging
+import math
+import time
+from collections.abc import Sequence, Sized
+from typing import Any, cast
+
+import msgspec
+import torch
+from torch import Tensor, nn
+from torch.utils.data import DataLoader, Dataset
+from tqdm import tqdm
+
+from cutlayer.client.client import Client
+from cutlayer.clinic.checkpoint import Checkpoint, CheckpointStore
+from cutlayer.clinic.classifier import Classifier, Evaluation
+from cutlayer.clinic.head_rules import create_head_optimizer, step_head_optimizer
+from cutlayer.clinic.models import list_layer_types
+from cutlayer.clinic.schedule import Fence, Schedule, compute_sample_ids, split_into_batches
+from cutlayer.clinic.step_pipeline import StepPipeline
+from cutlayer.clinic.task_download import fetch_description, load_public_weights
+from cutlayer.protocol.errors import ConfigurationError
+
+MIN_CHECKPOINT_INTERVAL_SECONDS = 2.0
+MAX_CHECKPOINT_BYTES_PER_SECOND = 1 << 20
+_MAX_INTERRUPTED_STEP_COUNT = 2
+
+_logger = logging.getLogger("cutlayer.client")
+
+
+class TrainingSummary(msgspec.Struct):
+    """What one call trained. `loss` is the mean over its part of the last epoch."""
+
+    completed_epochs: int = 0
+    last_step_id: int = 0
+    trained_steps: int = 0
+    trained_samples: int = 0
+    loss: float | None = None
+
+
+class _Plan(msgspec.Struct, frozen=True):
+    """`batches` has the rest of an epoch, or only the step `fence`."""
+
+    schedule: Schedule
+    batches: list[list[int]]
+    fence: Fence | None
+
+
+class Trainer:
+    """Trains `head` (default: the task's head) through `client`.
+
+    If the client's state directory has a checkpoint, it replaces the weights of `head`. Otherwise
+    the task's `head_weights` do, if it has any and `keep_weights` is false.
+    `timeout` limits each of the constructor's waits for a server, as in `Client.get_session`.
+    """
+
+    def __init__(
+        self,
+        client: Client,
+        head: nn.Module | None = None,
+        *,
+        timeout: float | None = None,
+        keep_weights: bool = False,
+    ) -> None:
+        self._client = client
+        self._store = CheckpointStore(client.state_directory)
+        session = client.get_session(timeout=timeout)
+        self._description = fetch_description(client, session, timeout)
+        self.head = self._store.build_head(self._description, None) if head is None else head
+        self._optimizer = create_head_optimizer(self.head)
+        self._checkpoint = Checkpoint(self._description, step_id=0, update_count=0)
+        self._label_counts: tuple[int, ...] = ()
+        self._next_save_at = 0.0
+        self._load_checkpoint()
+        digest = session.public_files.head_weights
+        if digest and not (keep_weights or self._checkpoint.update_count):
+            load_public_weights(client, digest, self.head, timeout)
+
+    def train(
+        self,
+        dataset: Dataset[Any],
+        epochs: int,
+        *,
+        batch_size: int | None = None,
+        sample_keys: Sequence[str] | None = None,
+        worker_count: int = 0,
+    ) -> TrainingSummary:
+        """Train on (image, label) pairs until `epochs` epochs are complete, earlier runs included.
+
+        It waits out any outage. After a crash, the next call continues where the servers' ledger
+        says, so no sample is trained twice in an epoch. `sample_keys` name the samples (default:
+        their indices); pass them if rows can be inserted, removed or reordered between runs.
+        `worker_count` is the DataLoader's number of processes.
+        """
+        size = len(cast(Sized, dataset))
+        if batch_size is None:
+            batch_size = self._description.default_batch_size
+        self._check_arguments(size, batch_size, sample_keys)
+        keys = range(size) if sample_keys is None else sample_keys
+        sample_ids = compute_sample_ids(map(str, keys))
+        summary = TrainingSummary()
+        with self._store.lock(), self._client.use_task_wire_format():
+            if self._store.read_checkpoint() != self._checkpoint:
+                self._load_checkpoint()
+            initial_checkpoint = self._checkpoint
+            pipeline = StepPipeline(self._client, self.head, self._description.clinic)
+            try:
+                while True:
+                    plan = self._plan_epoch(sample_ids, batch_size, summary)
+                    if summary.completed_epochs >= epochs:
+                        return summary
+                    loader = DataLoader(
+                        dataset, batch_sampler=plan.batches, num_workers=worker_count
+                    )
+                    title = f"{summary.completed_epochs + 1}/{epochs}"
+                    self._train_epoch(pipeline, plan, loader, title, summary)
+            finally:
+                has_other_counts = self._label_counts not in ((), self._checkpoint.label_counts)
+                is_changed = has_other_counts or self._checkpoint != initial_checkpoint
+                if self._checkpoint.update_count and is_changed:
+                    self._save_checkpoint()
+
+    def predict(self, images: Tensor) -> Tensor:
+        """Return class or finding probabilities, as (N, class_count). It trains nothing."""
+        return self.create_classifier().predict(images)
+
+    def evaluate(self, dataset: Dataset[Any]) -> Evaluation:
+        """Score the head with the latest tail on (image, label) pairs. It trains nothing."""
+        classifier = self.create_classifier()
+        return classifier.score(*classifier.predict_dataset(dataset))
+
+    def create_classifier(self) -> Classifier:
+        """Pair the head with the servers' tail, for many predictions."""
+        label_counts = self._client.get_session().label_counts
+        return Classifier(self._description, self.head, self._client.predict, label_counts)
+
+    def _check_arguments(self, size: int, batch_size: int, keys: Sequence[str] | None) -> None:
+        if size == 0:
+            raise ConfigurationError("dataset is empty; there is nothing to train on")
+        if keys is not None and len(keys) != size:
+            raise ConfigurationError(f"sample_keys has {len(keys)} keys; dataset has {size} rows")
+        limit = self._description.task.max_batch_size
+        if not 1 <= batch_size <= limit:
+            raise ConfigurationError(f"batch_size is {batch_size}; the task allows 1 to {limit}")
+
+    def _plan_epoch(
+        self, sample_ids: list[int], batch_size: int, summary: TrainingSummary
+    ) -> _Plan:
+        """Read the ledger into `summary`, store the schedule, and return the next batches."""
+        session = self._client.get_session(timeout=math.inf)
+        self._label_counts = session.label_counts
+        self._description = msgspec.structs.replace(self._description, task=session.task)
+        batch_size = min(batch_size, session.task.max_batch_size)
+        if self._checkpoint.update_count and (scaling := session.get_input_scaling()):
+            self._checkpoint = msgspec.structs.replace(
+                self._checkpoint, input_scaling=scaling, is_scaling_current=True
+            )
+        lost_update_count = session.last_step_id - self._checkpoint.step_id
+        if not summary.trained_steps and lost_update_count > _MAX_INTERRUPTED_STEP_COUNT:
+            _logger.warning(
+                "the head's checkpoint is from step %d, and the servers have applied step %d; "
+                "the batches in between are not sent again",
+                self._checkpoint.step_id,
+                session.last_step_id,
+            )
+        id_set = frozenset(sample_ids)
+        stored = (self._store.read_schedule() or Schedule(id_set)).follow_ledger(session, id_set)
+        self._store.save_schedule(stored)
+        is_changed = stored.sample_ids != id_set
+        schedule = stored.continue_with(id_set, session.sample_count) if is_changed else stored
+        epoch = schedule.locate(session.sample_count).epoch
+        summary.completed_epochs, summary.last_step_id = epoch, session.last_step_id
+        next_ids, fence = schedule.list_remaining_ids(session.sample_count), None
+        if is_changed:
+            scheduled_id = stored.list_remaining_ids(session.sample_count)[0]
+            next_ids = sorted(next_ids, key=scheduled_id.__eq__)[:batch_size]
+            fence = Fence(session.last_step_id + 1, session.sample_count, epoch, tuple(next_ids))
+        index_by_id = {sample_id: index for index, sample_id in enumerate(sample_ids)}
+        indices = [index_by_id[sample_id] for sample_id in next_ids]
+        return _Plan(stored, split_into_batches(indices, batch_size), fence)
+
+    def _save_fence(self, plan: _Plan, digest: bytes) -> None:
+        assert plan.fence
+        self._store.save_schedule(plan.schedule.add_fence(plan.fence, digest))
+
+    def _train_epoch(
+        self,
+        pipeline: StepPipeline,
+        plan: _Plan,
+        loader: DataLoader[Any],
+        title: str,
+        summary: TrainingSummary,
+    ) -> None:
+        """Train `loader`'s batches, up to a conflict. `summary` counts the acknowledged ones."""
+        is_trainable = not self._description.clinic.freeze_head
+        self.head.train(is_trainable).zero_grad()
+        first_step_id, started_at = summary.last_step_id + 1, time.monotonic()
+        # Entry n has the row count and the loss sum of the first n steps.
+        totals = [(0, 0.0)]
+        record_digest = functools.partial(self._save_fence, plan) if plan.fence else None
+        with (
+            torch.set_grad_enabled(is_trainable),
+            tqdm(loader, f"epoch {title}", unit="batch", disable=None) as progress,
+            contextlib.closing(pipeline.run_steps(progress, first_step_id, record_digest)) as steps,
+        ):
+            for activations, labels, step in steps:
+                self._count_labels(labels)
+                if is_trainable:
+                    torch.autograd.backward(activations, step.gradient)
+                self._update_head(step.step_id)
+                row_count = totals[-1][0] + len(activations)
+                loss_sum = totals[-1][1] + len(activations) * step.loss
+                totals.append((row_count, loss_sum))
+                progress.set_postfix(loss=loss_sum / row_count, refresh=False)
+        step_count = min(len(totals) - 1, max(0, pipeline.first_failed_id - first_step_id))
+        row_count, loss_sum = totals[step_count]
+        if row_count:
+            summary.last_step_id += step_count
+            summary.trained_steps += step_count
+            summary.trained_samples += row_count
+            summary.loss = loss_sum / row_count
+            seconds = time.monotonic() - started_at
+            _logger.info(
+                "epoch %s: loss %.4f on %d samples, %.0f samples/s; "
+                "%.0f%% of the time went to waiting for the link and the servers",
+                *(title, summary.loss, row_count, row_count / seconds),
+                100 * pipeline.wait_seconds / seconds,
+            )
+
+    def _count_labels(self, labels: Tensor) -> None:
+        if not self._description.has_custom_loss:
+            loss = self._description.create_loss()
+            self._label_counts = loss.add_label_counts(self._label_counts, labels.long())
+
+    def _update_head(self, step_id: int) -> None:
+        update_count = self._checkpoint.update_count + 1
+        scale = self._description.clinic.head_learning_rate_scale
+        step_head_optimizer(self._optimizer, update_count, scale)
+        self._checkpoint = Checkpoint(
+            self._description, step_id, update_count, input_scaling=self._checkpoint.input_scaling
+        )
+        if time.monotonic() >= self._next_save_at:
+            self._save_checkpoint()
+
+    def _load_checkpoint(self) -> None:
+        self._checkpoint = self._store.load_head(self.head, self._optimizer) or self._checkpoint
+
+    def _save_checkpoint(self) -> None:
+        self._checkpoint = msgspec.structs.replace(
+            self._checkpoint,
+            label_counts=self._label_counts,
+            layer_types=list_layer_types(self.head),
+        )
+        byte_count = self._store.save_head(self._checkpoint, self.head, self._optimizer)
+        self._next_save_at = time.monotonic() + max(
+            MIN_CHECKPOINT_INTERVAL_SECONDS, byte_count / MAX_CHECKPOINT_BYTES_PER_SECOND
+        )

@@ -1,0 +1,1 @@
+"""The directories, certificates and keys of a cluster."""

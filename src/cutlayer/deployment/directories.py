@@ -1,0 +1,247 @@
+"""The directories that `cutlayer init` writes: one for the admin and one for each server."""
+
+import contextlib
+import datetime
+import functools
+import ipaddress
+import itertools
+import re
+import ssl
+from collections.abc import Sequence
+from pathlib import Path
+from typing import Annotated, TypeVar
+
+import msgspec
+from cryptography import x509
+from cryptography.exceptions import InvalidSignature
+
+from cutlayer.deployment import certificates
+from cutlayer.deployment.certificates import Authority, create_tls_context
+from cutlayer.protocol.api import DEFAULT_FAILURE_SECONDS, FailureSeconds
+from cutlayer.protocol.errors import ConfigurationError, FormatVersionError
+from cutlayer.protocol.records import Identity, Role, ServerAddress
+from cutlayer.protocol.task import Task, load_task
+from cutlayer.system.files import write_atomically
+
+FORMAT_VERSION = 1
+PORTS_PER_SERVER = 4
+
+_ADDRESS_PATTERN = re.compile(r"(?:\[(?P<ipv6>.+)\]|(?P<host>\w[\w.-]*)):(?P<port>\d{1,5})", re.A)
+
+
+def parse_address(text: str) -> ServerAddress:
+    """Parse "host:port" or "[IPv6]:port". Raises ConfigurationError."""
+    match = _ADDRESS_PATTERN.fullmatch(text.strip())
+    if match is None:
+        raise ConfigurationError(f"address {text!r} is not HOST:PORT or [IPV6]:PORT in ASCII")
+    port, max_port = int(match["port"]), 65536 - PORTS_PER_SERVER
+    if not 1 <= port <= max_port:
+        raise ConfigurationError(f"address {text!r} has port {port}; use 1 to {max_port}")
+    try:
+        host = match["host"] or str(ipaddress.IPv6Address(match["ipv6"]))
+        host.encode("idna")
+    except ValueError as error:
+        raise ConfigurationError(f"address {text!r} has an invalid host: {error}") from error
+    return ServerAddress(host.lower(), port)
+
+
+def check_addresses(addresses: Sequence[ServerAddress]) -> None:
+    """Raise ConfigurationError unless `addresses` can be the servers of one cluster."""
+    if not addresses:
+        raise ConfigurationError("servers is empty; pass at least one HOST:PORT")
+    for first, second in itertools.combinations(addresses, 2):
+        if first.host == second.host and abs(first.port - second.port) < PORTS_PER_SERVER:
+            raise ConfigurationError(
+                f"servers {first} and {second} overlap; each uses {PORTS_PER_SERVER} consecutive "
+                f"ports, so ports on one host must differ by at least {PORTS_PER_SERVER}"
+            )
+
+
+class ConfigFile(msgspec.Struct, frozen=True, kw_only=True):
+    """Base class of the JSON files that carry FORMAT_VERSION."""
+
+    format_version: int = FORMAT_VERSION
+
+
+class AdminConfig(ConfigFile, frozen=True, kw_only=True):
+    """admin.json"""
+
+    cluster_id: str
+    servers: Annotated[tuple[ServerAddress, ...], msgspec.Meta(min_length=1)]
+    servers_revision: int = 0
+    client_certificate_days: Annotated[float, msgspec.Meta(gt=0, le=3650)] = 90.0
+    failure_timeout_seconds: FailureSeconds = DEFAULT_FAILURE_SECONDS
+
+
+class ServerConfig(AdminConfig, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    """server.json"""
+
+    index: Annotated[int, msgspec.Meta(ge=0)]
+
+
+ConfigT = TypeVar("ConfigT", bound=ConfigFile)
+AdminConfigT = TypeVar("AdminConfigT", bound=AdminConfig)
+
+
+def read_config(path: Path, config_type: type[ConfigT], hint: str) -> ConfigT:
+    """Read a versioned JSON file. `hint` tells the user what to do when it is missing."""
+    try:
+        content = path.read_bytes()
+        version = msgspec.json.decode(content, type=ConfigFile).format_version
+        if version != FORMAT_VERSION:
+            raise FormatVersionError(
+                f"{path} has format_version {version}; this release reads {FORMAT_VERSION}"
+            )
+        return msgspec.json.decode(content, type=config_type)
+    except (FileNotFoundError, NotADirectoryError) as error:
+        raise ConfigurationError(f"{path} does not exist; {hint}") from error
+    except (OSError, ValueError, msgspec.DecodeError) as error:
+        raise ConfigurationError(f"cannot read {path}: {error}") from error
+
+
+def write_config(path: Path, config: ConfigFile) -> None:
+    write_atomically(path, msgspec.json.format(msgspec.json.encode(config)) + b"\n")
+
+
+def store_addresses(
+    path: Path, config: AdminConfigT, servers: tuple[ServerAddress, ...], servers_revision: int
+) -> AdminConfigT:
+    """Return `config` with new addresses, and write it to `path` unless that is read-only."""
+    config = msgspec.structs.replace(config, servers=servers, servers_revision=servers_revision)
+    with contextlib.suppress(OSError):
+        write_config(path, config)
+    return config
+
+
+class CredentialDirectory:
+    """The file names that the admin's and the servers' directories share."""
+
+    def __init__(self, path: Path | str) -> None:
+        self.path = Path(path).absolute()
+        self.certificate_file = self.path / "certificate.pem"
+        self.key_file = self.path / "key.pem"
+        self.server_ca_file = self.get_ca_file("server")
+        self.task_directory = self.path / "task"
+        self.task_file = self.task_directory / "task.toml"
+        self.initial_weights_file = self.path / "initial-weights.safetensors"
+        self.public_directory = self.path / "public-files"
+        self.receipt_key_file = self.path / "receipt-key"
+
+    def read_expiry_time(self) -> float:
+        """Return the Unix time at which this directory's certificate or a CA first expires."""
+        paths = (self.certificate_file, *self.path.glob("*-ca.pem"))
+        return min(
+            certificates.load_certificate(path).not_valid_after_utc for path in paths
+        ).timestamp()
+
+    def get_ca_file(self, role: str) -> Path:
+        return self.path / f"{role}-ca.pem"
+
+    def get_ca_key_file(self, role: str) -> Path:
+        return self.path / f"{role}-ca-key.pem"
+
+    def load_authority(self, role: str) -> Authority:
+        return Authority(
+            certificates.load_certificate(self.get_ca_file(role)),
+            certificates.load_key(self.get_ca_key_file(role)),
+        )
+
+    def write_credentials(
+        self, authority: Authority, name: str, server_host: str | None = None
+    ) -> None:
+        """Generate this directory's key, and have `authority` certify it."""
+        key = certificates.generate_key()
+        certificate = authority.issue_certificate(name, key.public_key(), server_host=server_host)
+        write_atomically(self.key_file, certificates.encode_key(key))
+        write_atomically(self.certificate_file, certificates.encode_certificate(certificate))
+
+
+class AdminDirectory(CredentialDirectory):
+    """DIR/admin: the admin's certificate, the keys of all three CAs, and the task."""
+
+    def __init__(self, path: Path | str) -> None:
+        super().__init__(path)
+        self.config_file = self.path / "admin.json"
+
+    @functools.cached_property
+    def config(self) -> AdminConfig:
+        return read_config(self.config_file, AdminConfig, "pass DIR/admin of `cutlayer init DIR`")
+
+
+class ServerDirectory(CredentialDirectory):
+    """DIR/server-N: one server's certificate, the client CA's key, and the task."""
+
+    def __init__(self, path: Path | str) -> None:
+        super().__init__(path)
+        self.config_file = self.path / "server.json"
+        self.recovery_file = self.path / "recovery"
+        self.default_data_directory = self.path / "data"
+        self.identify = functools.lru_cache(maxsize=4096)(self._identify)
+
+    @functools.cached_property
+    def config(self) -> ServerConfig:
+        hint = "pass DIR/server-N of `cutlayer init DIR`"
+        return read_config(self.config_file, ServerConfig, hint)
+
+    @functools.cached_property
+    def task(self) -> Task:
+        return load_task(self.task_file)
+
+    @functools.cached_property
+    def receipt_key(self) -> bytes:
+        """32 random bytes that all servers of a cluster share."""
+        return self.receipt_key_file.read_bytes()
+
+    @functools.cached_property
+    def _client_authority(self) -> Authority:
+        return self.load_authority("client")
+
+    @functools.cached_property
+    def _issuers_by_role(self) -> dict[Role, x509.Certificate]:
+        roles: tuple[Role, ...] = ("client", "admin")
+        return {role: certificates.load_certificate(self.get_ca_file(role)) for role in roles}
+
+    def create_client_port_context(self) -> ssl.SSLContext:
+        """Admit clients, admins and callers without a certificate."""
+        ca_files = [self.get_ca_file(role) for role in self._issuers_by_role]
+        context = self._create_context(ca_files, server_side=True)
+        context.verify_mode = ssl.CERT_OPTIONAL
+        return context
+
+    def create_peer_server_context(self) -> ssl.SSLContext:
+        """Admit servers only."""
+        return self._create_context([self.server_ca_file], server_side=True)
+
+    def create_peer_client_context(self) -> ssl.SSLContext:
+        """Connect to a server's peer or etcd port."""
+        return self._create_context([self.server_ca_file], server_side=False)
+
+    def _create_context(self, ca_files: list[Path], *, server_side: bool) -> ssl.SSLContext:
+        return create_tls_context(
+            ca_files, self.certificate_file, self.key_file, server_side=server_side
+        )
+
+    def _identify(self, certificate_der: bytes | None) -> Identity:
+        """Return the identity in a TLS peer's certificate. The CA that signed it is the role."""
+        if certificate_der:
+            certificate = x509.load_der_x509_certificate(certificate_der)
+            for role, issuer in self._issuers_by_role.items():
+                try:
+                    certificate.verify_directly_issued_by(issuer)
+                except (ValueError, InvalidSignature):
+                    continue
+                fingerprint = certificates.get_key_fingerprint(certificate.public_key())
+                return Identity(role, certificates.get_subject_name(certificate), fingerprint)
+        return Identity("anonymous")
+
+    def issue_client_certificate(
+        self, name: str, certificate_request_pem: str
+    ) -> tuple[str, float]:
+        """Return a PEM certificate and its expiry time. Only the request's key is used."""
+        certificate = self._client_authority.issue_certificate(
+            name,
+            certificates.get_request_key(certificate_request_pem),
+            datetime.timedelta(days=self.config.client_certificate_days),
+        )
+        pem = certificates.encode_certificate(certificate).decode()
+        return pem, certificate.not_valid_after_utc.timestamp()

@@ -1,0 +1,47 @@
+"""What an admin's directory remembers of the registry, for a recovery from an older backup."""
+
+from collections.abc import Mapping
+from pathlib import Path
+
+import msgspec
+from msgspec.structs import replace
+
+from cutlayer.deployment.directories import AdminDirectory, ConfigFile, read_config
+from cutlayer.protocol.records import ClientRecord
+
+
+class Membership(ConfigFile, frozen=True, kw_only=True):
+    """membership.json, and the reply to GET /v1/admin/membership.
+
+    `retiring_keys` are the fingerprints that an open invitation of `version` would replace.
+    """
+
+    version: int = 0
+    clients: dict[str, ClientRecord] = msgspec.field(default_factory=dict)
+    retiring_keys: frozenset[str] = frozenset()
+
+    def merge(self, other: "Membership") -> "Membership":
+        """Return the newest record of each client. A tombstone outranks every other record."""
+        older, newer = sorted((self, other), key=lambda membership: membership.version)
+        return replace(newer, clients=merge_records(older.clients, newer.clients))
+
+
+def merge_records(
+    older: Mapping[str, ClientRecord], newer: Mapping[str, ClientRecord]
+) -> dict[str, ClientRecord]:
+    def get_rank(record: ClientRecord) -> tuple[bool, int]:
+        return record.state == "left", record.changed_version
+
+    return dict(older) | {
+        name: max(record, older.get(name, record), key=get_rank) for name, record in newer.items()
+    }
+
+
+def get_membership_file(directory: AdminDirectory) -> Path:
+    return directory.path / "membership.json"
+
+
+def read_membership(directory: AdminDirectory) -> Membership:
+    """Raises ConfigurationError if the file is damaged."""
+    path = get_membership_file(directory)
+    return read_config(path, Membership, "try again") if path.exists() else Membership()

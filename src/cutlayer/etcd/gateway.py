@@ -1,0 +1,79 @@
+"""Calls to the JSON gateway of one etcd member. Bytes are base64, and 64-bit integers strings."""
+
+import asyncio
+import ssl
+from collections.abc import Iterable, Mapping, Sequence
+from typing import Any
+
+import aiohttp
+import msgspec
+
+from cutlayer.deployment.certificates import SERVER_NAME
+from cutlayer.protocol.quorum import get_majority
+from cutlayer.protocol.records import ServerAddress
+
+Reply = dict[str, Any]
+
+
+class EtcdError(Exception):
+    """A call was refused, failed or timed out. It may still take effect."""
+
+
+class MissingRevisionError(EtcdError):
+    """The member has not reached the requested revision, or has compacted it."""
+
+
+class EtcdGateway:
+    """Keeps mutual-TLS connections to the etcd members of `servers`."""
+
+    def __init__(self, servers: Sequence[ServerAddress], ssl_context: ssl.SSLContext) -> None:
+        self.servers = servers
+        self._ssl_context = ssl_context
+        self._session: aiohttp.ClientSession | None = None
+        self._is_closed = False
+
+    @property
+    def majority(self) -> int:
+        """Counted over the configured servers, whatever etcd's membership is."""
+        return get_majority(len(self.servers))
+
+    async def call(
+        self, index: int, method: str, request: Mapping[str, object], timeout: float = 2.0
+    ) -> Reply:
+        """Call `method`, such as "kv/txn", on server `index`. Raises EtcdError."""
+        if self._is_closed:
+            raise EtcdError(f"{method} on server {index}: the gateway is closed")
+        if self._session is None:
+            self._session = aiohttp.ClientSession(connector=aiohttp.TCPConnector(limit=0))
+        server = self.servers[index]
+        address = ServerAddress(server.host, server.etcd_client_port)
+        try:
+            async with (
+                asyncio.timeout(timeout),
+                self._session.post(
+                    f"https://{address}/v3/{method}",
+                    data=msgspec.json.encode(request),
+                    ssl=self._ssl_context,
+                    server_hostname=SERVER_NAME,
+                ) as response,
+            ):
+                body = await response.read()
+            if response.status != 200:
+                message = f"{method} at {address}: {body.decode(errors='replace').strip()}"
+                is_missing = "mvcc: required revision" in message
+                raise MissingRevisionError(message) if is_missing else EtcdError(message)
+            return msgspec.json.decode(body, type=Reply)
+        except (aiohttp.ClientError, OSError, msgspec.DecodeError) as error:
+            raise EtcdError(f"{method} at {address}: {str(error) or 'timeout'}") from error
+
+    async def close(self) -> None:
+        self._is_closed = True
+        if self._session is not None:
+            await self._session.close()
+
+
+def cancel_calls(calls: Iterable[asyncio.Task[Any]]) -> None:
+    """Cancel calls whose answers are no longer needed, and discard their errors."""
+    for call in calls:
+        call.cancel()
+        call.add_done_callback(lambda task: task.cancelled() or task.exception())

@@ -1,0 +1,1 @@
+"""Networks, losses and input scaling, which servers and clinics share."""

@@ -1,0 +1,1 @@
+"""The cache process: it stores and replicates the replay cache and its keys."""

@@ -1,0 +1,137 @@
+"""Calls between the cache processes of two servers, on pooled mutual TLS connections."""
+
+import asyncio
+import contextlib
+import socket
+from collections import defaultdict
+from collections.abc import Awaitable, Callable, Sequence
+from typing import NamedTuple
+
+import msgspec
+
+from cutlayer.deployment.certificates import SERVER_NAME
+from cutlayer.deployment.directories import ServerDirectory
+from cutlayer.protocol.errors import (
+    CutlayerError,
+    ErrorReply,
+    OutcomeUnknownError,
+    UnavailableError,
+)
+from cutlayer.protocol.records import ServerAddress
+from cutlayer.server.ipc.channel import STREAM_BUFFER_BYTES, Channel, accept_tls_stream
+from cutlayer.server.ipc.peer_listener import CACHE_PREAMBLE, HANDSHAKE_TIMEOUT_SECONDS
+
+_MAX_IDLE_CONNECTION_COUNT = 8
+
+
+class _Greeting(msgspec.Struct, tag=True):
+    """The callee's first message. It started from version `first_version_number`."""
+
+    first_version_number: int
+
+
+class _Call(msgspec.Struct):
+    sender: ServerAddress
+    recipient: int
+    payload: bytes
+
+
+class _Return(msgspec.Struct, tag=True):
+    payload: bytes
+    error: ErrorReply | None = None
+
+
+class _Connection(NamedTuple):
+    channel: Channel[_Greeting | _Return]
+    first_version_number: int
+
+
+class PeerCalls:
+    """A connection carries one call at a time.
+
+    A caller that is behind the callee's first version sends nothing: its payload could contain a
+    key that the callee's predecessor exited to erase.
+    """
+
+    def __init__(
+        self,
+        directory: ServerDirectory,
+        servers: Sequence[ServerAddress],
+        first_version_number: int,
+    ) -> None:
+        self.servers = servers
+        self._index = directory.config.index
+        self._greeting = _Greeting(first_version_number)
+        self._client_context = directory.create_peer_client_context()
+        self._server_context = directory.create_peer_server_context()
+        self._idle_connections: defaultdict[ServerAddress, list[_Connection]] = defaultdict(list)
+
+    async def call_peer(
+        self, index: int, payload: bytes, version_number: int, timeout: float
+    ) -> bytes:
+        """Send `payload`, which was built under version `version_number`. Raises CutlayerError."""
+        address = self.servers[index]
+        idle_connections = self._idle_connections[address]
+        result = None
+        with contextlib.suppress(OSError), contextlib.ExitStack() as cleanup:
+            async with asyncio.timeout(timeout):
+                connection = await self._acquire_connection(address)
+                cleanup.callback(connection.channel.close)
+                if version_number < connection.first_version_number:
+                    raise UnavailableError(f"version {version_number} is behind server {index}")
+                connection.channel.send(_Call(self.servers[self._index], index, payload))
+                result = await connection.channel.receive()
+            if result and len(idle_connections) < _MAX_IDLE_CONNECTION_COUNT:
+                idle_connections.append(connection)
+                cleanup.pop_all()
+        if not isinstance(result, _Return):
+            # After a power loss, each idle connection would otherwise fail one more call.
+            while idle_connections:
+                idle_connections.pop().channel.close()
+            raise OutcomeUnknownError(f"the cache process of server {index} did not answer")
+        if result.error:
+            raise result.error.to_error()
+        return result.payload
+
+    async def serve_connection(
+        self, connection: socket.socket, answer_peer: Callable[[int, bytes], Awaitable[bytes]]
+    ) -> None:
+        """Answer calls with `answer_peer(sender, payload)` until `connection` ends."""
+        try:
+            connection.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+            async with asyncio.timeout(HANDSHAKE_TIMEOUT_SECONDS):
+                streams = await accept_tls_stream(connection, self._server_context)
+        except OSError:
+            return
+        with contextlib.closing(Channel[_Call](*streams, _Call)) as channel:
+            channel.send(self._greeting)
+            # A sender that is not in `servers` has been replaced.
+            while (call := await channel.receive()) and call.sender in self.servers:
+                if call.recipient != self._index:
+                    return
+                try:
+                    payload = await answer_peer(self.servers.index(call.sender), call.payload)
+                except CutlayerError as error:
+                    channel.send(_Return(b"", ErrorReply.from_error(error)))
+                else:
+                    channel.send(_Return(payload))
+
+    async def _acquire_connection(self, address: ServerAddress) -> _Connection:
+        while self._idle_connections[address]:
+            connection = self._idle_connections[address].pop()
+            if connection.channel.is_open:
+                return connection
+            connection.channel.close()
+        reader, writer = await asyncio.open_connection(
+            address.host, address.peer_port, limit=STREAM_BUFFER_BYTES
+        )
+        channel = Channel[_Greeting | _Return](reader, writer, _Greeting | _Return)
+        with contextlib.ExitStack() as cleanup:
+            cleanup.callback(channel.close)
+            writer.write(CACHE_PREAMBLE)
+            await writer.start_tls(self._client_context, server_hostname=SERVER_NAME)
+            greeting = await channel.receive()
+            if not isinstance(greeting, _Greeting):
+                raise ConnectionResetError
+            cleanup.pop_all()
+        return _Connection(channel, greeting.first_version_number)

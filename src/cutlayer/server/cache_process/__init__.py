@@ -1,1 +1,0 @@
-"""The process that runs the replay cache, so that the node never holds a key or a share."""

@@ -1,0 +1,1 @@
+"""The messages, sockets and memory that a server's processes share."""

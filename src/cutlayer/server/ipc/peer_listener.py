@@ -1,0 +1,49 @@
+"""The peer port, which a node shares with its cache process.
+
+A node's connection starts with a TLS record, and a cache process's with CACHE_PREAMBLE. The node
+passes the latter on unread, so it has neither their plaintext nor their session keys.
+"""
+
+import asyncio
+import contextlib
+import logging
+import socket
+import ssl
+from collections.abc import Callable
+
+from cutlayer.server.ipc.channel import Streams, accept_tls_stream, wait_until_readable
+
+CACHE_PREAMBLE = b"C"
+HANDSHAKE_TIMEOUT_SECONDS = 3.0
+_RETRY_SECONDS = 1.0
+
+logger = logging.getLogger(__name__)
+
+
+async def serve_peer_port(
+    listener: socket.socket,
+    ssl_context: ssl.SSLContext,
+    on_node_connection: Callable[[Streams], object],
+    on_cache_connection: Callable[[socket.socket], object],
+) -> None:
+    """Serve until cancelled. The socket is closed after `on_cache_connection` has returned."""
+
+    async def route_connection(connection: socket.socket) -> None:
+        with contextlib.suppress(OSError), connection:
+            async with asyncio.timeout(HANDSHAKE_TIMEOUT_SECONDS):
+                await wait_until_readable(connection)
+                if connection.recv(1, socket.MSG_PEEK) == CACHE_PREAMBLE:
+                    connection.recv(1)
+                    on_cache_connection(connection)
+                else:
+                    on_node_connection(await accept_tls_stream(connection.dup(), ssl_context))
+
+    async with asyncio.TaskGroup() as tasks:
+        while True:
+            try:
+                connection, _ = await asyncio.get_running_loop().sock_accept(listener)
+            except OSError as error:
+                logger.error("cannot accept a peer's connection: %s", error)
+                await asyncio.sleep(_RETRY_SECONDS)
+            else:
+                tasks.create_task(route_connection(connection))

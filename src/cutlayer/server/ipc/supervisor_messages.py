@@ -1,0 +1,93 @@
+"""Messages between a node and its cache process. None contains a key, a share or a row."""
+
+import msgspec
+from msgspec.structs import replace
+
+from cutlayer.commit.messages import Command
+from cutlayer.protocol.cache_records import CacheEntry, CacheHealth
+from cutlayer.protocol.errors import ErrorReply
+from cutlayer.protocol.records import ClientRecord, LedgerEntry, ServerAddress
+from cutlayer.protocol.task import ReplaySettings
+from cutlayer.server.ipc.cache_host import ChangedClients
+from cutlayer.state.version import Version, apply_changes
+
+
+class _Message(msgspec.Struct, frozen=True, tag=True):
+    pass
+
+
+class VersionChanges(msgspec.Struct, frozen=True):
+    """A version as its changed table entries, of which None deletes one, and its other fields."""
+
+    header: Version
+    ledger: dict[str, LedgerEntry | None]
+    cache: dict[str, CacheEntry | None]
+    clients: dict[str, ClientRecord | None]
+
+    @classmethod
+    def from_version(cls, version: Version, changed: ChangedClients) -> "VersionChanges":
+        return cls(
+            replace(
+                version, tensors={}, task=None, invitations={}, ledger={}, cache={}, clients={}
+            ),
+            {name: version.ledger.get(name) for name in changed.ledger},
+            {name: version.cache.get(name) for name in changed.cache},
+            {name: version.clients.get(name) for name in changed.clients},
+        )
+
+    def apply_to(self, previous: Version) -> Version:
+        """Return the version, without its tensors, task and invitations."""
+        return replace(
+            self.header,
+            ledger=apply_changes(previous.ledger, self.ledger),
+            cache=apply_changes(previous.cache, self.cache),
+            clients=apply_changes(previous.clients, self.clients),
+        )
+
+    def list_changed_clients(self) -> ChangedClients:
+        return ChangedClients(list(self.ledger), list(self.cache), list(self.clients))
+
+
+class NodeUpdate(_Message, frozen=True):
+    """The first one lists every table entry as changed."""
+
+    changes: VersionChanges
+    settings: ReplaySettings
+    servers: tuple[ServerAddress, ...]
+    connected_peers: frozenset[int]
+
+
+class CommitReply(_Message, frozen=True):
+    """It follows the NodeUpdate that has the result."""
+
+    request_id: int
+    error: ErrorReply | None
+
+
+class Retire(_Message, frozen=True):
+    """Write the state of the remaining clients to the handover file, and exit."""
+
+
+class CommitRequest(_Message, frozen=True):
+    """Commit `command`. None requests a linearizable read."""
+
+    request_id: int
+    command: Command | None
+
+
+class CacheReport(_Message, frozen=True):
+    """The process's heartbeat."""
+
+    gauges: dict[str, float]
+
+
+class HealthReport(_Message, frozen=True):
+    health: CacheHealth
+
+
+class StartFailure(_Message, frozen=True):
+    reason: str
+
+
+ToCache = NodeUpdate | CommitReply | Retire
+FromCache = CommitRequest | CacheReport | HealthReport | StartFailure

@@ -1,0 +1,148 @@
+"""Messages between a node and its workers. They arrive in order, and a request has one ID."""
+
+import msgspec
+
+from cutlayer.protocol.errors import ErrorReply
+from cutlayer.protocol.records import Identity, InputScaling, LedgerEntry, Restore
+from cutlayer.protocol.task import Task
+from cutlayer.state.ledger import Step
+from cutlayer.system.buffers import Buffer
+
+
+class _Message(msgspec.Struct, frozen=True, tag=True):
+    pass
+
+
+class WorkerOptions(msgspec.Struct, frozen=True):
+    """What a worker starts from. The node sends it the descriptors."""
+
+    server_directory: str
+    data_directory: str
+    device: str
+    first_request_id: int
+    channel_descriptor: int
+    connections_descriptor: int
+    weights_descriptor: int
+    slots_descriptor: int
+    cache_inbox_descriptor: int
+
+
+class Load(msgspec.Struct):
+    """A worker's computed rows since its last report, and the clients in its queue now.
+
+    Its clients would have sent `demanded_row_count` rows if none of their batches had waited.
+    """
+
+    row_count: int = 0
+    demanded_row_count: float = 0.0
+    queued_clients: set[str] = msgspec.field(default_factory=set)
+
+
+class Alive(_Message, frozen=True):
+    """Sent five times a second by a worker that is ready.
+
+    `clients` have begun a request with batches since the last message.
+    """
+
+    request_count: int
+    stage_seconds: dict[str, list[float]]
+    is_overdue: bool
+    clients: set[str]
+    load: Load
+
+
+class AdmissionRequest(_Message, frozen=True):
+    request_id: int
+    identity: Identity
+    step_id: int
+    digest: bytes
+    receipt: str
+    row_count: int
+    was_acknowledged: bool = False
+    previous_request_id: int | None = None
+
+
+class Computed(_Message, frozen=True):
+    """The sum of the gradients of `steps` is in the slot `slot_index`, until they are answered."""
+
+    slot_index: int
+    steps: dict[int, Step]
+
+
+class Abandoned(_Message, frozen=True):
+    request_id: int
+
+
+class ControlRequest(_Message, frozen=True):
+    request_id: int
+    identity: Identity
+    method: str
+    path: str
+    body: Buffer
+    receipt: str
+    resumed_etag: str = ""
+    offset: int = 0
+
+
+class Admitted(_Message, frozen=True):
+    """The batch trains if `is_new`; otherwise it is answered from committed weights."""
+
+    request_id: int
+    is_new: bool
+    entry: LedgerEntry
+    move_to: int | None
+    reference_scaling: InputScaling | None = None  # Only if `entry` has no scaling.
+
+
+class Failed(_Message, frozen=True):
+    request_id: int
+    error: ErrorReply
+
+
+class WeightsRef(msgspec.Struct, frozen=True):
+    """An array in the shared ring of weights."""
+
+    sequence: int
+
+
+class NewVersion(_Message, frozen=True):
+    """A committed version. It is the first to include the steps `request_ids`."""
+
+    number: int
+    receipt: str
+    servers_revision: int
+    batch_count: int
+    sample_count: int
+    weights: WeightsRef
+    training_weights: WeightsRef
+    request_ids: tuple[int, ...] = ()
+    restores: tuple[Restore, ...] = ()
+
+
+class TaskUpdate(_Message, frozen=True):
+    """The node's task. It is a worker's first message, and is sent again when it changes."""
+
+    task: Task
+    code_digest: str
+
+
+class NodeStatus(_Message, frozen=True):
+    """Sent ten times a second. `unavailable_reason` is empty while the node admits batches."""
+
+    unavailable_reason: str
+
+
+class Retire(_Message, frozen=True):
+    """A successor takes the new connections. Finish the requests in progress, and exit."""
+
+
+class ControlReply(_Message, frozen=True):
+    request_id: int
+    content_type: str
+    body: Buffer
+    etag: str = ""
+    offset: int = 0
+
+
+ToNode = Alive | AdmissionRequest | Computed | Abandoned | ControlRequest
+ToWorker = Admitted | Failed | NewVersion | ControlReply | Retire | TaskUpdate | NodeStatus

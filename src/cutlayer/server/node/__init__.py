@@ -1,0 +1,1 @@
+"""The node process: it commits versions and supervises the other processes of a server."""

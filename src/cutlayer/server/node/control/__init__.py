@@ -1,0 +1,1 @@
+"""The node's answers to requests that are not batches."""

@@ -1,0 +1,110 @@
+"""Commits the task, the operator's changes to its settings, and the feature level."""
+
+import asyncio
+import contextlib
+import logging
+
+from cutlayer.protocol.errors import InvalidRequestError, OutcomeUnknownError, UnavailableError
+from cutlayer.protocol.records import Identity
+from cutlayer.protocol.settings import (
+    ConfigureRequest,
+    SettingsReply,
+    change_settings,
+    list_settings,
+)
+from cutlayer.server.node.node import Node
+from cutlayer.server.setting_checks import list_evictions, list_invalid_values, list_risks
+from cutlayer.state.task_state import RaiseFeatureLevel, SetTask, TaskRecord
+from cutlayer.state.version import Version
+
+POLL_SECONDS = 0.05
+EDIT_CHECK_SECONDS = 5.0
+
+logger = logging.getLogger(__name__)
+
+
+class Configuration:
+    def __init__(self, node: Node) -> None:
+        self._node = node
+        self._driver = node.driver
+        node.api.add_route("GET", "/admin/settings", "admin", self._get_settings)
+        node.api.add_route("POST", "/admin/settings", "admin", self._configure, ConfigureRequest)
+
+    async def run(self) -> None:
+        """Run until cancelled. Raises ConfigurationError if the cluster has another task."""
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(self._watch_edits())
+            while True:
+                if conflict := self._node.peers.handshake.own_conflict:
+                    self._node.local_task.refuse_to_run(conflict)
+                with contextlib.suppress(UnavailableError, OutcomeUnknownError):
+                    await self._propose_state()
+                await asyncio.sleep(POLL_SECONDS)
+
+    async def _propose_state(self) -> None:
+        node, status = self._node, self._driver.get_status()
+        # A task with which no worker starts must remain editable.
+        if status.coordinator != node.index or not node.pool.responsive:
+            return
+        if self._driver.version.task is None:
+            record = node.local_task.record
+            if self._driver.version.batch_count:  # Release 0.3.0 trained this tail.
+                record = _change_task(record, {"task.finding_offsets": "false"})
+            await self._driver.submit(SetTask(record))
+        level = min(node.list_supported_feature_levels())
+        is_complete = len(status.connected_peers) + 1 == len(node.servers)
+        if is_complete and level > self._driver.version.feature_level:
+            await self._driver.submit(RaiseFeatureLevel(level))
+            logger.info("raised the feature level to %d", level)
+
+    async def _watch_edits(self) -> None:
+        node = self._node
+        while True:
+            if task := self._driver.version.task:
+                warnings = await asyncio.to_thread(node.local_task.list_ignored_edits, task)
+                for warning in sorted(set(warnings) - set(node.task_warnings)):
+                    logger.warning("server %d: %s", node.index, warning)
+                node.task_warnings = tuple(warnings)
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(EDIT_CHECK_SECONDS):
+                    while self._driver.version.task == task:
+                        await asyncio.sleep(POLL_SECONDS)
+
+    async def _read_task(self) -> tuple[Version, TaskRecord]:
+        version = await self._driver.read()
+        if version.task is None:
+            raise UnavailableError("not applied: the servers are committing their task")
+        return version, version.task
+
+    async def _get_settings(self, identity: Identity, body: bytes) -> SettingsReply:
+        version, task = await self._read_task()
+        return SettingsReply(version.number, list_settings(task.settings))
+
+    async def _configure(self, identity: Identity, request: ConfigureRequest) -> SettingsReply:
+        version, task = await self._read_task()
+        previous, changed = list_settings(task.settings), _change_task(task, request.changes)
+        # An invalid value that an earlier release committed must not block other changes.
+        problems = set(list_invalid_values(changed.settings, self._node.layout))
+        if problems := problems - set(list_invalid_values(task.settings, self._node.layout)):
+            raise InvalidRequestError(". ".join(sorted(problems)))
+        if task.revision <= request.seen_version:
+            risks = list(list_risks(version, task.settings, changed.settings, self._node.layout))
+            if not request.allow_eviction:
+                risks += list_evictions(version, changed.settings)
+            if risks and not request.confirm:
+                raise InvalidRequestError(
+                    f"nothing was changed: {'; '.join(risks)}. To confirm, pass --yes "
+                    "(in Python, confirm=True)"
+                )
+            version = await self._driver.submit(SetTask(changed))
+            task = version.task or task
+        if task.settings != _change_task(task, request.changes).settings:
+            raise InvalidRequestError("another request changed the settings; try again")
+        details = {"command": "SetTask", "version": version.number, "changes": request.changes}
+        details["previous"] = {key: previous[key] for key in request.changes}
+        logger.info("committed an operator's command", extra=details)
+        return SettingsReply(version.number, list_settings(task.settings))
+
+
+def _change_task(task: TaskRecord, changes: dict[str, str]) -> TaskRecord:
+    return task.replace_tables(change_settings(task.decode_tables(), changes))

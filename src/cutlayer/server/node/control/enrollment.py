@@ -1,0 +1,129 @@
+"""Invitations, joins, certificate renewals and a client's session."""
+
+import time
+
+from msgspec.structs import asdict, replace
+
+from cutlayer.deployment.certificates import get_request_fingerprint
+from cutlayer.protocol import api
+from cutlayer.protocol.errors import AuthenticationError, InvalidRequestError
+from cutlayer.protocol.formats.layout import has_features_last
+from cutlayer.protocol.invitation import check_client_name, digest_secret
+from cutlayer.protocol.operations import RenewalRequest
+from cutlayer.protocol.records import Identity, InvitationRecord
+from cutlayer.protocol.settings import describe_table
+from cutlayer.server.node.node import Node
+from cutlayer.server.node.steps.receipts import create_receipt
+from cutlayer.state.ledger import EMPTY_ENTRY, authenticate_client, find_reference_scaling
+from cutlayer.state.registry import Enroll, Invite, RenewCertificate
+from cutlayer.state.version import Version
+
+
+class Enrollment:
+    def __init__(self, node: Node) -> None:
+        self._node = node
+        node.api.add_route("GET", "/ca", "anonymous", self._get_ca)
+        node.api.add_route("POST", "/join", "anonymous", self._join, api.JoinRequest)
+        node.api.add_route("POST", "/renew", "anonymous", self._renew_certificate, RenewalRequest)
+        node.api.add_route("GET", "/session", "client", self._get_session)
+        node.api.add_route("POST", "/admin/invite", "admin", self._invite, api.InviteRequest)
+
+    async def _get_ca(self, identity: Identity, body: bytes) -> bytes:
+        return self._node.directory.server_ca_file.read_bytes()
+
+    async def _invite(self, identity: Identity, request: api.InviteRequest) -> api.InviteReply:
+        self._check_invited_names(await self._node.driver.read(), request)
+        now = time.time()
+        invitations = {
+            digest: InvitationRecord(name, now + request.lifetime_seconds, request.replaces_key)
+            for name, digest in request.secret_digests.items()
+        }
+        version = await self._node.driver.submit(Invite(invitations, now))
+        # A join or a leave that committed meanwhile makes an invitation unusable.
+        self._check_invited_names(version, request)
+        return api.InviteReply(version.servers)
+
+    @staticmethod
+    def _check_invited_names(version: Version, request: api.InviteRequest) -> None:
+        for name in request.secret_digests:
+            check_client_name(name)
+            record = version.clients.get(name)
+            if record and record.state == "left":
+                raise InvalidRequestError(f"client {name!r} has left; invite it under a new name")
+            if record and not request.replaces_key:
+                raise InvalidRequestError(
+                    f"client {name!r} has already joined; use another name, or --replace-key"
+                )
+            if request.replaces_key and not record:
+                raise InvalidRequestError(f"client {name!r} has not joined; invite it instead")
+
+    async def _join(self, identity: Identity, request: api.JoinRequest) -> api.CertificateReply:
+        """Redeem an invitation. Repeating it with the same key gives a certificate again."""
+        driver, directory = self._node.driver, self._node.directory
+        fingerprint = get_request_fingerprint(request.certificate_request)
+        digest = digest_secret(request.secret)
+        version = driver.version if digest in driver.version.invitations else await driver.read()
+        if invitation := version.invitations.get(digest):
+            if invitation.expires_at <= time.time():
+                raise AuthenticationError("the invitation has expired; ask for a new one")
+            name = invitation.name
+            certificate, expiry = directory.issue_client_certificate(
+                name, request.certificate_request
+            )
+            version = await driver.submit(Enroll(digest, fingerprint, expiry, time.time()))
+        else:
+            clients = version.clients.items()
+            name = next((name for name, each in clients if each.invitation_digest == digest), "")
+            certificate = ""
+        record = version.clients.get(name)
+        if not record or record.state == "left" or record.key_fingerprint != fingerprint:
+            raise AuthenticationError(
+                "the invitation was already used, has expired or was revoked; ask for a new one"
+            )
+        if not certificate:
+            certificate, _ = directory.issue_client_certificate(name, request.certificate_request)
+        return api.CertificateReply(name, certificate)
+
+    async def _renew_certificate(
+        self, identity: Identity, request: RenewalRequest
+    ) -> api.CertificateReply:
+        """Certify the registered key again, in any state: a leave's receipt needs it too."""
+        driver, name = self._node.driver, request.name
+        fingerprint = get_request_fingerprint(request.certificate_request)
+        authenticate_client(await driver.read(), Identity("client", name, fingerprint))
+        certificate, expiry = self._node.directory.issue_client_certificate(
+            name, request.certificate_request
+        )
+        await driver.submit(RenewCertificate(name, fingerprint, expiry))
+        return api.CertificateReply(name, certificate)
+
+    async def _get_session(self, identity: Identity, body: bytes) -> dict[str, object]:
+        node = self._node
+        version = await node.driver.read()
+        record = authenticate_client(version, identity)
+        entry = version.ledger.get(identity.name, EMPTY_ENTRY)
+        scaling = entry.input_scaling if entry.step_id else find_reference_scaling(version.ledger)
+        weights = node.get_routing_weights()
+        reply = api.SessionReply(
+            name=identity.name,
+            state=record.state,
+            last_step_id=entry.step_id,
+            recent_digests=entry.get_short_digests().hex(),
+            label_counts=entry.label_counts,
+            sample_count=entry.sample_count,
+            version=version.number,
+            receipt=create_receipt(node.directory.receipt_key, version.number),
+            routes=tuple(map(api.Route, version.servers, weights)),
+            servers_revision=version.servers_revision,
+            task=node.task.task,
+            clinic=node.task.clinic,
+            failure_timeout_seconds=node.directory.config.failure_timeout_seconds,
+            public_files=node.local_task.code.get_public_files(),
+            input_gain=scaling.gain if scaling else 1.0,
+            input_channels=scaling.channels if scaling else b"",
+        )
+        tables = {"task": describe_table(reply.task), "clinic": describe_table(reply.clinic)}
+        if reply.clinic.wire_format == "int4" and has_features_last(reply.task.activation_shape):
+            reply = replace(reply, wire_format="int4")
+            tables["clinic"]["wire_format"] = "bfloat16"
+        return asdict(reply) | tables

@@ -1,0 +1,230 @@
+"""Read-only views of the cluster: health, status, metrics and the exported tail."""
+
+import asyncio
+import itertools
+import tempfile
+import time
+from collections.abc import Callable, Iterator, Sequence
+from pathlib import Path
+
+import msgspec
+import safetensors.torch
+
+from cutlayer.deployment.certificates import list_expiry_warnings
+from cutlayer.model.layout import EXPORT_FORMAT_KEY, EXPORT_FORMAT_VERSION
+from cutlayer.protocol import api
+from cutlayer.protocol.cache_records import CacheHealth
+from cutlayer.protocol.errors import UnavailableError
+from cutlayer.protocol.metrics import format_metrics
+from cutlayer.protocol.records import Identity
+from cutlayer.replay.quota import EMPTY_CACHE_ENTRY, Quota, get_quota
+from cutlayer.server.node.control.cache_status import find_exposed_clients, list_cache_warnings
+from cutlayer.server.node.node import Node
+from cutlayer.server.node.steps.queue_balancer import estimate_required_servers
+from cutlayer.state.ledger import EMPTY_ENTRY
+from cutlayer.state.version import Version
+
+REPORT_TIMEOUT_SECONDS = 0.5
+_MAX_LISTED_NAMES = 5
+
+
+class Inspection:
+    def __init__(self, node: Node, get_cache_health: Callable[[], CacheHealth]) -> None:
+        self._get_cache_health = get_cache_health
+        self._node = node
+        self._certificate_expires_at = node.directory.read_expiry_time()
+        node.peers.register("report", self._answer_report)
+        node.api.add_route("GET", "/admin/metrics", "admin", self._get_metrics)
+        node.api.add_route("GET", "/health", "anonymous", self._get_health)
+        node.api.add_route("GET", "/admin/status", "admin", self._get_status)
+        node.api.add_route("GET", "/admin/export", "admin", self._export)
+
+    async def _get_health(self, identity: Identity, body: bytes) -> api.HealthReply:
+        node = self._node
+        if node.get_routing_weights()[node.index] > 0:
+            return api.HealthReply(True, time.time())
+        problem = (
+            node.driver.get_status().unavailable_reason
+            or "this server is stopping or has no worker"
+        )
+        return api.HealthReply(False, time.time(), problem)
+
+    async def _get_status(self, identity: Identity, body: bytes) -> api.StatusReply:
+        node, problem = self._node, ""
+        try:
+            await node.driver.read()
+        except UnavailableError as error:
+            problem = str(error).removeprefix("not applied: ")
+        if not problem and node.driver.get_status().coordinator is None:
+            problem = "the servers are choosing a coordinator"
+        reports = await self._collect_reports()
+        version = node.driver.version
+        servers = self._list_servers(reports)
+        lifetime = 86400 * node.directory.config.client_certificate_days
+        quota = get_quota(node.task.replay, version.clients)
+        cache_reports = {index: report.cache for index, report in reports.items()}
+        exposed = find_exposed_clients(version, cache_reports)
+        serving = list(itertools.compress(servers, node.get_routing_weights()))
+        required_count = estimate_required_servers([server.gauges for server in serving])
+        rates = node.step_statistics.compute_learning_rates(version)
+        return api.StatusReply(
+            can_commit=not problem,
+            problem=problem,
+            version=version.number,
+            batch_count=version.batch_count,
+            sample_count=version.sample_count,
+            learning_rate=rates.merge,
+            local_learning_rate=rates.local,
+            servers=tuple(servers),
+            clients=tuple(
+                _describe_client(version, name, quota, name in exposed) for name in version.clients
+            ),
+            warnings=(
+                *_list_server_warnings(servers),
+                *(
+                    f"server {index} ({servers[index].address}) is slow: {slowness.reason}"
+                    for index, slowness in sorted(node.driver.get_status().slow_servers.items())
+                ),
+                *_list_saturation_warnings(required_count, len(serving)),
+                *list_cache_warnings(version, cache_reports),
+                *_list_client_warnings(version, lifetime),
+            ),
+            servers_revision=version.servers_revision,
+            feature_level=version.feature_level,
+            required_server_count=required_count,
+        )
+
+    async def _get_metrics(self, identity: Identity, body: bytes) -> str:
+        return await asyncio.to_thread(format_metrics, await self._get_status(identity, body))
+
+    def _create_report(self) -> api.ServerReport:
+        statistics = self._node.step_statistics
+        return api.ServerReport(
+            problem="; ".join(self._node.list_problems()),
+            has_alarm=self._node.driver.get_status().has_alarm,
+            certificate_expires_at=self._certificate_expires_at,
+            latency_counts=tuple(statistics.latency_counts),
+            latency_sum=statistics.latency_sum,
+            refusal_count=statistics.refusal_count,
+            drift=statistics.drift,
+            cache=self._get_cache_health(),
+            task_warnings=self._node.task_warnings,
+        )
+
+    async def _answer_report(self, sender: int, payload: bytes) -> bytes:
+        return msgspec.msgpack.encode(self._create_report())
+
+    async def _collect_reports(self) -> dict[int, api.ServerReport]:
+        node = self._node
+        own_report = self._create_report()
+        reports = await node.peers.collect_replies(
+            node.driver.get_status().connected_peers,
+            "report",
+            api.ServerReport,
+            REPORT_TIMEOUT_SECONDS,
+        )
+        return reports | {node.index: own_report}
+
+    def _list_servers(self, reports: dict[int, api.ServerReport]) -> list[api.ServerStatus]:
+        node, status = self._node, self._node.driver.get_status()
+        weights = node.get_routing_weights()
+        feature_levels = node.list_supported_feature_levels()
+        servers = []
+        for index, address in enumerate(node.driver.version.servers):
+            heartbeat = status.heartbeats.get(index)
+            gauges = heartbeat.gauges if heartbeat else {}
+            # A report can be late behind cache blocks, and a heartbeat cannot.
+            report = reports.get(index)
+            has_cache = report.cache.is_complete if report else gauges.get("cache_complete")
+            servers.append(
+                api.ServerStatus(
+                    address=str(address),
+                    healthy=weights[index] > 0
+                    and bool(has_cache)
+                    and not (report and report.problem),
+                    coordinator=index == status.coordinator,
+                    version=heartbeat.number if heartbeat else 0,
+                    digest=heartbeat.digest.hex() if heartbeat else "",
+                    cache_bytes=int(gauges.get("cache_bytes", 0)),
+                    gauges=gauges,
+                    report=report,
+                    supported_feature_level=feature_levels[index],
+                    refusal=node.peers.handshake.refusals.get(index, ""),
+                )
+            )
+        return servers
+
+    async def _export(self, identity: Identity, body: bytes) -> bytes:
+        version = await self._node.driver.read()
+        return await asyncio.to_thread(self._encode_tail, version)
+
+    def _encode_tail(self, version: Version) -> bytes:
+        weights = self._node.merge_rule.get_weights(version.tensors)
+        state_dict = self._node.layout.build_state_dict(weights, version.batch_count)
+        metadata = {"version": str(version.number), EXPORT_FORMAT_KEY: EXPORT_FORMAT_VERSION}
+        # `safetensors.torch.save` holds the GIL, for a large tail past the failure timeout.
+        with tempfile.TemporaryDirectory() as directory:
+            path = Path(directory) / "tail.safetensors"
+            safetensors.torch.save_file(state_dict, path, metadata)
+            return path.read_bytes()
+
+
+def _list_server_warnings(servers: Sequence[api.ServerStatus]) -> Iterator[str]:
+    for index, server in enumerate(servers):
+        name, report = f"server {index} ({server.address})", server.report
+        if server.refusal:
+            yield f"{name} is refused: {server.refusal}"
+        elif report and report.problem:
+            yield f"{name}: {report.problem}"
+        elif not server.healthy and (report is None or report.cache.is_complete):
+            yield f"{name} is stopping or has no worker" if report else f"{name} is unreachable"
+        if report:
+            yield from (f"{name}: {warning}" for warning in report.task_warnings)
+            yield from list_expiry_warnings(name, report.certificate_expires_at)
+
+
+def _list_saturation_warnings(required_count: int, serving_count: int) -> Iterator[str]:
+    if required_count:
+        yield (
+            "the cluster is saturated, so batches wait at their clients; the load needs about "
+            f"{required_count} servers instead of {serving_count}"
+        )
+
+
+def _list_client_warnings(version: Version, lifetime: float) -> Iterator[str]:
+    """Clients renew with a third of `lifetime` left, so a sixth means that they are offline."""
+    threshold = time.time() + lifetime / 6
+    expiring = sorted(
+        (record.certificate_expires_at, name)
+        for name, record in version.clients.items()
+        if record.state == "active" and record.certificate_expires_at < threshold
+    )
+    if expiring:
+        names = ", ".join(repr(name) for _, name in expiring[:_MAX_LISTED_NAMES])
+        yield (
+            f"the certificates of {len(expiring)} client(s) expire soon or have expired, first "
+            f"{names}; each renews when it next connects"
+        )
+
+
+def _describe_client(
+    version: Version, name: str, quota: Quota, is_exposed: bool
+) -> api.ClientStatus:
+    record = version.clients[name]
+    entry = version.ledger.get(name, EMPTY_ENTRY)
+    cached = version.cache.get(name, EMPTY_CACHE_ENTRY)
+    row_limit = quota.get_row_limit(cached.byte_count // cached.row_count) if cached.blocks else 0
+    return api.ClientStatus(
+        name=name,
+        state=record.state,
+        last_step_id=entry.step_id,
+        cached_samples=cached.row_count,
+        cache_share=cached.row_count / row_limit if row_limit else 0.0,
+        sample_count=entry.sample_count,
+        clipped_count=entry.clipped_count,
+        loss=entry.loss,
+        seen_at=entry.seen_at,
+        cache_exposed=is_exposed,
+        lost_samples=cached.lost_row_count,
+        certificate_expires_at=record.certificate_expires_at,
+    )

@@ -1,0 +1,1 @@
+"""Runs the commit protocol on real disks, peers and clocks."""

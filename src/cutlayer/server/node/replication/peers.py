@@ -1,0 +1,292 @@
+"""The connections between nodes, on mutual TLS. Delivery is best effort.
+
+Each node opens four connections to each peer, so that heartbeats and acknowledgements never
+queue behind weights, nor weights behind calls, nor relayed pieces behind a snapshot.
+"""
+
+import asyncio
+import contextlib
+import itertools
+import logging
+import secrets
+import socket
+from collections import deque
+from collections.abc import Awaitable, Callable, Collection, Iterable, Sequence
+from typing import TypeVar
+
+import msgspec
+
+from cutlayer.commit.messages import BulkMessage, Message, Proposal
+from cutlayer.commit.schedule import MAX_SUBMITTED_COUNT
+from cutlayer.deployment.certificates import SERVER_NAME
+from cutlayer.deployment.directories import ServerDirectory
+from cutlayer.protocol.errors import CutlayerError, ErrorReply, OutcomeUnknownError
+from cutlayer.protocol.records import ServerAddress
+from cutlayer.server.ipc.channel import (
+    Channel,
+    Streams,
+    create_listener,
+    encode_frame,
+    encode_frame_parts,
+    set_stall_timeout,
+)
+from cutlayer.server.ipc.peer_listener import serve_peer_port
+from cutlayer.server.node.replication.handshake import Handshake, Hello, Lane
+from cutlayer.server.node.replication.relay import (
+    MAX_PIECE_COUNT,
+    Piece,
+    PieceRequest,
+    Relay,
+    RelayMessage,
+)
+from cutlayer.system.buffers import Buffer, encode_parts, split_chunks
+
+# Smaller deltas go directly to each peer, which saves a one-way trip (journal/merge-path.md).
+MIN_RELAYED_BYTES = 2 << 20
+CONNECT_TIMEOUT_SECONDS = 1.0
+RECONNECT_SECONDS = 0.1
+STALL_TIMEOUT_SECONDS = 3.0
+
+ReplyT = TypeVar("ReplyT")
+CallHandler = Callable[[int, bytes], Awaitable[bytes]]
+_QUEUE_LENGTHS: dict[Lane, int] = {
+    "control": 20_000,
+    "bulk": MAX_SUBMITTED_COUNT,
+    "relay": MAX_PIECE_COUNT,
+    "call": 1024,
+}
+
+logger = logging.getLogger(__name__)
+
+
+class _Call(msgspec.Struct, tag=True):
+    call_id: int
+    method: str
+    payload: bytes
+
+
+class _Return(msgspec.Struct, tag=True):
+    call_id: int
+    payload: bytes
+    error: ErrorReply | None = None
+
+
+_Frame = Message | RelayMessage | Hello | _Call | _Return
+
+
+class _Outbox:
+    """Frames waiting for one connection. A full queue drops its oldest frame."""
+
+    def __init__(self, lane: Lane) -> None:
+        self.frames: deque[list[Buffer]] = deque(maxlen=_QUEUE_LENGTHS[lane])
+        self.sending: list[Buffer] | None = None
+        self.has_frames = asyncio.Event()
+        self.writer: asyncio.StreamWriter | None = None
+
+    def disconnect(self) -> None:
+        if self.writer:
+            self.writer.transport.abort()
+
+
+class PeerNetwork:
+    """Carries the commit protocol's messages to `on_message`, and calls between nodes."""
+
+    def __init__(self, directory: ServerDirectory, servers: Sequence[ServerAddress]) -> None:
+        self.on_message: Callable[[int, Message], None] = lambda sender, message: None
+        self.on_cache_connection: Callable[[socket.socket], object] = lambda connection: None
+        self.sent_bytes = 0
+        self.handshake = Handshake()
+        self._directory = directory
+        self._index = directory.config.index
+        self._servers = servers
+        self._client_context = directory.create_peer_client_context()
+        self._outboxes = {
+            (peer, lane): _Outbox(lane)
+            for peer in range(len(servers))
+            for lane in _QUEUE_LENGTHS
+            if peer != self._index
+        }
+        self._inbound: dict[tuple[int, Lane], Channel[_Frame]] = {}
+        self._handlers: dict[str, CallHandler] = {}
+        self._calls: dict[int, asyncio.Future[_Return]] = {}
+        self._call_ids = itertools.count(secrets.randbits(56))
+        self._relay = Relay(self._index, self.send, self._deliver_relayed)
+        self._relayed_delta: Buffer = b""
+        self._tasks = asyncio.TaskGroup()
+
+    async def run(self, listen_host: str) -> None:
+        context = self._directory.create_peer_server_context()
+        with create_listener(listen_host, self._servers[self._index].peer_port) as listener:
+            async with self._tasks:
+                for peer, lane in self._outboxes:
+                    self._tasks.create_task(self._keep_connected(peer, lane))
+                await serve_peer_port(listener, context, self._accept, self.on_cache_connection)
+
+    def set_servers(self, servers: Sequence[ServerAddress]) -> None:
+        for (peer, _), outbox in self._outboxes.items():
+            if servers[peer] != self._servers[peer]:
+                outbox.disconnect()
+        self._servers = servers
+
+    def send(self, recipients: Collection[int], message: Message | RelayMessage) -> None:
+        if isinstance(message, Piece):
+            self._enqueue(recipients, "relay", message)
+        elif not isinstance(message, BulkMessage):
+            self._enqueue(recipients, "control", message)
+        elif not (isinstance(message, Proposal) and self._relay_proposal(recipients, message)):
+            self._enqueue(recipients, "bulk", message)
+
+    def register(self, method: str, handler: CallHandler) -> None:
+        """Answer calls of `method` with `handler(sender, payload)`. It may raise CutlayerError."""
+        self._handlers[method] = handler
+
+    async def call(self, peer: int, method: str, payload: bytes, timeout: float) -> bytes:
+        """Call a peer's handler once. Raises its error, or OutcomeUnknownError at `timeout`."""
+        call_id = next(self._call_ids)
+        future = self._calls[call_id] = asyncio.Future[_Return]()
+        self._enqueue([peer], "call", _Call(call_id, method, payload))
+        try:
+            # Python 3.11's wait_for drops a cancellation that coincides with the result.
+            async with asyncio.timeout(timeout):
+                result = await future
+        except TimeoutError:
+            raise OutcomeUnknownError(f"server {peer} did not answer {method!r}") from None
+        finally:
+            del self._calls[call_id]
+        if result.error:
+            raise result.error.to_error()
+        return result.payload
+
+    async def collect_replies(
+        self, peers: Iterable[int], method: str, reply_type: type[ReplyT], timeout: float
+    ) -> dict[int, ReplyT]:
+        """Call `method` without a payload on all `peers` at once. Failed calls are left out."""
+        replies = {}
+
+        async def query_peer(peer: int) -> None:
+            with contextlib.suppress(CutlayerError):
+                reply = await self.call(peer, method, b"", timeout)
+                replies[peer] = msgspec.msgpack.decode(reply, type=reply_type)
+
+        await asyncio.gather(*map(query_peer, peers))
+        return replies
+
+    def _relay_proposal(self, recipients: Collection[int], proposal: Proposal) -> bool:
+        """Return whether it was relayed. A retransmission is not, so no commit needs a relay."""
+        delta = proposal.encoded_delta
+        if len(delta) < MIN_RELAYED_BYTES or delta is self._relayed_delta:
+            return False
+        self._relayed_delta = delta
+        connected = [peer for peer in recipients if self._outboxes[peer, "relay"].writer]
+        return self._relay.broadcast(connected, *encode_parts(proposal))
+
+    def _deliver_relayed(self, origin: int, frame: Buffer) -> None:
+        self.on_message(origin, msgspec.msgpack.decode(frame, type=Proposal))
+
+    def _enqueue(self, recipients: Iterable[int], lane: Lane, message: _Frame) -> None:
+        frame = encode_frame_parts(message)
+        for peer in recipients:
+            outbox = self._outboxes[peer, lane]
+            # A retransmission must not pile up behind its original on a slow link.
+            if lane != "bulk" or (frame != outbox.sending and frame not in outbox.frames):
+                outbox.frames.append(frame)
+                outbox.has_frames.set()
+
+    async def _keep_connected(self, peer: int, lane: Lane) -> None:
+        outbox = self._outboxes[peer, lane]
+        while True:
+            with contextlib.suppress(OSError):
+                await self._connect_and_send(peer, lane, outbox)
+            if outbox.writer and lane == "control":
+                # The idle lanes would find out only by losing their next message.
+                for other_lane in _QUEUE_LENGTHS:
+                    self._outboxes[peer, other_lane].disconnect()
+            outbox.writer = outbox.sending = None
+            outbox.frames.clear()
+            await asyncio.sleep(RECONNECT_SECONDS)
+
+    async def _connect_and_send(self, peer: int, lane: Lane, outbox: _Outbox) -> None:
+        address = self._servers[peer]
+        async with asyncio.timeout(CONNECT_TIMEOUT_SECONDS):
+            reader, writer = await asyncio.open_connection(
+                address.host,
+                address.peer_port,
+                ssl=self._client_context,
+                server_hostname=SERVER_NAME,
+            )
+        outbox.writer = writer
+        sending = asyncio.create_task(self._send_frames(outbox, writer))
+        try:
+            set_stall_timeout(writer.get_extra_info("socket"), STALL_TIMEOUT_SECONDS)
+            own_address = self._servers[self._index]
+            hello = Hello(self._index, peer, lane, own_address, self.handshake.get_profile())
+            writer.write(encode_frame(hello))
+            await reader.read()
+        finally:
+            sending.cancel()
+            outbox.disconnect()
+
+    async def _send_frames(self, outbox: _Outbox, writer: asyncio.StreamWriter) -> None:
+        with contextlib.suppress(OSError):
+            while not writer.is_closing():
+                if outbox.frames:
+                    outbox.sending = outbox.frames.popleft()
+                    await self._write_frame(outbox.sending, writer)
+                    outbox.sending = None
+                else:
+                    outbox.has_frames.clear()
+                    await outbox.has_frames.wait()
+
+    async def _write_frame(self, frame: list[Buffer], writer: asyncio.StreamWriter) -> None:
+        self.sent_bytes += sum(map(len, frame))
+        async for chunk in split_chunks(frame):
+            if not writer.is_closing():
+                writer.write(chunk)
+                await writer.drain()
+
+    def _accept(self, streams: Streams) -> None:
+        self._tasks.create_task(self._receive(Channel(*streams, _Frame)))
+
+    async def _receive(self, channel: Channel[_Frame]) -> None:
+        with contextlib.closing(channel):
+            try:
+                hello = await channel.receive()
+                if isinstance(hello, Hello) and self._register_inbound(hello, channel):
+                    while frame := await channel.receive():
+                        self._dispatch(hello.sender, frame)
+                        del frame  # An idle connection must not keep a snapshot in memory.
+            except msgspec.DecodeError as error:
+                logger.error("closed a peer connection after a malformed message: %s", error)
+
+    def _register_inbound(self, hello: Hello, channel: Channel[_Frame]) -> bool:
+        if hello.recipient != self._index or (hello.sender, hello.lane) not in self._outboxes:
+            return False
+        if hello.address != self._servers[hello.sender]:
+            return False  # The sender was replaced, or this node has yet to learn its address.
+        if not self.handshake.accept_hello(hello):
+            return False
+        if previous := self._inbound.get((hello.sender, hello.lane)):
+            previous.close()
+        self._inbound[hello.sender, hello.lane] = channel
+        return True
+
+    def _dispatch(self, sender: int, frame: _Frame) -> None:
+        if isinstance(frame, _Call):
+            self._tasks.create_task(self._answer(sender, frame))
+        elif isinstance(frame, _Return):
+            future = self._calls.get(frame.call_id)
+            if future and not future.done():
+                future.set_result(frame)
+        elif isinstance(frame, Piece | PieceRequest):
+            self._relay.receive(sender, frame)
+        elif not isinstance(frame, Hello):
+            self.on_message(sender, frame)
+
+    async def _answer(self, sender: int, call: _Call) -> None:
+        try:
+            if call.method not in self._handlers:
+                raise CutlayerError(f"server {self._index} has no method {call.method!r}")
+            result = _Return(call.call_id, await self._handlers[call.method](sender, call.payload))
+        except CutlayerError as error:
+            result = _Return(call.call_id, b"", ErrorReply.from_error(error))
+        self._enqueue([sender], "call", result)

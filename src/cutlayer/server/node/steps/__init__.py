@@ -1,0 +1,1 @@
+"""The node's part in a step: admission, contribution, routing and receipts."""

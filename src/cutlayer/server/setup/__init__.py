@@ -1,0 +1,1 @@
+"""Writes the directories of a new or a recovered cluster."""

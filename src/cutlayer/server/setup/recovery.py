@@ -1,0 +1,166 @@
+"""`cutlayer recover`: writes the directories of a cluster that continues from a backup."""
+
+import functools
+from collections.abc import Iterable, Sequence
+from pathlib import Path
+
+from msgspec.structs import replace
+
+from cutlayer.deployment.directories import (
+    AdminDirectory,
+    ServerDirectory,
+    check_addresses,
+    write_config,
+)
+from cutlayer.deployment.membership import (
+    Membership,
+    get_membership_file,
+    merge_records,
+    read_membership,
+)
+from cutlayer.protocol.errors import ConfigurationError, CutlayerError
+from cutlayer.protocol.records import LedgerEntry, ServerAddress
+from cutlayer.protocol.settings import list_settings
+from cutlayer.protocol.task import load_task
+from cutlayer.server.setup.initialize import (
+    ROLES,
+    copy_shared_files,
+    stage_cluster_directory,
+    write_server_directory,
+)
+from cutlayer.state.profile import Profile, find_conflict
+from cutlayer.state.version import Version, apply_changes
+from cutlayer.storage.backup import Backup, describe_membership
+from cutlayer.storage.task_code import compute_code_digest, read_task_files
+from cutlayer.storage.versions import VersionStore
+from cutlayer.system.files import write_atomically
+
+
+def create_recovery_directory(
+    directory: Path,
+    old_admin: AdminDirectory,
+    encoded_backup: bytes,
+    addresses: Sequence[ServerAddress] | None = None,
+    evidence_paths: Iterable[Path] = (),
+) -> tuple[Backup, list[str]]:
+    """Write `directory`/admin and `directory`/server-N.
+
+    Return what the servers start from, and a description of each registry change that `old_admin`
+    or `evidence_paths` added to the backup.
+    """
+    backup = Backup.decode(encoded_backup, old_admin.config.cluster_id)
+    saved = backup.version
+    _check_task_directory(old_admin, saved)
+    is_admin_newer = old_admin.config.servers_revision >= saved.servers_revision
+    servers = tuple(addresses or (old_admin.config if is_admin_newer else saved).servers)
+    check_addresses(servers)
+    evidence = [_read_evidence(path, backup) for path in (old_admin.path, *evidence_paths)]
+    membership = functools.reduce(Membership.merge, evidence, backup.membership)
+    backup = replace(backup, version=_apply_membership(saved, membership)).prepare_recovery(servers)
+    encoded = backup.encode()
+    config = replace(old_admin.config, servers=servers, servers_revision=backup.version.number)
+    with stage_cluster_directory(directory) as staging_directory:
+        admin = AdminDirectory(staging_directory / "admin")
+        keys = (old_admin.key_file, *map(old_admin.get_ca_key_file, ROLES))
+        copy_shared_files(old_admin, (old_admin.certificate_file, *keys), admin.path)
+        write_config(admin.config_file, config)
+        write_config(get_membership_file(admin), describe_membership(backup.version))
+        for index in range(len(servers)):
+            server = write_server_directory(staging_directory / f"server-{index}", admin, index)
+            write_atomically(server.recovery_file, encoded)
+    return backup, _describe_changes(saved, backup.version)
+
+
+def _check_task_directory(admin: AdminDirectory, saved: Version) -> None:
+    """The operator deletes the old servers next, and they may hold the only matching task."""
+    if saved.task is None:
+        return
+    task = load_task(admin.task_file)
+    code_digest = compute_code_digest(task, read_task_files(admin.task_directory))
+    actual = Profile(list_settings(task), code_digest, is_committed=False, feature_level=0)
+    if conflict := find_conflict(actual, Profile.from_record(saved.task, saved.feature_level)):
+        raise ConfigurationError(f"{admin.path} cannot recover this backup: {conflict}")
+
+
+def _read_evidence(path: Path, backup: Backup) -> Membership:
+    """Return the registry in a backup file, or in an admin, server or data directory."""
+    admin, server = AdminDirectory(path), ServerDirectory(path)
+    try:
+        if path.is_file():
+            return Backup.decode(path.read_bytes(), backup.cluster_id).membership
+        if admin.config_file.exists():
+            _check_cluster_id(admin.config.cluster_id, backup)
+            return read_membership(admin)
+        if server.config_file.exists():
+            _check_cluster_id(server.config.cluster_id, backup)
+            membership = _read_data_directory(server.default_data_directory, backup)
+            if server.recovery_file.exists():
+                membership = membership.merge(_read_evidence(server.recovery_file, backup))
+            return membership
+        # Version files hold no cluster ID, but a client's key belongs to one cluster.
+        membership = _read_data_directory(path, backup)
+        keys = {record.key_fingerprint for record in backup.version.clients.values()} - {""}
+        if not any(record.key_fingerprint in keys for record in membership.clients.values()):
+            raise ConfigurationError(
+                "it holds no client of the backup; "
+                "pass a backup, or an admin, server or data directory, of this cluster"
+            )
+        return membership
+    except (CutlayerError, OSError) as error:
+        raise ConfigurationError(f"cannot use {path} as evidence: {error}") from error
+
+
+def _check_cluster_id(cluster_id: str, backup: Backup) -> None:
+    if cluster_id != backup.cluster_id:
+        raise ConfigurationError(
+            f"it is of cluster {cluster_id}, and the backup is of cluster {backup.cluster_id}"
+        )
+
+
+def _read_data_directory(path: Path, backup: Backup) -> Membership:
+    """Uncommitted deltas count too: a client or the operator requested each of their changes."""
+    if not (path / "versions").is_dir():
+        return Membership()
+    snapshot, candidates = VersionStore(path / "versions").load()
+    version = snapshot or replace(backup.version, number=0, clients={}, invitations={})
+    for delta in (candidate.delta for candidate in candidates):
+        if delta.number >= version.number:
+            version = replace(
+                version,
+                number=delta.number,
+                clients=merge_records(version.clients, delta.clients),
+                invitations=apply_changes(version.invitations, delta.invitations),
+            )
+    return describe_membership(version)
+
+
+def _apply_membership(version: Version, membership: Membership) -> Version:
+    """A retiring key is revoked, because its invitation may have been redeemed since."""
+    clients, ledger = dict(membership.clients), dict(version.ledger)
+    for name, record in clients.items():
+        if record.state == "left" and name in ledger:
+            ledger[name] = LedgerEntry(step_id=ledger[name].step_id)
+        elif record.state != "left" and record.key_fingerprint in membership.retiring_keys:
+            clients[name] = replace(record, key_fingerprint="")
+    # An active client that joined after the backup joins again with a new invitation.
+    clients = {
+        name: record
+        for name, record in clients.items()
+        if name in version.clients or record.state != "active"
+    }
+    return replace(version, clients=clients, ledger=ledger)
+
+
+def _describe_changes(saved: Version, recovered: Version) -> list[str]:
+    changes = []
+    for name, record in sorted(recovered.clients.items()):
+        previous = saved.clients.get(name)
+        if previous is None or record.state != previous.state:
+            changes.append(f"{name} {'has' if record.state == 'left' else 'is'} {record.state}")
+        if previous and record.key_fingerprint != previous.key_fingerprint:
+            changes.append(
+                f"{name} has a new key"
+                if record.key_fingerprint
+                else f"{name} has no valid key; run `cutlayer invite --replace-key` for it"
+            )
+    return changes

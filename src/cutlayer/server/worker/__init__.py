@@ -1,0 +1,1 @@
+"""The worker process: it serves clients and computes their steps."""

@@ -1,0 +1,1 @@
+"""Schedules a worker's computations on its replica."""

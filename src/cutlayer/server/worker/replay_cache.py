@@ -1,0 +1,276 @@
+"""A worker's side of the replay cache: it collects rows into blocks, and draws rows to replay."""
+
+import asyncio
+import logging
+import time
+from collections.abc import Callable
+from functools import partial
+from pathlib import Path
+
+import msgspec
+import numpy as np
+import torch
+from msgspec.structs import replace
+
+from cutlayer.model.batch_size import REFERENCE_BATCH_SIZE
+from cutlayer.model.input_scaling import scale_activations
+from cutlayer.protocol.bfloat16 import Array, view_as_array, view_as_tensor
+from cutlayer.protocol.errors import InvalidBatchError, UnavailableError
+from cutlayer.protocol.records import LedgerEntry, Restore
+from cutlayer.protocol.task import Task
+from cutlayer.protocol.tensors import Batch
+from cutlayer.replay import sampling, shares
+from cutlayer.replay.admission import Demand, NewBlock, RowCollector, Selection
+from cutlayer.replay.block_queue import REFRESH_BYTE_COUNT, is_block_accepted
+from cutlayer.replay.block_store import TAG_SIZE, BlockStore
+from cutlayer.replay.quota import get_quota, is_budget_binding
+from cutlayer.replay.rows import Floats, RowCodec, Rows
+from cutlayer.server.ipc.cache_messages import (
+    CacheUpdate,
+    ClientCache,
+    NodeInstruction,
+    PlanUpdate,
+    UnreadableRows,
+    WorkerReport,
+)
+from cutlayer.server.worker.cache_link import CacheLink
+from cutlayer.server.worker.compute.queue import ComputeQueue
+from cutlayer.server.worker.node_link import NodeLink
+from cutlayer.tail.replay_loss import ReplayBatch
+from cutlayer.tail.replica import Replica
+
+_POLL_SECONDS = 0.1
+_RESEAL_BYTE_COUNT = 2 * REFRESH_BYTE_COUNT
+"""Stale blocks fill the node's queue up to this length, so they take precedence over refreshes."""
+_INSTRUCTION_DECODER = msgspec.msgpack.Decoder(NodeInstruction)
+
+logger = logging.getLogger(__name__)
+
+
+class WorkerCache:
+    def __init__(
+        self,
+        task: Task,
+        data_directory: Path,
+        link: NodeLink,
+        queue: ComputeQueue,
+        replica: Replica,
+        cache_link: CacheLink,
+    ) -> None:
+        output_shape = _find_output_shape(task, replica) if task.replay.ratio else None
+        self._ratio = 0.0 if output_shape is None else task.replay.ratio
+        self._settings = task.replay
+        self._plan = shares.ReplayPlan()
+        self._replica = replica
+        self._link = link
+        self._queue = queue
+        self._cache_link = cache_link
+        self._generator = np.random.default_rng()
+        self._codec = RowCodec(task.task, output_shape or (), replica.input_dtype == torch.bfloat16)
+        self._uncompressed_row_size = self._codec.uncompressed_row_size + TAG_SIZE
+        self._collector = RowCollector(self._codec, task.task.loss == "multilabel", self._generator)
+        store = BlockStore(data_directory / "cache")
+        self._sampler = sampling.ReplaySampler(self._codec, store, self._generator)
+        self._clients: dict[str, ClientCache | None] = {}
+        # Rows are collected, but not sealed, until the cache process sends the real quota.
+        self._quota = get_quota(task.replay, {})
+        self._has_update = asyncio.Event()
+        self._queued_byte_count = 0
+        self._pending_replay_row_count = 0.0
+        self._replay_tasks: set[asyncio.Task[None]] = set()
+        self._restores: tuple[Restore, ...] = ()
+        self._stale_blocks: dict[str, list[sampling.ReadableBlock]] = {}
+        cache_link.on_message = self._handle_instruction
+
+    async def run(self, is_drained: Callable[[], bool]) -> None:
+        """Run until the worker is drained, and has sent the rows that the quotas lack."""
+        await self._has_update.wait()
+        while True:
+            await asyncio.sleep(_POLL_SECONDS)
+            if clients := self._sampler.take_unreadable_clients():
+                self._send_report(UnreadableRows(clients))
+            clients_with_rows = self._collector.list_pending_clients(time.monotonic())
+            if is_drained() and not any(
+                self._get_demand(client).missing_row_count for client in clients_with_rows
+            ):
+                return
+            for client in clients_with_rows:
+                while taken := self._collector.take_block(
+                    client, self._get_demand(client), time.monotonic()
+                ):
+                    await self._seal_block(client, *taken)
+            await self._reseal_stale_block()
+
+    def schedule_replay(self, client: str, live_row_count: int) -> None:
+        """Count the rows of a live batch, and queue a replay pass if one is due."""
+        ratio = self._plan.get_ratio(client) if self._ratio == "auto" else self._ratio
+        self._pending_replay_row_count += ratio * live_row_count
+        if self._pending_replay_row_count >= sampling.MIN_REPLAY_ROW_COUNT:
+            row_count, self._pending_replay_row_count = divmod(self._pending_replay_row_count, 1)
+            task = asyncio.create_task(self._replay_rows(int(row_count)))
+            self._replay_tasks.add(task)
+            task.add_done_callback(self._replay_tasks.discard)
+
+    async def _replay_rows(self, row_count: int) -> None:
+        try:
+            await self._queue.replay_rows(row_count, self._draw_replay_batch)
+        except (InvalidBatchError, UnavailableError) as error:
+            logger.warning("skipped the replay of %d rows: %s", row_count, error)
+
+    def _draw_replay_batch(self, row_count: int) -> ReplayBatch | None:
+        rows = self._sampler.draw_rows(row_count, self._plan.draw_weights)
+        if rows is None:
+            return None
+        owners = [self._clients[owner] or ClientCache() for owner in rows.owners]
+        weight = shares.ROW_WEIGHT / REFERENCE_BATCH_SIZE
+        if self._ratio != "auto":  # It sets the number of rows, but not their total weight.
+            weight *= self._plan.ratio / self._ratio
+        return ReplayBatch(
+            activations=view_as_tensor(rows.activations),
+            teacher_outputs=torch.from_numpy(rows.teacher_outputs),
+            targets=torch.from_numpy(rows.targets),
+            owner_label_counts=torch.tensor([owner.label_counts for owner in owners]).float(),
+            weights=torch.full((len(owners),), weight),
+            is_teacher_stale=torch.tensor(list(map(self._is_rolled_back, rows.teacher_versions))),
+        )
+
+    def select_rows(self, client: str, batch: Batch, entry: LedgerEntry) -> Selection | None:
+        """Return the rows to cache once `batch` commits. The ledger entry `entry` includes it."""
+        if not self._ratio or batch.labels is None:
+            return None
+        return self._collector.select_rows(
+            client,
+            view_as_array(scale_activations(batch.activations, entry.input_scaling)),
+            batch.labels.numpy(),
+            sample_count=entry.sample_count,
+            demand=self._get_demand(client),
+        )
+
+    def add_committed_step(self, client: str, step_id: int, selection: Selection) -> None:
+        demand = self._get_demand(client)
+        self._collector.add_step(client, step_id, selection, demand=demand, now=time.monotonic())
+
+    def _handle_instruction(self, payload: bytes) -> None:
+        instruction = _INSTRUCTION_DECODER.decode(payload)
+        if isinstance(instruction, CacheUpdate):
+            self._quota, self._queued_byte_count = instruction.quota, instruction.queued_byte_count
+            self._codec.compresses_rows = is_budget_binding(
+                self._settings, self._quota, self._uncompressed_row_size
+            )
+            self._has_update.set()
+            for client, cache in instruction.clients.items():
+                previous, self._clients[client] = self._clients.get(client), cache
+                blocks = cache.readable_blocks if cache else ()
+                self._sampler.set_blocks(client, blocks)
+                if previous and previous.readable_blocks and not blocks:
+                    self._queue.discard_replay()  # The client has left or is suspended.
+                self._update_stale_blocks(client)
+                if cache is None:
+                    self._collector.discard_client(client)
+        elif isinstance(instruction, PlanUpdate):
+            self._plan = instruction.plan
+            self._replica.live_weight = self._plan.live_weight if self._ratio else 1.0
+        else:
+            for client in self._collector.list_clients():
+                self._collector.discard_client(client)
+
+    def _get_demand(self, client: str) -> Demand:
+        cache = self._clients.get(client, ClientCache())
+        if cache is None:
+            return Demand(0, 0, 0, False)
+        row_sizes = [readable.block.row_size for readable in cache.readable_blocks]
+        row_limit = self._quota.get_row_limit(max(row_sizes, default=self._uncompressed_row_size))
+        missing_count = max(0, row_limit - cache.listed_row_count - cache.queued_row_count)
+        is_accepting = is_block_accepted(
+            self._queued_byte_count, cache.queued_row_count, missing_count
+        )
+        return Demand(row_limit, missing_count, cache.block_count, is_accepting)
+
+    def _is_rolled_back(self, version_number: int) -> bool:
+        return any(each.has_rolled_back(version_number) for each in self._link.version.restores)
+
+    def _update_stale_blocks(self, client: str) -> None:
+        self._stale_blocks.pop(client, None)
+        if self._restores and (cache := self._clients[client]):
+            for readable in cache.readable_blocks:
+                if self._is_rolled_back(readable.block.teacher_version):
+                    self._stale_blocks.setdefault(client, []).append(readable)
+
+    async def _reseal_stale_block(self) -> None:
+        """Replace a block whose teacher was rolled back with the same rows under new outputs.
+
+        Absent clients come first. Workers choose at random, and the first replacement is listed.
+        """
+        if self._restores != self._link.version.restores:
+            self._restores = self._link.version.restores
+            for client in self._clients:
+                self._update_stale_blocks(client)
+        if self._queued_byte_count > _RESEAL_BYTE_COUNT:
+            return
+        candidates = [
+            (self._plan.draw_weights.get(client, 0.0), self._generator.random(), client)
+            for client, blocks in self._stale_blocks.items()
+            if blocks and (cache := self._clients[client]) and not cache.queued_row_count
+        ]
+        if candidates:
+            *_, client = max(candidates)
+            blocks = self._stale_blocks[client]
+            # If the replacement is not listed, the client's next update adds the block again.
+            stale = blocks.pop(self._generator.integers(len(blocks)))
+            rows = await asyncio.to_thread(self._sampler.read_rows, client, stale)
+            if rows is not None:
+                await self._seal_block(client, stale.block.step_id, rows, stale.block.block_id)
+
+    async def _seal_block(
+        self, client: str, step_id: int, rows: Rows, replaced_block_id: str = ""
+    ) -> None:
+        """Add the committed tail's outputs, and hand the block to the cache process."""
+        try:
+            _, version = await self._queue.run_committed(len(rows), partial(self._add_views, rows))
+        except (InvalidBatchError, UnavailableError) as error:
+            logger.warning("skipped a cache block of %r: %s", client, error)
+            return
+        if cache := self._clients.get(client, ClientCache()):
+            queued_row_count = cache.queued_row_count + len(rows)
+            self._clients[client] = replace(cache, queued_row_count=queued_row_count)
+            content = self._codec.serialize_rows(rows)
+            self._queued_byte_count += len(content)
+            offset = self._cache_link.rows.append(content)
+            self._send_report(
+                NewBlock(
+                    client,
+                    step_id,
+                    len(rows),
+                    offset,
+                    len(content),
+                    version.number,
+                    replaced_block_id,
+                )
+            )
+
+    def _add_views(self, rows: Rows, replica: Replica) -> None:
+        def predict(activations: Array) -> Floats:
+            outputs = replica.predict(view_as_tensor(activations), is_teacher=True)
+            if outputs.shape != rows["outputs"][:, 0].shape:
+                raise InvalidBatchError(f"the tail's outputs have shape {tuple(outputs.shape)}")
+            return outputs.numpy()
+
+        self._codec.add_views(rows, predict, self._generator)
+
+    def _send_report(self, report: WorkerReport) -> None:
+        self._cache_link.send(msgspec.msgpack.encode(report))
+
+
+def _find_output_shape(task: Task, replica: Replica) -> tuple[int, ...] | None:
+    """Return the shape of a row's outputs. Under a custom loss only the tail knows it."""
+    if ":" not in task.task.loss:
+        return (task.task.class_count,)
+    try:
+        outputs = replica.predict(torch.rand(3, *task.task.activation_shape))
+    except InvalidBatchError as error:
+        logger.warning("replay is off: %s", error)
+        return None
+    if outputs.shape[:1] != (3,):
+        logger.warning("replay is off: 3 rows gave outputs of shape %s", tuple(outputs.shape))
+        return None
+    return tuple(outputs.shape[1:])

@@ -1,0 +1,171 @@
+"""Commands that change the client registry, the invitations or the server list.
+
+A command whose precondition fails changes nothing. Its submitter reads the outcome from the
+committed version. A command with `seen_version` leaves alone what a later version has changed.
+"""
+
+from collections import ChainMap
+
+import msgspec
+from msgspec.structs import replace
+
+from cutlayer.protocol.cache_records import EscrowKey
+from cutlayer.protocol.records import ClientRecord, ClientState, InvitationRecord, ServerAddress
+from cutlayer.state.version import Tensors, Version
+
+
+class _Command(msgspec.Struct, frozen=True, tag=True, forbid_unknown_fields=True):
+    pass
+
+
+class Invite(_Command, frozen=True):
+    """Add invitations by the digests of their secrets, and drop those expired at `time`."""
+
+    invitations: dict[str, InvitationRecord]
+    time: float
+
+
+class RevokeInvitations(_Command, frozen=True):
+    name: str
+
+
+class Enroll(_Command, frozen=True):
+    """Redeem an invitation. This also revokes the other invitations for its name."""
+
+    secret_digest: str
+    key_fingerprint: str
+    certificate_expires_at: float
+    time: float
+
+
+class RenewCertificate(_Command, frozen=True):
+    name: str
+    key_fingerprint: str
+    certificate_expires_at: float
+
+
+class SetClientState(_Command, frozen=True):
+    name: str
+    state: ClientState
+    time: float
+    seen_version: int | None = None
+
+
+class SetServerAddress(_Command, frozen=True):
+    index: int
+    address: ServerAddress
+    seen_version: int
+
+
+class RestoreTail(_Command, frozen=True):
+    """Replace the weights and the optimizer state with those of version `backup_number`."""
+
+    tensors: Tensors
+    backup_number: int
+    seen_version: int
+
+
+class SetEscrowKey(_Command, frozen=True):
+    """Replace the escrow key of server `index`, if `key` is of the next generation."""
+
+    index: int
+    key: EscrowKey
+
+
+RegistryCommand = (
+    Invite
+    | RevokeInvitations
+    | Enroll
+    | RenewCertificate
+    | SetClientState
+    | SetServerAddress
+    | RestoreTail
+    | SetEscrowKey
+)
+
+
+class RegistryChanges:
+    """The changes that a round's commands make to `version`."""
+
+    def __init__(self, version: Version) -> None:
+        self.clients: dict[str, ClientRecord] = {}
+        self.invitations: dict[str, InvitationRecord | None] = {}
+        self.servers: tuple[ServerAddress, ...] | None = None
+        self.tensors: Tensors | None = None
+        self.backup_number: int | None = None
+        self.escrow_keys: dict[int, EscrowKey] = {}
+        self._version = version
+        self._all_clients = ChainMap(self.clients, version.clients)
+
+    def apply(self, command: RegistryCommand) -> None:
+        match command:
+            case Invite():
+                for digest, invitation in self._list_invitations():
+                    if invitation.expires_at <= command.time:
+                        self.invitations[digest] = None
+                self.invitations.update(command.invitations)
+            case RevokeInvitations():
+                self._revoke_invitations(command.name)
+            case Enroll():
+                self._enroll(command)
+            case RenewCertificate():
+                record = self._all_clients.get(command.name)
+                if record and record.key_fingerprint == command.key_fingerprint:
+                    self.clients[command.name] = replace(
+                        record, certificate_expires_at=command.certificate_expires_at
+                    )
+            case SetClientState():
+                self._set_client_state(command)
+            case SetServerAddress() if self._version.servers_revision <= command.seen_version:
+                servers = list(self._version.servers)
+                servers[command.index] = command.address
+                # A round applies only the first: the others were not checked against its address.
+                self.servers = self.servers or tuple(servers)
+            case SetEscrowKey():
+                current = self._version.escrow_keys.get(command.index, EscrowKey())
+                if command.key.generation == current.generation + 1:
+                    self.escrow_keys[command.index] = command.key
+            case RestoreTail() if self._version.restored_number <= command.seen_version:
+                self.tensors, self.backup_number = command.tensors, command.backup_number
+
+    def _set_client_state(self, command: SetClientState) -> None:
+        record = self._all_clients.get(command.name)
+        if record is None or record.state == "left":
+            return
+        # A command that changes no state still counts as a change, to void the older ones.
+        if command.seen_version is None or record.changed_version <= command.seen_version:
+            self.clients[command.name] = replace(
+                record,
+                state=command.state,
+                changed_at=command.time,
+                changed_version=self._version.number + 1,
+            )
+            if command.state == "left":
+                self._revoke_invitations(command.name)
+
+    def _list_invitations(self) -> list[tuple[str, InvitationRecord]]:
+        merged = self._version.invitations | self.invitations
+        return [(digest, invitation) for digest, invitation in merged.items() if invitation]
+
+    def _revoke_invitations(self, name: str) -> None:
+        for digest, invitation in self._list_invitations():
+            if invitation.name == name:
+                self.invitations[digest] = None
+
+    def _enroll(self, command: Enroll) -> None:
+        digest = command.secret_digest
+        invitation = self.invitations.get(digest, self._version.invitations.get(digest))
+        if invitation is None or invitation.expires_at <= command.time:
+            return
+        previous = self._all_clients.get(invitation.name)
+        if previous and (previous.state == "left" or not invitation.replaces_key):
+            return
+        self.clients[invitation.name] = ClientRecord(
+            state=previous.state if previous else "active",
+            key_fingerprint=command.key_fingerprint,
+            changed_at=command.time,
+            certificate_expires_at=command.certificate_expires_at,
+            invitation_digest=digest,
+            changed_version=self._version.number + 1,
+        )
+        self._revoke_invitations(invitation.name)

@@ -1,0 +1,1 @@
+"""A server's files: versions, backups, the task's code and the embedded commit log."""

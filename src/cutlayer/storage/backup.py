@@ -1,0 +1,185 @@
+"""The backup file, and the first version of a cluster that is recovered from one."""
+
+import struct
+import time
+
+import msgspec
+from blake3 import blake3
+from msgspec.structs import replace
+
+from cutlayer.commit.log import CommitRecord
+from cutlayer.deployment.directories import ServerDirectory
+from cutlayer.deployment.membership import Membership
+from cutlayer.protocol.errors import FormatVersionError, InvalidRequestError
+from cutlayer.protocol.records import ServerAddress
+from cutlayer.protocol.task import Task
+from cutlayer.state.ledger import EMPTY_ENTRY
+from cutlayer.state.version import Tensors, Version
+from cutlayer.system.buffers import Buffer, encode_parts, join_parts
+from cutlayer.tail.merge import get_state_sizes
+
+FORMAT_VERSION = 2
+_MAGIC = b"cutlayer backup\n"
+_HEADER = struct.Struct(f">{len(_MAGIC)}sI32s")
+"""Magic, format version, and the BLAKE3 digest of the content."""
+
+_MAX_VERSIONS_PER_SECOND = 100_000
+"""Far above any commit rate, and low enough that a recovered number is exact as a float64."""
+
+
+class Backup(msgspec.Struct, frozen=True):
+    """`version` lists no cache blocks and no invitations. `retiring_keys` is as in Membership.
+
+    A server's recovery file has this format too. Once RecoveryFileEraser has put a later, complete
+    version in it, `first_record` names the version from which the cluster started.
+    """
+
+    cluster_id: str
+    created_at: float
+    task_summary: str
+    version: Version
+    retiring_keys: frozenset[str] = frozenset()
+    first_record: CommitRecord | None = None
+
+    @property
+    def membership(self) -> Membership:
+        return replace(describe_membership(self.version), retiring_keys=self.retiring_keys)
+
+    def get_first_record(self) -> CommitRecord:
+        return self.first_record or create_first_record(self.version)
+
+    @classmethod
+    def from_version(cls, directory: ServerDirectory, version: Version) -> "Backup":
+        summary = _summarize_task(directory.task, version.tensors)
+        keys = describe_membership(version).retiring_keys
+        return cls(directory.config.cluster_id, time.time(), summary, _strip_version(version), keys)
+
+    @classmethod
+    def decode(cls, encoded: Buffer, cluster_id: str) -> "Backup":
+        """Raises InvalidRequestError or FormatVersionError."""
+        header = bytes(encoded[: _HEADER.size]).ljust(_HEADER.size)
+        magic, format_version, digest = _HEADER.unpack(header)
+        if magic != _MAGIC:
+            raise InvalidRequestError("the file is not a backup; pass one from `cutlayer backup`")
+        if not 1 <= format_version <= FORMAT_VERSION:
+            raise FormatVersionError(
+                f"the backup has format version {format_version}; "
+                f"this release reads 1 to {FORMAT_VERSION}"
+            )
+        content = memoryview(encoded)[_HEADER.size :]
+        if blake3(content).digest() != digest:
+            raise InvalidRequestError("the backup is truncated or damaged; use another copy")
+        try:
+            backup = msgspec.msgpack.decode(content, type=cls)
+        except msgspec.DecodeError as error:
+            raise FormatVersionError(
+                f"the backup does not match format version {format_version}: {error}"
+            ) from error
+        if backup.cluster_id != cluster_id:
+            raise InvalidRequestError(
+                f"the backup is of cluster {backup.cluster_id}, and this is cluster {cluster_id}; "
+                "to reuse a tail, pass its `cutlayer export` as initial_weights of a new cluster"
+            )
+        return backup
+
+    def encode(self) -> Buffer:
+        parts, digest = encode_parts(self), blake3()
+        for part in parts:
+            digest.update(part)
+        return join_parts(
+            [_HEADER.pack(_MAGIC, FORMAT_VERSION, digest.digest()) + parts[0], *parts[1:]]
+        )
+
+    def check_task(self, task: Task, tensors: Tensors) -> None:
+        """Raise InvalidRequestError unless the backup can replace `tensors` of `task`."""
+        saved = self.version.tensors
+        is_same_size = get_state_sizes(saved) == get_state_sizes(tensors)
+        if not is_same_size or self.task_summary != _summarize_task(task, saved):
+            summary = _summarize_task(task, tensors)
+            raise InvalidRequestError(
+                f"the backup is of the task ({self.task_summary}); this server runs ({summary})"
+            )
+
+    def check_history(self, latest: Version) -> None:
+        """Raise InvalidRequestError unless the ledger of `latest` has every step of the backup.
+
+        Its client would send a missing step again, and the restored tail would include it twice.
+        Step IDs only grow, so the result holds for all versions after `latest`.
+        """
+        hint = "to continue from this backup, rebuild the cluster with `cutlayer recover`"
+        if self.version.number > latest.number or (self.version.clients and not latest.clients):
+            raise InvalidRequestError(
+                f"the backup is of version {self.version.number}, which this cluster (at version "
+                f"{latest.number}) has lost; {hint}"
+            )
+        for name, entry in self.version.ledger.items():
+            if entry.step_id > (step_id := latest.ledger.get(name, EMPTY_ENTRY).step_id):
+                raise InvalidRequestError(
+                    f"the backup includes step {entry.step_id} of client {name!r}, and this "
+                    f"cluster's ledger ends at step {step_id}, so steps would apply twice; {hint}"
+                )
+
+    def prepare_recovery(self, servers: tuple[ServerAddress, ...]) -> "Backup":
+        """Renumber the version above every version that the lost cluster can have committed.
+
+        The number comes from the clock, so that it is also above an earlier recovery's versions.
+        If the clock is too far behind, the clients' receipts raise the missing-version alarm.
+        """
+        now = time.time()
+        number = int(now * _MAX_VERSIONS_PER_SECOND)
+        if now < self.created_at or number <= self.version.number:
+            raise InvalidRequestError(
+                f"the backup is from {time.ctime(self.created_at)}, and this machine's clock says "
+                f"{time.ctime(now)}; correct the clock"
+            )
+        digest = blake3(self.version.digest + str(number).encode()).digest()
+        version = replace(
+            _strip_version(self.version),
+            number=number,
+            digest=digest,
+            servers=servers,
+            servers_revision=number,
+        )
+        return replace(self, version=version, first_record=None)
+
+
+def read_recovery_file(directory: ServerDirectory, tensors: Tensors) -> Backup | None:
+    """Return the backup that `cutlayer recover` put in `directory`; `tensors` are the task's."""
+    if not directory.recovery_file.exists():
+        return None
+    backup = Backup.decode(directory.recovery_file.read_bytes(), directory.config.cluster_id)
+    backup.check_task(directory.task, tensors)
+    return backup
+
+
+def create_first_record(version: Version) -> CommitRecord:
+    """The epoch of a recovered cluster, like its number, is above any of the lost one."""
+    return CommitRecord(version.number, version.number, version.digest, coordinator=-1)
+
+
+def describe_membership(version: Version) -> Membership:
+    """An invitation that had expired by the latest step can no longer replace a key."""
+    latest_time = max((entry.seen_at for entry in version.ledger.values()), default=0.0)
+    retiring_keys = frozenset(
+        version.clients[invitation.name].key_fingerprint
+        for invitation in version.invitations.values()
+        if invitation.replaces_key
+        and invitation.name in version.clients
+        and invitation.expires_at > latest_time
+    )
+    return Membership(version=version.number, clients=version.clients, retiring_keys=retiring_keys)
+
+
+def _strip_version(version: Version) -> Version:
+    return replace(
+        version, cache={}, invitations={}, cursors={}, escrow_keys={}, state_checksum=None
+    )
+
+
+def _summarize_task(task: Task, tensors: Tensors) -> str:
+    settings = task.task
+    return (
+        f"tail={settings.tail}, loss={settings.loss}, class_count={settings.class_count}, "
+        f"activation_shape={list(settings.activation_shape)}, rule={task.merge.rule}, "
+        f"{sum(map(len, tensors.values()))} bytes of state"
+    )

@@ -1,0 +1,1 @@
+"""Files, processes, logs and memory. Nothing here is specific to split learning."""

@@ -1,0 +1,1 @@
+"""HTTPS requests from clients and admins, with timeouts and failover."""

@@ -1,0 +1,183 @@
+"""Pending steps on real servers, whose tail counts how often each sample trained it."""
+
+import itertools
+import os
+import signal
+import subprocess
+import sys
+
+import pytest
+import safetensors.torch
+import torch
+
+from cutlayer import Client, OutcomeUnknownError, UnavailableError
+from cutlayer.bench.cluster.local import LocalCluster
+from tests.scan_files import write_scans
+
+SAMPLE_COUNT = 4096
+TAIL_SOURCE = f"""
+import torch
+
+class Tail(torch.nn.Module):
+    def __init__(self):
+        super().__init__()
+        self.counts = torch.nn.Parameter(torch.zeros({SAMPLE_COUNT}))
+
+    def forward(self, activations):
+        outputs = activations.square().sum(1, keepdim=True) / 2 - self.counts
+        if outputs.requires_grad:
+            # The gradient of cross entropy is negative only at the label.
+            outputs.register_hook(lambda gradient: (gradient < 0).float())
+        return outputs
+"""
+TASK_SOURCE = f"""
+[task]
+tail = "sample_counter:Tail"
+balance_labels = false
+activation_shape = [2]
+class_count = {SAMPLE_COUNT}
+max_batch_size = 8
+[merge]
+rule = "sum"
+learning_rate = 1.0
+max_gradient_norm = inf
+[replay]
+ratio = 0
+"""
+
+
+@pytest.fixture(scope="module")
+def counting_cluster(tmp_path_factory):
+    directory = tmp_path_factory.mktemp("counting")
+    (directory / "sample_counter.py").write_text(TAIL_SOURCE)
+    (directory / "task.toml").write_text(TASK_SOURCE)
+    with LocalCluster(directory, 3, directory / "task.toml") as cluster:
+        yield cluster
+
+
+@pytest.fixture
+def slow_rounds(counting_cluster):
+    """Rounds of about 0.2 s, so that steps certainly accumulate and trigger each kill."""
+    counting_cluster.wait_until_available()
+    command = [sys.executable, "-m", "cutlayer", "configure"]
+    command += ["--admin", counting_cluster.admin_directory]
+    subprocess.run([*command, "merge.max_write_mib_per_second=0.1", "--yes"], check=True)
+    yield
+    subprocess.run([*command, "merge.max_write_mib_per_second=32"], check=True)
+
+
+def read_counts(cluster, samples):
+    counts = safetensors.torch.load(cluster.admin.export())["counts"]
+    return counts[list(samples)].tolist()
+
+
+def test_each_step_counts_once_through_crashes_and_a_lost_majority(counting_cluster, client_name):
+    cluster, samples = counting_cluster, itertools.count()
+
+    def submit_step(sample, timeout=None):
+        activations = torch.full((1, 2), float(sample))
+        step = client.submit_step(activations, torch.tensor([sample]), timeout=timeout)
+        assert step.step_id == sample + 1 and torch.equal(step.gradient, activations)
+
+    def fill_window():
+        while len(client.pending_step_ids) < 2:
+            submit_step(next(samples))
+
+    with Client(cluster.join_clients([client_name])[0]) as client:
+        fill_window()
+        cluster.pause(paused_index := client.server_index)
+        submit_step(next(samples))
+        fill_window()
+        cluster.kill(killed_index := client.server_index)
+        with pytest.raises((OutcomeUnknownError, UnavailableError)):
+            submit_step(sample := next(samples), timeout=1)
+        cluster.resume(paused_index)
+        cluster.start(killed_index)
+        submit_step(sample)
+        client.train_step(torch.ones(1, 2), torch.tensor([next(samples)]))
+        fill_window()
+        sample_count = next(samples)
+        assert client.predict(torch.zeros(1, 2))[0, :sample_count].tolist() == [-1] * sample_count
+        submit_step(sample_count)
+        client.leave()
+    assert read_counts(cluster, range(sample_count + 2)) == [1] * (sample_count + 1) + [0]
+
+
+TRAINING_PROGRAM = """
+import os, signal, sys, torch, cutlayer
+from torch.utils.data import TensorDataset
+
+first, end, batch_size, pending_count = map(int, sys.argv[2:])
+client = cutlayer.Client(sys.argv[1])
+head = torch.nn.Linear(1, 2)
+def crash_if_due(*_):
+    if len(client.pending_step_ids) >= pending_count:
+        os.kill(os.getpid(), signal.SIGKILL)
+head.register_forward_hook(crash_if_due)
+trainer = cutlayer.Trainer(client, head)
+print(flush=True)
+sys.stdin.read()
+labels = torch.arange(first, end)
+dataset = TensorDataset(labels[:, None] / end, labels)
+trainer.train(dataset, 1, batch_size=batch_size, sample_keys=list(map(str, range(first, end))))
+"""
+
+
+@pytest.mark.usefixtures("slow_rounds")
+def test_each_sample_counts_once_after_kills_with_pending_steps(counting_cluster, client_name):
+    cluster = counting_cluster
+    cluster.wait_until_available()
+    command = [sys.executable, "-c", TRAINING_PROGRAM, cluster.join_clients([client_name])[0]]
+    runs = [(1000, 3000, 3, 3), (1000, 3200, 5, 2), (1010, 3200, 2, 3), (1010, 3400, 8, 99)]
+    # They load first, so that each run starts while its predecessor's steps can still commit.
+    processes = [
+        subprocess.Popen([*command, *map(str, run)], stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+        for run in runs
+    ]
+    for process in processes:
+        process.stdout.readline()
+    for process in processes:
+        process.communicate()
+    assert [process.returncode for process in processes] == [-signal.SIGKILL] * 3 + [0]
+    assert read_counts(cluster, range(1010, 3400)) == [1] * 2390
+    assert max(read_counts(cluster, range(1000, 1010))) <= 1
+
+
+CRASHING_HEAD_SOURCE = """
+import gc, os, signal, torch, cutlayer
+
+def build_head():
+    [client] = [each for each in gc.get_objects() if type(each) is cutlayer.Client]
+    def crash_if_due(*_):
+        if len(client.pending_step_ids) >= int(os.environ["FATAL_PENDING_COUNT"]):
+            os.kill(os.getpid(), signal.SIGKILL)
+    head = torch.nn.Sequential(torch.nn.Flatten(), torch.nn.Linear(64 * 64, 2))
+    head.register_forward_hook(crash_if_due)
+    return head
+"""
+
+
+@pytest.mark.usefixtures("slow_rounds")
+def test_each_image_counts_once_per_epoch_after_kills_of_the_command(
+    counting_cluster, client_name, tmp_path
+):
+    cluster, samples = counting_cluster, range(3500, 4000)
+    cluster.wait_until_available()
+    images, labels = write_scans(tmp_path, len(samples))
+    rows = map("{0.name},{1}".format, images.iterdir(), samples)
+    labels.write_text("\n".join(["image,label", *rows]))
+    (tmp_path / "crashing_head.py").write_text(CRASHING_HEAD_SOURCE)
+    command = [
+        *(sys.executable, "-m", "cutlayer", "train", "--epochs=2", "--holdout=0"),
+        *("--state", *cluster.join_clients([client_name]), "--images", images, "--labels", labels),
+        f"--head={tmp_path}/crashing_head.py:build_head",
+    ]
+    exit_codes = [
+        subprocess.call(
+            [*command, f"--batch-size={batch_size}"],
+            env={**os.environ, "FATAL_PENDING_COUNT": str(pending_count)},
+        )
+        for batch_size, pending_count in [(2, 3), (3, 2), (8, 99)]
+    ]
+    assert exit_codes == [-signal.SIGKILL, -signal.SIGKILL, 0]
+    assert read_counts(cluster, samples) == [2] * len(samples)

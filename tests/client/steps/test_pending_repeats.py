@@ -1,0 +1,108 @@
+"""Which later calls repeat a step that `submit_step` has returned."""
+
+import contextlib
+
+import pytest
+
+from cutlayer import OutcomeUnknownError
+from cutlayer.client.steps import unresolved as unresolved_steps
+from cutlayer.client.steps.file import StepFile
+from tests.client.steps.test_pending_steps import list_digests, submit_steps, wait_until
+
+
+@pytest.fixture
+def batches(mock, make_batch):
+    mock.defers_commits = True
+    return [make_batch(1) for _ in range(3)]
+
+
+async def commit_pending_steps(mock, client):
+    mock.may_commit.set()
+    await wait_until(lambda: not client.pending_step_ids)
+
+
+@pytest.mark.parametrize("uses_same_client", [False, True])
+@pytest.mark.parametrize("ending", ["still_pending", "committed", "closed", "exception"])
+async def test_resent_unknown_steps_train_once(mock, batches, ending, uses_same_client):
+    client = await mock.join()
+    await submit_steps(client, batches)
+    with pytest.raises(OutcomeUnknownError) as raised:
+        await client.flush(0)
+    mock.may_commit.set()
+    if ending == "committed":
+        await commit_pending_steps(mock, client)
+    elif ending != "still_pending":
+        with contextlib.suppress(OutcomeUnknownError):
+            async with client:
+                if ending == "exception":
+                    raise raised.value
+    client = client if uses_same_client else mock.open_client()
+    steps = await submit_steps(client, batches * 2)
+    await client.flush()
+    assert [step.step_id for step in steps] == [*raised.value.unknown_step_ids, 4, 5, 6]
+    assert mock.ledger == list_digests(batches * 2)
+
+
+async def test_commit_that_no_call_has_reported_is_repeated_after_an_exception(mock, batches):
+    with contextlib.suppress(ZeroDivisionError):
+        async with await mock.join() as client:
+            for batch in batches:
+                await client.submit_step(*batch)
+                await commit_pending_steps(mock, client)
+            raise ZeroDivisionError
+    async with mock.open_client() as client:
+        await submit_steps(client, batches)
+    assert mock.ledger == list_digests(batches)
+
+
+@pytest.mark.parametrize("method", ["flush", "wait"])
+async def test_next_epoch_trains_once_unknown_steps_are_reported(mock, batches, method):
+    client = await mock.join()
+    steps = await submit_steps(client, batches)
+    with pytest.raises(OutcomeUnknownError):
+        await client.flush(0)
+    mock.may_commit.set()
+    await (client.flush() if method == "flush" else steps[-1].wait())
+    assert [step.step_id for step in await submit_steps(client, batches)] == [4, 5, 6]
+
+
+async def test_with_block_inside_an_exception_handler_ends_cleanly(mock, batches):
+    await mock.join()
+    mock.may_commit.set()
+    try:
+        raise ZeroDivisionError
+    except ZeroDivisionError:
+        for _ in range(2):
+            async with mock.open_client() as client:
+                await submit_steps(client, batches)
+    assert mock.ledger == list_digests(batches * 2)
+
+
+async def test_records_of_a_program_that_never_waits_are_bounded(
+    mock, batches, make_batch, monkeypatch
+):
+    monkeypatch.setattr(unresolved_steps, "MAX_PENDING_STEPS", 4)
+    client = await mock.join(max_pending_steps=3)
+    await submit_steps(client, batches)
+    with pytest.raises(OutcomeUnknownError):
+        await client.flush(0)
+    mock.may_commit.set()
+    await submit_steps(client, [make_batch(1) for _ in range(20)])
+    assert len(StepFile(client.state.steps_file).read_records()) <= 4 + 3
+    assert [step.step_id for step in await submit_steps(client, batches)] == [24, 25, 26]
+
+
+async def test_pending_steps_keep_their_records_after_the_ledger_is_rolled_back(
+    mock, batches, make_batch, monkeypatch
+):
+    monkeypatch.setattr(unresolved_steps, "MAX_PENDING_STEPS", 4)
+    mock.may_commit.set()
+    async with await mock.join() as client:
+        await submit_steps(client, [make_batch(1) for _ in range(10)])
+    mock.ledger.clear()
+    await client.get_session()
+    with contextlib.suppress(ZeroDivisionError):
+        async with client:
+            await submit_steps(client, batches)
+            raise ZeroDivisionError
+    assert [step.step_id for step in await submit_steps(client, batches)] == [1, 2, 3]

@@ -1,0 +1,195 @@
+"""Which calls repeat an earlier step: across link drops, processes and crashes."""
+
+import asyncio
+import contextlib
+import os
+import shutil
+import sys
+
+import pytest
+import torch
+
+from cutlayer import (
+    AsyncClient,
+    ConfigurationError,
+    FormatVersionError,
+    OutcomeUnknownError,
+    StepExpiredError,
+)
+from cutlayer.client.state import StateDirectory
+from cutlayer.client.steps import file as step_file
+from cutlayer.client.steps import unresolved as unresolved_steps
+from cutlayer.client.steps.file import StepFile, StepKey
+from cutlayer.client.steps.unresolved import UnresolvedSteps
+from cutlayer.protocol.records import MAX_PENDING_STEPS
+from tests.client.mock_cluster import apply_then_hold, read_then_hold
+from tests.client.test_async_client import interrupt_step
+
+BATCH = (torch.ones(1, 64, 16, 16), torch.tensor([0]))
+PROGRAM_SOURCE = """
+import os, sys, torch, cutlayer
+client = cutlayer.Client(sys.argv[1])
+for _ in range(2):
+    client.train_step(torch.ones(1, 64, 16, 16), torch.tensor([0]))
+"""
+
+
+async def send_batch(client, **options):
+    result = await client.train_step(*BATCH, **options)
+    return result.step_id, result.duplicate
+
+
+async def test_postponed_batch_trains_if_another_payload_took_its_id(mock, make_batch):
+    client, other_batch = await mock.join(), make_batch()
+    await interrupt_step(mock, client, BATCH, read_then_hold)
+    await interrupt_step(mock, client, other_batch, apply_then_hold)
+    for batch in (other_batch, make_batch()):
+        await client.train_step(*batch)
+    mock.ledger += [b"foreign"] * MAX_PENDING_STEPS
+    assert await send_batch(client) == (3 + MAX_PENDING_STEPS, False)
+
+
+async def test_unresolved_batch_trains_if_another_process_took_its_id(mock):
+    client = await mock.join()
+    await interrupt_step(mock, client, BATCH, read_then_hold)
+    mock.ledger += [b"foreign"] * 2
+    assert await send_batch(client) == (3, False)
+
+
+async def test_expired_step_is_neither_acknowledged_nor_trained_again(mock):
+    client = await mock.join()
+    await interrupt_step(mock, client, BATCH, apply_then_hold)
+    mock.ledger += [b"foreign"] * MAX_PENDING_STEPS
+    for _ in range(2):
+        with pytest.raises(StepExpiredError):
+            await send_batch(client)
+    assert len(mock.ledger) == 1 + MAX_PENDING_STEPS
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
+async def test_interrupted_batch_of_an_earlier_epoch_does_not_expire(
+    mock, make_batch, is_restarted
+):
+    client = await mock.join()
+    await interrupt_step(mock, client, BATCH, apply_then_hold)
+    client = mock.open_client() if is_restarted else client
+    await client.train_step(*make_batch())
+    mock.ledger += [bytes(16)] * MAX_PENDING_STEPS
+    assert await send_batch(client) == (1, True)
+    assert await send_batch(client) == (3 + MAX_PENDING_STEPS, False)
+
+
+async def test_acknowledgement_from_before_a_recovery_is_no_evidence(mock):
+    await send_batch(await mock.join())
+    mock.ledger[:] = [bytes(16)] * (1 + MAX_PENDING_STEPS)
+    mock.servers_revision += 1
+    with pytest.raises(StepExpiredError):
+        await send_batch(mock.open_client(), step_id=1)
+
+
+async def test_old_step_is_a_duplicate_only_with_its_acknowledged_payload(mock, make_batch):
+    await send_batch(await mock.join())
+    mock.ledger += [b"foreign"] * MAX_PENDING_STEPS
+    with pytest.raises(StepExpiredError):
+        await mock.open_client().train_step(*make_batch(), step_id=1)
+    assert await send_batch(mock.open_client(), step_id=1) == (1, True)
+
+
+async def test_evidence_for_an_old_step_does_not_cover_the_next_one(mock, make_batch):
+    await send_batch(client := await mock.join())
+    mock.ledger += [b"foreign"] * (1 + MAX_PENDING_STEPS)
+    assert await send_batch(client, step_id=1) == (1, True)
+    with pytest.raises(StepExpiredError):
+        await client.train_step(*make_batch(), step_id=2)
+
+
+async def test_deliberate_repetitions_all_train(mock):
+    first, second = await mock.join(), mock.open_client()
+    results = [await send_batch(client) for client in (first, first, second, first)]
+    results += await asyncio.gather(send_batch(first), send_batch(first))
+    assert results == [(step_id, False) for step_id in range(1, 7)]
+
+
+@pytest.mark.parametrize(
+    ("ending", "expected"),
+    [("pass", (3, False)), ("os.kill(os.getpid(), 9)", (2, True)), ("1 / 0", (2, True))],
+)
+async def test_last_acknowledged_step_is_repeated_only_after_a_crash(mock, ending, expected):
+    arguments = ("-c", PROGRAM_SOURCE + ending, (await mock.join()).state.path)
+    await (await asyncio.create_subprocess_exec(sys.executable, *arguments)).wait()
+    restarted = mock.open_client()
+    assert await send_batch(restarted) == expected
+    assert await send_batch(restarted) == (expected[0] + 1, False)
+
+
+async def test_close_during_an_exception_keeps_the_last_step(mock):
+    client = await mock.join()
+    with contextlib.suppress(ZeroDivisionError):
+        async with client:
+            await send_batch(client)
+            raise ZeroDivisionError
+    await client.close()
+    assert await send_batch(client) == (1, True)
+    await client.close()
+    assert not StepFile(client.state.steps_file).read_records()
+
+
+async def test_step_in_flight_survives_a_power_loss(mock, tmp_path, monkeypatch):
+    async def copy_synced_state(attempt):
+        shutil.copytree(state.path, tmp_path / "restarted")
+        (tmp_path / "restarted" / "steps").write_bytes(synced_contents[-1])
+        await attempt.answer()
+
+    def record_sync(descriptor):
+        synced_contents.append(os.pread(descriptor, 1 << 20, 0))
+
+    state, synced_contents = (await mock.join()).state, []
+    monkeypatch.setattr(step_file, "_sync_data", record_sync)
+    mock.faults.append(copy_synced_state)
+    await send_batch(mock.open_client())
+    async with AsyncClient(tmp_path / "restarted") as restarted:
+        with pytest.raises(OutcomeUnknownError):
+            await send_batch(restarted, timeout=0)
+        assert await send_batch(restarted) == (1, True)
+
+
+@pytest.mark.parametrize(("new_step_count", "expected"), [(1, (1, True)), (3, (5, False))])
+async def test_crashed_step_is_dropped_if_the_program_resumes_elsewhere(
+    mock, make_batch, monkeypatch, new_step_count, expected
+):
+    monkeypatch.setattr(unresolved_steps, "MAX_PENDING_STEPS", 2)
+    await send_batch(client := await mock.join())
+    with StepFile(client.state.steps_file).edit_records() as records:
+        records |= {key: record._replace(process_start_time=1) for key, record in records.items()}
+    restarted = mock.open_client()
+    for _ in range(new_step_count):
+        await restarted.train_step(*make_batch())
+    assert await send_batch(restarted) == expected
+
+
+async def test_concurrent_windows_are_stored_and_a_torn_slot_loses_no_other(tmp_path):
+    def record_window(first_step_id):
+        steps = UnresolvedSteps(state)
+        for step_id in range(first_step_id, first_step_id + MAX_PENDING_STEPS):
+            steps.record_send(StepKey(step_id, bytes(16)))
+
+    state, step_ids = StateDirectory(tmp_path), list(range(1, 3 * MAX_PENDING_STEPS + 1))
+    first_ids = step_ids[::MAX_PENDING_STEPS]
+    await asyncio.gather(*(asyncio.to_thread(record_window, each) for each in first_ids))
+    assert UnresolvedSteps(state).list_step_ids(bytes(16)) == step_ids
+    content = bytearray(state.steps_file.read_bytes())
+    content[step_file.SLOT_SIZE] ^= 1
+    state.steps_file.write_bytes(content[:-1])
+    assert len(UnresolvedSteps(state).list_step_ids(bytes(16))) == len(step_ids) - 2
+
+
+async def test_step_that_cannot_be_recorded_is_not_sent(mock):
+    client = await mock.join()
+    client.state.steps_file.write_bytes(b"cutlayer steps, format_version 2\n")
+    with pytest.raises(FormatVersionError, match="format_version 2"):
+        await send_batch(client)
+    client.state.steps_file.unlink()
+    client.state.steps_file.mkdir()
+    with pytest.raises(ConfigurationError, match="cannot record the step"):
+        await send_batch(client)
+    assert not mock.attempts

@@ -1,0 +1,311 @@
+import openpyxl
+import pytest
+
+from cutlayer.clinic.scans import table
+from cutlayer.clinic.scans.labels import LabelOptions, read_labels
+from cutlayer.protocol.errors import ConfigurationError
+
+CLASSES = ("Edema", "Pleural_Thickening", "Épanchement")
+PLAIN = "image,label,patient\n001.png,Edema,007\nb.png,Épanchement,008\n"
+EXPECTED = [("001.png", 0, "007"), ("b.png", 2, "008")]
+
+
+@pytest.fixture
+def read(tmp_path):
+    def read_content(content, is_multilabel=False, class_names=CLASSES, **options):
+        path = tmp_path / "labels"
+        if isinstance(content, openpyxl.Workbook):
+            content.save(path)
+        else:
+            path.write_bytes(content.encode() if isinstance(content, str) else content)
+        options = {"blank": "negative", "unreported": "negative"} | options
+        return read_labels(path, class_names, is_multilabel, LabelOptions(**options))
+
+    return read_content
+
+
+def list_rows(label_file):
+    return [(row.image, row.label, row.patient) for row in label_file.rows]
+
+
+def list_labels(label_file):
+    return [row.label for row in label_file.rows]
+
+
+def list_problems(label_file):
+    return [(problem.row, problem.reason) for problem in label_file.problems]
+
+
+@pytest.mark.parametrize(
+    "content",
+    [
+        PLAIN,
+        PLAIN.replace(",", ";"),
+        PLAIN.replace(",", "\t").encode("utf-16"),
+        PLAIN.replace(",", " , "),
+        PLAIN.replace("\n", "\r\n").encode("utf-8-sig"),
+        "image,label,patient,name\r001.png,0,007,Zoë\rb.png,2,008,".encode("cp1252"),
+        "Chest films, 2026\nImage\n\n" + PLAIN.replace("\n", "\n,,\n\n"),
+        "sep=;\n" + PLAIN.replace(",", ";"),
+        PLAIN.replace("image,label,patient", '" Image Index",Finding Labels ,PATIENT_ID'),
+        PLAIN.replace("Edema", "0.0").replace("Épanchement", "2"),
+        PLAIN.replace("Edema", "EDEMA").replace("É", "E\u0301"),
+    ],
+)
+def test_saved_forms_give_the_same_rows(read, content):
+    label_file = read(content)
+    assert (list_rows(label_file), label_file.problems) == (EXPECTED, [])
+
+
+def test_workbook_with_title_numbers_and_several_sheets(read):
+    workbook = openpyxl.Workbook()
+    workbook.active.append(["Notes"])
+    sheet = workbook.create_sheet("2025")
+    for row in [[], ["Title"], [None, "Image", "Label"], [None, 7, 1], [], [None, "08", "Flu"]]:
+        sheet.append(row)
+    label_file = read(workbook)
+    assert list_rows(label_file) == [("7", 1, "")]
+    assert list_problems(label_file) == [(6, "unknown_label")]
+    workbook.copy_worksheet(sheet)
+    with pytest.raises(ConfigurationError, match="--sheet"):
+        read(workbook)
+    assert read(workbook, sheet="2025").rows == label_file.rows
+
+
+def test_merged_cell_applies_to_each_of_its_rows(read):
+    workbook = openpyxl.Workbook()
+    for row in [["image", "label", "patient"], ["a", 0, "P1"], ["b", 1], ["c", 1]]:
+        workbook.active.append(row)
+    workbook.active.merge_cells("C2:C3")
+    assert [row.patient for row in read(workbook).rows] == ["P1", "P1", ""]
+
+
+def test_error_cell_and_empty_column_are_not_silently_negative(read):
+    workbook = openpyxl.Workbook()
+    for row in [["image", *CLASSES, "Flu"], ["a", "#REF!", 1], ["b", 1, 0]]:
+        workbook.active.append(row)
+    label_file = read(workbook, is_multilabel=True, unreported="unknown")
+    assert list_problems(label_file) == [(2, "invalid_label")]
+    assert "['Flu']" in label_file.notes[1]
+    assert list_labels(label_file) == [(1, 0, -1)]
+
+
+def test_encoding_is_never_guessed(read):
+    assert list_rows(read(PLAIN.encode("cp1252"), encoding="cp1252")) == EXPECTED
+    assert read("image,label\nЖизнь,0\n").rows[0].image == "Жизнь"
+
+
+def test_joined_findings(read):
+    cells = ["Edema| pleural thickening", "No Finding", "Edema|Flu", "", "No Finding|Edema"]
+    content = "image,label\n" + "".join(f"a,{cell}\n" for cell in cells)
+    label_file = read(content, is_multilabel=True)
+    assert list_labels(label_file) == [(1, 1, 0), (0, 0, 0)]
+    expected = [(4, "unknown_label"), (5, "missing_label"), (6, "invalid_label")]
+    assert list_problems(label_file) == expected
+    assert list_labels(read(content, True, aliases={"Flu": ""}))[2] == (1, 0, 0)
+    assert list_labels(read(content, True, aliases={"flu": "Épanchement"}))[2] == (1, 0, 1)
+
+
+@pytest.mark.parametrize(
+    ("options", "expected"),
+    [
+        ({}, [(1, 0, -1), (-1, 0, -1)]),
+        ({"blank": "unknown", "uncertain": "positive"}, [(1, -1, -1), (1, 0, -1)]),
+        ({"uncertain": "negative", "aliases": {"Fluid": "Épanchement"}}, [(1, 0, 1), (0, 0, 0)]),
+    ],
+)
+def test_finding_columns_follow_the_policies(read, options, expected):
+    content = "Path,Edema,Pleural Thickening,Fluid\na,1.0,,1\nb,-1.0,0.0,\nc,2,0,0\n"
+    label_file = read(content, is_multilabel=True, **options)
+    assert list_labels(label_file) == expected
+    assert list_problems(label_file) == [(4, "invalid_label")]
+    assert ("Épanchement" in "".join(label_file.notes)) == ("aliases" not in options)
+
+
+@pytest.mark.parametrize("content", ["image,label\na,Edema|2\n", "image,Edema,2\na,1,1\n"])
+def test_an_ignored_finding_of_the_task_is_unknown(read, content):
+    assert list_labels(read(content, True, ("Edema", "2"), aliases={"2": ""})) == [(1, -1)]
+
+
+def test_finding_columns_must_agree_with_a_label_column(read):
+    content = "image,finding,Edema,Épanchement\na,Edema,1,1\nb,Edema,1,\nc,Edema,0,0\n"
+    label_file = read(content, is_multilabel=True)
+    assert list_problems(label_file) == [(2, "invalid_label"), (4, "invalid_label")]
+    assert "rename that column" in label_file.notes[0]
+    assert list_labels(read(content, True, label_column="finding")) == [(1, 0, 0)] * 3
+
+
+def test_no_finding_column_makes_blanks_negative(read):
+    content = "image,No Finding,Edema,Épanchement\na,1,,\nb,,1,\nc,,,1\n"
+    assert list_labels(read(content, True, blank="unknown"))[:2] == [(0, -1, 0), (1, -1, -1)]
+
+
+def test_truncated_last_row_is_not_negative(read):
+    content = "image,Edema,Épanchement\na,1\nb,1"
+    assert list_problems(read(content, is_multilabel=True)) == [(3, "malformed_row")]
+    assert list_labels(read(content + ",", is_multilabel=True)) == [(1, -1, 0)] * 2
+
+
+def test_second_header_must_have_the_same_columns(read):
+    content = "image,Edema,Épanchement\na,1,0\n"
+    assert list_labels(read(content * 2, is_multilabel=True)) == [(1, -1, 0)] * 2
+    with pytest.raises(ConfigurationError, match="row 3 is a second header"):
+        read(content + "file,Épanchement,Edema\nb,1,0\n", is_multilabel=True)
+    assert list_problems(read(content + "b,Edema,image\n", True)) == [(3, "invalid_label")]
+
+
+def test_note_of_several_lines_is_one_cell(read):
+    assert list_labels(read('image,label,note\na,0,"left.\nlines, tubes, drains"\nb,1,\n')) == [
+        0,
+        1,
+    ]
+
+
+def test_sheet_with_a_distant_stray_cell_is_refused(read, monkeypatch):
+    monkeypatch.setattr(table, "MAX_CELL_COUNT", 100)
+    workbook = openpyxl.Workbook()
+    workbook.active["C40"] = "x"
+    with pytest.raises(ConfigurationError, match="row 40 and column 3"):
+        read(workbook)
+
+
+def test_invalid_rows_are_reported_by_number(read):
+    label_file = read("Title\nimage,label\na,3\n\nb,-1\nc,1.5\nd,e,Edema\n,Edema\nf,Edema|1\n")
+    assert label_file.rows == []
+    assert [problem.row for problem in label_file.problems] == [3, 5, 6, 7, 8, 9]
+
+
+def test_numeric_class_names_are_never_read_as_indices(read):
+    label_file = read("image,label\na,1\nb,0\n", class_names=("1", "2"))
+    assert (list_labels(label_file), list_problems(label_file)) == ([0], [(3, "unknown_label")])
+
+
+def test_indices_are_explained_and_refused_where_they_are_ambiguous(read):
+    assert "0 = Edema, 2 = Épanchement" in read("image,label\na,0\nb,2\nc\n").notes[0]
+    assert read(PLAIN).notes == []
+    with pytest.raises(ConfigurationError, match="--alias 1=Edema"):
+        read("image,label\na,1\nb,3\n")
+    assert list_labels(read("image,label\na,3\n", aliases={"3": "Épanchement"})) == [2]
+    label_file = read("image,label\na,0\nb,1\n", is_multilabel=True)
+    assert list_problems(label_file) == [(2, "unknown_label"), (3, "unknown_label")]
+
+
+def test_findings_may_be_joined_by_punctuation_that_no_name_contains(read):
+    content = 'image,label\na,"Edema, Épanchement"\nb,Edema;Épanchement\n'
+    assert list_labels(read(content, is_multilabel=True)) == [(1, 0, 1)] * 2
+    label_file = read(content, True, ("Edema", "Épanchement", "Edema, Épanchement"))
+    assert list_labels(label_file) == [(0, 0, 1)]
+
+
+def test_flags_name_the_columns(read):
+    content = PLAIN.replace("image,label,patient", "Bild,Befund,Nr")
+    label_file = read(content, image_column="bild", label_column="befund", patient_column="nr")
+    assert list_rows(label_file) == EXPECTED
+
+
+@pytest.mark.parametrize(
+    ("content", "options", "message"),
+    [
+        ("", {}, "--image-column"),
+        ("p0 a.png Edema\n", {}, "add a header row, and separate the cells"),
+        ("image;diagnosis\na;1\n", {}, r"\['image', 'diagnosis'\].*--label-column"),
+        (PLAIN, {"patient_column": "mrn"}, "'mrn'"),
+        ("image,label,Label\na,0,1\n", {}, "two columns"),
+        ('image,label,note\na,0,"5 cm\nb,1,\nc,1,\n', {}, "line 2 has an unmatched quote"),
+        ('image,label,note\na,0,"\nb,1,\nc,1,"\n', {}, "line 2 .* holds the following rows"),
+        ('patient,image,label\n",a,0\n\n",b,1\n', {}, "line 2 .* holds the following rows"),
+        ('image, note, label\na, ", 0\nb, ", 1\n', {}, "line 2 .* holds the following rows"),
+        ("image,label,note\na,0,\nimage,label,patient\nb,1,7\n", {}, "second header"),
+        (b"PK\x03\x04 truncated", {}, "unreadable"),
+        (PLAIN.encode("cp1252"), {}, "row 3.*--encoding"),
+        (PLAIN, {"encoding": "nonsense"}, "unknown encoding"),
+        (PLAIN, {"aliases": {"a": "b"}}, "--alias"),
+    ],
+)
+def test_unusable_file_is_refused_with_the_fix(read, content, options, message):
+    with pytest.raises(ConfigurationError, match=message):
+        read(content, **options)
+
+
+def test_oversized_file_is_refused(read, monkeypatch):
+    monkeypatch.setattr(table, "MAX_FILE_MIB", 0)
+    with pytest.raises(ConfigurationError, match="limit"):
+        read(PLAIN)
+
+
+@pytest.mark.parametrize(
+    ("content", "role", "header"),
+    [
+        ("Image,File name,label,patient\n1,3.png,Edema,7\n", "image", "File name"),
+        ("Image,Export,label,patient\n1,3.png,Edema,7\n", "image", "Export"),
+        ("image,label,Finding,patient\n3.png,1,Edema,7\n", "label", "Finding"),
+        ("image,label,Patient,Patient ID\n3.png,Edema,Lee,7\n", "patient", "Patient ID"),
+    ],
+)
+def test_two_candidate_columns_need_an_option(read, content, role, header):
+    with pytest.raises(ConfigurationError, match=f"'{header}', and row 2 .*--{role}-column"):
+        read(content)
+    assert list_rows(read(content, **{f"{role}_column": header})) == [("3.png", 0, "7")]
+
+
+def test_equal_candidate_columns_need_no_option(read):
+    assert list_rows(read("image,file,label,mask\na,a,0,b.png\n")) == [("a", 0, "")]
+
+
+@pytest.mark.parametrize(
+    ("content", "message"),
+    [
+        ("image,finding,present\na,Edema,yes\nb,Edema,no\n", "column 'present'"),
+        ("image,finding,seen\na,Edema,1\na,Épanchement,0\n", "column 'seen'"),
+        ("image,finding,seen\na,Edema,x\na,Épanchement,\n", "column 'seen'"),
+        (
+            "image,finding,grade\na,Edema,9\na,Épanchement,1\nb,Edema,2\nb,Épanchement,3\n",
+            "column 'grade'",
+        ),
+        ("image,finding,p\na,Edema,.9\na,Épanchement,.1\nb,Edema,.2\n", "column 'p'"),
+        ("image;finding;Wert\na;Edema;0,9\na;Épanchement;1E-3\nb;Edema;1\n", "column 'Wert'"),
+        ("image,finding,Probability (%)\na,Edema,93\nb,Edema,2\n", "column 'Probability"),
+        ("image,finding,present\na,Edema|Épanchement,yes\nb,Edema,no\n", "column 'present'"),
+    ],
+)
+def test_rows_of_absent_findings_are_refused(read, content, message):
+    with pytest.raises(ConfigurationError, match=message):
+        read(content, is_multilabel=True)
+
+
+def test_boolean_property_of_an_image_is_no_presence_column(read):
+    content = "image,finding,portable\na,Edema,0\na,Épanchement,0\nb,Edema,1\nc,normal,0\n"
+    assert list_labels(read(content, is_multilabel=True))[:3] == [(1, 0, 0), (0, 0, 1), (1, 0, 0)]
+
+
+def test_boxes_and_pixel_spacing_are_no_scores(read):
+    for cells in (("x,y", ".1,.2", ".3,.4", ".5,.6"), ("spacing", ".14", ".14", ".17")):
+        content = "image,finding,{}\na,Edema,{}\na,Épanchement,{}\nb,Edema,{}\n".format(*cells)
+        assert list_labels(read(content, is_multilabel=True)) == [(1, 0, 0), (0, 0, 1), (1, 0, 0)]
+
+
+def test_absent_class_of_a_single_label_task_is_refused(read):
+    with pytest.raises(ConfigurationError, match="column 'result'"):
+        read("image,label,result\na,Edema,positive\nb,Edema,negative\n")
+    assert list_labels(read("image,label,result\na,0,negative\nb,1,positive\n")) == [0, 1]
+
+
+def test_ids_that_a_spreadsheet_rounded_are_refused(read):
+    workbook = openpyxl.Workbook()
+    workbook.active.append(["image", "label", "patient"])
+    workbook.active.append(["a", "Edema", 8124495960591760.0])
+    header = "image;label;patient\n"
+    for content in (header + "a;Edema;1.2E+15\n", header + "8,12E+15;Edema;7\n", workbook):
+        with pytest.raises(ConfigurationError, match=r"row 2 has the ID .*E\+15.* as text"):
+            read(content)
+    assert list_rows(read(header + "1e15;Edema;12E34\n")) == [("1e15", 0, "12E34")]
+
+
+def test_findings_in_an_unused_column_are_refused(read):
+    content = "image,label,secondary,age\na.png,Edema,Edema,1\nb.png,normal\n"
+    expected = [(1, 0, 0), (0, 0, 0), (1, 0, 0)]
+    assert list_labels(read(content, True)) == expected[:2]
+    content += "c.png,Edema,Épanchement,2\n"
+    with pytest.raises(ConfigurationError, match="row 4 has 'Épanchement' in column 'secondary'"):
+        read(content, True)
+    assert list_labels(read(content, True, label_column="label")) == expected

@@ -1,0 +1,113 @@
+import copy
+import math
+from concurrent.futures import Future
+
+import pytest
+import torch
+from torch import nn
+
+from cutlayer import PendingStep, StepConflictError, StepExpiredError, StepGapError
+from cutlayer.clinic.step_pipeline import StepPipeline
+from cutlayer.protocol.task import ClinicSettings
+
+BATCHES = [(torch.arange(8.0).view(4, 2) ** power, torch.zeros(4)) for power in (1, 2, 0.5)]
+OVERLAP = ClinicSettings(overlap_steps=True)
+
+
+class EchoClient:
+    """Returns the activations as their gradient. Steps after `last_answered_id` stay in flight."""
+
+    def __init__(self, events, last_answered_id=99, errors=None, latencies=None):
+        self.events, self.futures, self.last_answered_id = events, [], last_answered_id
+        self.errors, self.latencies = errors or {}, latencies or {}
+
+    def flush(self, timeout):
+        pass
+
+    def start_submission(self, activations, labels, step_id, mode, record_digest):
+        self.events.append(f"send {step_id}")
+        self.futures.append(Future())
+        if step_id in self.errors:
+            self.futures[-1].set_exception(self.errors[step_id])
+        elif step_id <= self.last_answered_id:
+            latency = self.latencies.get(step_id, 0.0)
+            step = PendingStep(step_id, activations.detach(), 0.0, None, latency)
+            self.futures[-1].set_result(step)
+        return self.futures[-1]
+
+
+@pytest.mark.parametrize(
+    ("overlap_steps", "expected_events"),
+    [
+        (False, "head, send 1, update 1, head, send 2, update 2, head, send 3, update 3"),
+        (True, "head, send 1, head, send 2, update 1, head, send 3, update 2, update 3"),
+    ],
+)
+def test_each_gradient_uses_the_weights_of_its_forward_pass(overlap_steps, expected_events):
+    torch.manual_seed(0)
+    head = nn.Sequential(nn.Linear(2, 3), nn.BatchNorm1d(3), nn.Tanh(), nn.Linear(3, 2))
+    events, snapshots = [], []
+
+    def load_batches():
+        for batch in BATCHES:
+            events.append("head")
+            snapshots.append(copy.deepcopy(head))
+            if overlap_steps and len(snapshots) == 3:
+                for weight, previous in zip(
+                    snapshots[2].parameters(), snapshots[1].parameters(), strict=True
+                ):
+                    weight.data += 0.9 * (weight.data - previous.data)
+            yield batch
+
+    pipeline = StepPipeline(EchoClient(events), head, ClinicSettings(overlap_steps=overlap_steps))
+    for index, (activations, _, result) in enumerate(pipeline.run_steps(load_batches(), 1)):
+        events.append(f"update {result.step_id}")
+        activations.backward(result.gradient)
+        snapshots[index](BATCHES[index][0]).backward(result.gradient)
+        for parameter, expected in zip(
+            head.parameters(), snapshots[index].parameters(), strict=True
+        ):
+            torch.testing.assert_close(parameter.grad, expected.grad)
+            with torch.no_grad():
+                parameter -= parameter.grad
+        head.zero_grad()
+    assert ", ".join(events) == expected_events
+    assert head[1].num_batches_tracked == 3 and head[1].running_mean.any()
+
+
+@pytest.mark.parametrize("error_type", [StepConflictError, StepExpiredError])
+def test_step_id_that_is_already_used_ends_the_pipeline(error_type):
+    client = EchoClient([], errors={2: error_type(), 3: StepGapError()})
+    pipeline = StepPipeline(client, nn.Linear(2, 2), OVERLAP)
+    assert [step.step_id for *_, step in pipeline.run_steps(2 * BATCHES, 1)] == [1]
+    assert pipeline.first_failed_id == 2 and client.events == ["send 1", "send 2", "send 3"]
+
+
+class CustomLayer(nn.Linear):
+    pass
+
+
+@pytest.mark.parametrize(
+    ("layer_type", "threshold", "expected_ids"),
+    [(nn.Linear, 0.2, [21, 22, 23, 27, 28]), (nn.Linear, math.inf, []), (CustomLayer, 0.2, [])],
+)
+def test_overlap_lasts_while_gradients_are_slow(layer_type, threshold, expected_ids):
+    client = EchoClient([], latencies=dict.fromkeys([*range(1, 23), 24, 25, 26, 27], 0.3))
+    settings = ClinicSettings(overlap_above_seconds=threshold)
+    steps = StepPipeline(client, layer_type(2, 2), settings).run_steps(11 * BATCHES, 1)
+    late_ids = [step.step_id for *_, step in steps if len(client.futures) > step.step_id]
+    assert late_ids == expected_ids
+
+
+def test_closing_cancels_the_step_in_flight():
+    client = EchoClient([], last_answered_id=1)
+    steps = StepPipeline(client, nn.Linear(2, 2), OVERLAP).run_steps(BATCHES, 1)
+    next(steps)
+    steps.close()
+    assert client.futures[1].cancelled()
+
+
+@pytest.mark.filterwarnings("ignore:.*torch.jit.script")
+def test_torchscript_head_trains_although_the_task_asks_for_overlap():
+    pipeline = StepPipeline(EchoClient([]), torch.jit.script(nn.Linear(2, 2)), OVERLAP)
+    assert [step.step_id for *_, step in pipeline.run_steps(BATCHES, 1)] == [1, 2, 3]

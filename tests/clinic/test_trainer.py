@@ -1,0 +1,298 @@
+"""Resume, against an in-memory ledger that can fail at a chosen step."""
+
+import contextlib
+import shutil
+import types
+from collections import Counter
+from concurrent.futures import Future
+
+import numpy as np
+import pytest
+import torch
+import xxhash
+from torch import nn
+from torch.utils.data import TensorDataset
+
+from cutlayer import PendingStep, StepGapError, Trainer
+from cutlayer.client.steps.sender import SendMode
+from cutlayer.clinic import tensor_file, trainer
+from cutlayer.clinic.checkpoint import Checkpoint, CheckpointStore
+from cutlayer.clinic.schedule import compute_sample_ids
+from cutlayer.protocol.errors import ConfigurationError, FormatVersionError, StepConflictError
+from cutlayer.protocol.public_files import PublicFiles
+from cutlayer.protocol.task import ClinicSettings, TaskSettings
+
+TASK = TaskSettings("unused:tail", (2,), class_count=1000, max_batch_size=16)
+
+
+class CrashError(Exception):
+    pass
+
+
+def compute_digest(batch):
+    return xxhash.xxh3_64_digest(str(batch).encode())
+
+
+class LedgerClient:
+    """Applies each step ID once, and records the labels, which here identify the samples."""
+
+    use_task_wire_format = contextlib.nullcontext
+
+    def __init__(self, state_directory, overlap_steps=False):
+        self.state_directory = state_directory
+        self.clinic = ClinicSettings(overlap_steps=overlap_steps)
+        self.batches = []
+        self.faults = {}
+        self.in_flight = None
+
+    def get_session(self, timeout=None):
+        return types.SimpleNamespace(
+            task=TASK,
+            clinic=self.clinic,
+            public_files=PublicFiles(),
+            get_input_scaling=lambda: None,
+            last_step_id=len(self.batches),
+            label_counts=tuple(np.bincount(self.list_samples(), minlength=1000).tolist()),
+            sample_count=sum(map(len, self.batches)),
+            recent_digests=b"".join(map(compute_digest, self.batches[-64:])).hex(),
+        )
+
+    def start_submission(self, activations, labels, step_id, mode, record_digest):
+        if record_digest:
+            record_digest(compute_digest(labels.tolist()))
+        future = Future()
+        try:
+            if mode is SendMode.PIPELINED and self.last_future.exception():
+                raise StepGapError
+            future.set_result(self.submit_step(activations, labels, step_id))
+        except (CrashError, StepConflictError) as error:
+            future.set_exception(error)
+        self.last_future = future
+        return future
+
+    def flush(self, timeout):
+        pass
+
+    def submit_step(self, activations, labels, step_id):
+        if self.in_flight:
+            self.batches.append(self.in_flight)
+            self.in_flight = None
+        if step_id != len(self.batches) + 1:
+            raise StepConflictError
+        fault = self.faults.pop(step_id, None)
+        if fault == "in flight":
+            self.in_flight = labels.tolist()
+        elif fault != "before commit":
+            self.batches.append(labels.tolist())
+        if fault not in (None, "resent"):
+            raise CrashError
+        return PendingStep(step_id, activations.detach(), 1.0, self.wait_for_step)
+
+    async def wait_for_step(self, timeout):
+        pass
+
+    def list_samples(self):
+        return [sample for batch in self.batches for sample in batch]
+
+
+@pytest.fixture(params=[False, True], ids=["sequential", "overlapped"])
+def ledger(tmp_path, request):
+    (tmp_path / "state").mkdir()
+    return LedgerClient(tmp_path / "state", request.param)
+
+
+def create_trainer(ledger):
+    torch.manual_seed(len(ledger.batches))
+    return Trainer(ledger, nn.Linear(1, 2))
+
+
+def train(ledger, samples=range(30), epochs=2, batch_size=4, trainer=None):
+    labels = torch.tensor(samples)
+    dataset = TensorDataset(labels[:, None].float(), labels)
+    keys = [f"scan-{sample}" for sample in samples]
+    trainer = trainer or create_trainer(ledger)
+    return trainer.train(dataset, epochs, batch_size=batch_size, sample_keys=keys)
+
+
+def crash(ledger, step_id, fault, **options):
+    ledger.faults[step_id] = fault
+    with pytest.raises(CrashError):
+        train(ledger, **options)
+
+
+def assert_each_epoch_has_each_sample_once(ledger, epochs=2):
+    samples = ledger.list_samples()
+    assert len(samples) == 30 * epochs
+    for epoch in range(epochs):
+        assert sorted(samples[30 * epoch : 30 * epoch + 30]) == list(range(30))
+
+
+def test_epochs_are_shuffled_and_count_across_runs(ledger):
+    summary = train(ledger)
+    assert (summary.completed_epochs, summary.last_step_id, summary.trained_samples) == (2, 16, 60)
+    assert ledger.batches[:8] != ledger.batches[8:]
+    assert train(ledger).trained_steps == train(ledger, epochs=1).trained_steps == 0
+    assert train(ledger, epochs=3).trained_samples == 30
+    assert_each_epoch_has_each_sample_once(ledger, epochs=3)
+
+
+@pytest.mark.parametrize("fault", ["before commit", "after commit", "in flight"])
+@pytest.mark.parametrize("step_id", [1, 5, 8, 16])
+@pytest.mark.parametrize("batch_size", [4, 7])
+def test_crash_trains_no_sample_twice(ledger, fault, step_id, batch_size):
+    crash(ledger, step_id, fault)
+    train(ledger, batch_size=batch_size)
+    assert_each_epoch_has_each_sample_once(ledger)
+
+
+def test_resent_step_counts_once(ledger):
+    ledger.faults = {3: "resent", 8: "resent"}
+    assert train(ledger).trained_steps == 16
+    assert_each_epoch_has_each_sample_once(ledger)
+
+
+@pytest.mark.parametrize("fault", ["before commit", "after commit", "in flight"])
+def test_changed_dataset_finishes_the_epoch_with_untrained_samples(ledger, fault):
+    crash(ledger, 3, fault, epochs=1)
+    second = list(range(60, 9, -1))
+    crash(ledger, 6, fault, epochs=1, samples=second)
+    third = list(range(70))
+    train(ledger, third, epochs=1)
+    assert sorted(ledger.list_samples()) == third
+    train(ledger, second, epochs=2)
+    assert Counter(ledger.list_samples()) == Counter(third + second)
+    assert len(CheckpointStore(ledger.state_directory).read_trained_ids()) == 70
+
+
+@pytest.mark.parametrize("commit_time", ["last run", "before it", "before another run"])
+def test_rows_restored_after_two_crashes_are_not_trained_again(ledger, commit_time):
+    crash(ledger, 3, "in flight", epochs=1)
+    late_step, ledger.in_flight = ledger.in_flight, None
+    other_samples = sorted(set(range(30)) - set(late_step))
+    crash(ledger, 3, "before commit", epochs=1, samples=other_samples)
+    if commit_time == "last run":
+        ledger.in_flight = late_step
+    else:
+        ledger.batches.append(late_step)
+    if commit_time == "before another run":
+        crash(ledger, 5, "before commit", epochs=1, samples=other_samples)
+    train(ledger, epochs=1)
+    assert set(Counter(ledger.list_samples()).values()) == {1}
+
+
+def test_late_step_that_ends_the_last_epoch_keeps_its_schedule(ledger):
+    crash(ledger, 1, "in flight", samples=range(8), epochs=1, batch_size=8)
+    assert train(ledger, range(4), epochs=1).trained_samples == 0
+    assert train(ledger, range(4), epochs=2).trained_samples == 4
+
+
+@pytest.mark.parametrize("second_fault", ["before commit", "in flight"])
+@pytest.mark.parametrize("batch_size", [3, 16])
+@pytest.mark.parametrize("first_sample", [0, 10], ids=["added", "also_removed"])
+def test_late_step_of_either_of_two_crashed_runs_is_not_trained_again(
+    ledger, second_fault, batch_size, first_sample
+):
+    crash(ledger, 3, "in flight", epochs=1, batch_size=7)
+    first_step, ledger.in_flight = ledger.in_flight, None
+    crash(ledger, 3, second_fault, epochs=1, samples=range(first_sample, 60), batch_size=batch_size)
+    ledger.in_flight = ledger.in_flight or first_step
+    train(ledger, range(first_sample, 90), epochs=1)
+    assert Counter(ledger.list_samples()) == Counter(
+        {*ledger.list_samples(), *range(first_sample, 90)}
+    )
+
+
+@pytest.mark.parametrize("is_backup_empty", [False, True])
+def test_restored_state_directory_trains_no_sample_twice(ledger, tmp_path, is_backup_empty, caplog):
+    if not is_backup_empty:
+        crash(ledger, 3, "after commit")
+    shutil.copytree(ledger.state_directory, tmp_path / "backup")
+    crash(ledger, 9, "after commit", batch_size=5)
+    ledger.state_directory = tmp_path / "backup"
+    train(ledger, batch_size=3)
+    assert_each_epoch_has_each_sample_once(ledger)
+    assert "applied step 9" in caplog.text
+
+
+def test_schedule_of_release_0_3_0_keeps_its_order(ledger):
+    ids = compute_sample_ids(f"scan-{sample}" for sample in range(30))
+    header = {"sample_ids": ids[1:], "leading_ids": ids[5:9], "uncertain_ids": ids[:1]}
+    (directory := ledger.state_directory / "training").mkdir()
+    tensor_file.write_tensor_file(directory / "schedule.safetensors", header, {})
+    ledger.batches.append([5, 6, 7, 8])
+    train(ledger, epochs=1)
+    assert sorted(ledger.list_samples()) == list(range(1, 30))
+
+
+def test_steps_that_a_restored_cluster_lost_are_trained_again(ledger):
+    crash(ledger, 7, "after commit")
+    del ledger.batches[2:]
+    train(ledger)
+    assert_each_epoch_has_each_sample_once(ledger)
+
+
+def test_resumed_head_equals_an_uninterrupted_one(ledger, tmp_path):
+    uninterrupted = create_trainer(LedgerClient(tmp_path, ledger.clinic.overlap_steps))
+    train(None, trainer=uninterrupted)
+    stale_trainer = create_trainer(ledger)
+    # Overlapped gradients are late by one update, except after the start of an epoch or a run.
+    crash(ledger, 9 if ledger.clinic.overlap_steps else 6, "before commit")
+    train(ledger, trainer=stale_trainer)
+    expected = uninterrupted.head.state_dict()
+    torch.testing.assert_close(create_trainer(ledger).head.state_dict(), expected, rtol=0, atol=0)
+
+
+def test_checkpoint_has_the_ledgers_label_counts(ledger):
+    store = CheckpointStore(ledger.state_directory)
+    crash(ledger, 4, "before commit")
+    checkpoint = store.read_checkpoint()
+    assert checkpoint.label_counts == ledger.get_session().label_counts
+    train(ledger)
+    complete, head = store.read_checkpoint(), nn.Linear(1, 2)
+    without_counts = Checkpoint(complete.description, complete.step_id, complete.update_count)
+    store.save_head(without_counts, head, torch.optim.Adam(head.parameters()))
+    assert train(ledger).trained_steps == 0
+    assert store.read_checkpoint() == complete
+
+
+def test_large_head_is_saved_less_often(ledger, monkeypatch):
+    clock = types.SimpleNamespace(monotonic=lambda: 3.0 * len(ledger.batches))
+    monkeypatch.setattr(trainer, "time", clock)
+    saved_steps = []
+
+    def save_head(store, checkpoint, head, optimizer):
+        saved_steps.append(checkpoint.step_id)
+        return 18 << 20
+
+    monkeypatch.setattr(CheckpointStore, "save_head", save_head)
+    train(ledger)
+    assert saved_steps == [1, 7, 13, 16]
+
+
+def test_second_trainer_on_one_state_directory_is_refused(ledger):
+    with (
+        CheckpointStore(ledger.state_directory).lock(),
+        pytest.raises(ConfigurationError, match="another process"),
+    ):
+        train(ledger)
+    assert ledger.batches == []
+
+
+def test_unusable_checkpoint_is_refused_and_kept(ledger, monkeypatch):
+    train(ledger)
+    with pytest.raises(ConfigurationError, match="do not fit this head"):
+        Trainer(ledger, nn.Linear(5, 2))
+    with monkeypatch.context() as patch, pytest.raises(FormatVersionError):
+        patch.setattr(tensor_file, "FORMAT_VERSION", "2")
+        create_trainer(ledger)
+    path = ledger.state_directory / "training" / "head.safetensors"
+    path.write_bytes(path.read_bytes()[:-1])
+    with pytest.raises(ConfigurationError, match="damaged"):
+        create_trainer(ledger)
+
+
+@pytest.mark.parametrize("options", [{"samples": []}, {"batch_size": 0}, {"batch_size": 17}])
+def test_invalid_arguments_send_nothing(ledger, options):
+    with pytest.raises(ConfigurationError):
+        train(ledger, **options)
+    assert ledger.batches == []

@@ -1,0 +1,34 @@
+import json
+
+import pytest
+import torch
+
+from cutlayer.model.graph import build_graph_module
+from cutlayer.protocol.errors import ConfigurationError
+
+
+def build_module(target="relu.default", **changes):
+    operation = {"name": "output", "target": target, "arguments": [{"name": "<input>"}]}
+    graph = {"layers": {}, "tensors": {}, "operations": [operation], "format_version": 1}
+    return build_graph_module(json.dumps(graph | changes))
+
+
+def test_format_1_is_readable():
+    assert build_module()(torch.tensor([-1.0, 2])).tolist() == [0, 2]
+
+
+@pytest.mark.parametrize(
+    "changes",
+    [
+        {"target": "cos.default"},
+        {"target": "builtins.print"},
+        {"target": "eval"},
+        {"layers": {"layer": {"type": "LSTM", "options": {}}}},
+        {"layers": {"forward": {"type": "Dropout", "options": {}}}},
+        {"layers": {"__class__.layer": {"type": "Dropout", "options": {}}}},
+        {"format_version": 2},
+    ],
+)
+def test_description_can_name_only_listed_layers_and_operators(changes):
+    with pytest.raises(ConfigurationError, match="description is invalid"):
+        build_module(**changes)

@@ -1,0 +1,121 @@
+import pytest
+import torch
+from torch.nn import functional
+
+from cutlayer.model.losses import MultilabelLoss, create_builtin_loss, create_loss
+from cutlayer.protocol.task import TaskSettings
+from cutlayer.tail.replay_loss import ReplayBatch, compute_replay_losses
+from tests.tail.harness import (
+    TASK_DIRECTORY,
+    Harness,
+    create_batch,
+    create_replay_batch,
+    create_task,
+)
+
+
+def create_balanced_loss(name):
+    return create_loss(create_task(loss=name, balance_labels=True), TASK_DIRECTORY)
+
+
+def test_cross_entropy_adds_the_clients_log_label_frequencies():
+    harness = Harness(create_task(balance_labels=True))
+    batch = create_batch(2, labels=torch.tensor([0, 2]))
+    output, _ = harness.train(batch, label_counts=(88, 0, 7))
+    logits = harness.module(batch.activations) + torch.tensor([0.9, 0.01, 0.09]).log()
+    assert output.label_counts == (89, 0, 8)
+    assert output.loss == pytest.approx(functional.cross_entropy(logits, batch.labels).item())
+
+
+def test_multilabel_counts_positives_then_negatives():
+    labels = torch.tensor([[1.0, 0, -1], [1, -1, -1]])
+    assert create_balanced_loss("multilabel").add_label_counts((), labels) == (2, 0, 0, 0, 1, 0)
+
+
+def test_multilabel_masks_unknown_labels_and_favors_rare_positives():
+    outputs = torch.zeros(3, 3, requires_grad=True)
+    labels = torch.tensor([[1.0, 1, 1], [0, 0, 0], [-1, -1, -1]])
+    counts = torch.tensor([500.0, 99, 500, 500, 899, 500])
+    create_balanced_loss("multilabel").compute(outputs, labels, counts).backward()
+    positive, negative, unknown = outputs.grad
+    assert not unknown.any()
+    assert positive[0] == pytest.approx(-negative[0])
+    assert positive[1] < -2 * negative[1] < 0
+
+
+def test_multilabel_batch_without_known_labels_has_zero_loss():
+    harness = Harness(create_task(loss="multilabel", balance_labels=True))
+    output, _ = harness.train(create_batch(labels=torch.full((8, 3), -1.0)))
+    assert output.loss == 0
+    assert not output.gradient.any()
+
+
+def test_custom_loss_is_used_as_it_is():
+    harness = Harness(create_task(loss="sample_tails:compute_squared_error", balance_labels=True))
+    batch = create_batch(labels=torch.ones(8, 3))
+    expected_loss = (harness.module(batch.activations) - 1).square().sum().item()
+    assert harness.train(batch)[0].loss == pytest.approx(expected_loss)
+
+
+@pytest.mark.parametrize("name", ["cross_entropy", "multilabel", "torch:dist"])
+def test_distillation_is_minimal_at_the_teachers_outputs(name):
+    loss, teacher = create_balanced_loss(name), create_replay_batch().teacher_outputs
+    outputs = teacher.clone().requires_grad_()
+    minimum = loss.compute_distillation(outputs, teacher)
+    minimum.sum().backward()
+    assert outputs.grad.abs().max() < 1e-5
+    assert (loss.compute_distillation(-teacher, teacher) > minimum).all()
+
+
+@pytest.mark.parametrize(
+    ("name", "count_length"), [("cross_entropy", 3), ("multilabel", 6), ("torch:dist", 0)]
+)
+def test_replay_weights_multiply_each_rows_loss(name, count_length):
+    task = create_task(loss=name, balance_labels=True, max_gradient_norm=torch.inf)
+    batch = create_batch(labels=None if name == "cross_entropy" else torch.eye(8, 3))
+    replay = create_replay_batch(2, count_length=count_length)
+
+    def compute_gradient(*weights):
+        replay.weights.copy_(torch.tensor(weights))
+        return Harness(task).train(batch, replay)[1] - Harness(task).train(batch)[1]
+
+    first, second = compute_gradient(1, 0), compute_gradient(0, 1)
+    assert min(abs(first).max(), abs(second).max(), abs(first - second).max()) > 0.01
+    torch.testing.assert_close(compute_gradient(3, 2), 3 * first + 2 * second)
+
+
+def create_offset_loss(name):
+    return create_builtin_loss(TaskSettings("", (1,), 3, name, finding_offsets=True))
+
+
+def test_finding_that_a_client_never_labels_has_almost_no_gradient():
+    loss, outputs = create_offset_loss("multilabel"), torch.full((32, 3), 2.0, requires_grad=True)
+    labels = torch.tensor([[0.0, 1, 0], [0, 1, 1]]).repeat(16, 1)
+    loss.compute(outputs, labels, torch.tensor(loss.add_label_counts((), labels))).backward()
+    never, always, sometimes = outputs.grad.abs().sum(dim=0)
+    assert max(never, always) < 0.01 * sometimes
+
+
+@pytest.mark.parametrize("finding_offsets", [False, True])
+def test_predicted_odds_are_inflated_by_the_positive_weight(finding_offsets):
+    loss, labels = MultilabelLoss(True, [3.0], finding_offsets), torch.eye(100, 1)
+    counts, logit = torch.tensor([10.0, 990]), torch.zeros(1, 1, requires_grad=True)
+    optimizer = torch.optim.Rprop([logit])
+    for _ in range(100):
+        optimizer.zero_grad()
+        loss.compute(logit.expand(100, 1), labels, counts).backward()
+        optimizer.step()
+    odds = loss.adjust_predictions(logit, (10, 990)).exp() / loss.compute_positive_weights(counts)
+    assert odds.item() == pytest.approx(1 / 99, rel=1e-3)
+
+
+@pytest.mark.parametrize(
+    ("name", "counts"),
+    [("cross_entropy", [0, 500, 500]), ("multilabel", [0, 500, 500, 1000, 500, 500])],
+)
+def test_replay_does_not_hold_the_logit_of_a_class_that_the_owner_lacks(name, counts):
+    outputs, targets = torch.eye(2, 3, requires_grad=True), torch.tensor([[0, 0.5, 0.5]] * 2)
+    replay = ReplayBatch(None, torch.zeros(2, 3), targets, torch.tensor([counts] * 2).float(), None)
+    compute_replay_losses(create_offset_loss(name), outputs, replay).sum().backward()
+    lacked, held = outputs.grad.diagonal()
+    assert 0 < lacked < 0.15 * held

@@ -1,0 +1,94 @@
+"""A node's peer connections on uvloop, against a mock peer on loopback."""
+
+import asyncio
+import contextlib
+import socket
+import ssl
+import struct
+
+import pytest
+import uvloop
+
+from cutlayer.bench.cluster.ports import reserve_port_block
+from cutlayer.commit.messages import Proposal
+from cutlayer.deployment.directories import ServerDirectory
+from cutlayer.protocol.records import ServerAddress
+from cutlayer.server.node.replication import relay
+from cutlayer.server.node.replication.peers import MIN_RELAYED_BYTES, PeerNetwork, _Return
+from cutlayer.server.setup.initialize import create_cluster_directory
+
+
+@pytest.fixture(scope="module")
+def directories(tmp_path_factory):
+    directory = tmp_path_factory.mktemp("peers") / "cluster"
+    with contextlib.ExitStack() as stack:
+        ports = [stack.enter_context(reserve_port_block()) for _ in range(5)]
+        addresses = [ServerAddress("127.0.0.1", port) for port in ports]
+        create_cluster_directory(directory, addresses, None)
+        yield [ServerDirectory(directory / f"server-{index}") for index in range(5)]
+
+
+async def reset_during_handshake(listener, context):
+    """Act as a peer that is killed just after it has sent its half of a TLS handshake."""
+    loop = asyncio.get_running_loop()
+    connection, _ = await loop.sock_accept(listener)
+    with connection:
+        incoming, outgoing = ssl.MemoryBIO(), ssl.MemoryBIO()
+        incoming.write(await loop.sock_recv(connection, 1 << 16))
+        with contextlib.suppress(ssl.SSLWantReadError):
+            context.wrap_bio(incoming, outgoing, server_side=True).do_handshake()
+        connection.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+        connection.send(outgoing.read())
+
+
+def test_node_reconnects_to_a_peer_that_dies_during_the_handshake(directories):
+    own, peer = directories[:2]
+    servers = own.config.servers
+
+    async def run_network():
+        with socket.create_server(("127.0.0.1", servers[1].peer_port)) as listener:
+            listener.setblocking(False)
+            async with asyncio.TaskGroup() as tasks:
+                running = tasks.create_task(PeerNetwork(own, servers).run("127.0.0.1"))
+                for _ in range(12):
+                    await reset_during_handshake(listener, peer.create_peer_server_context())
+                assert running.cancel()
+
+    uvloop.run(run_network())
+
+
+async def test_call_is_cancelled_even_as_its_reply_arrives(directories):
+    network = PeerNetwork(directories[0], directories[0].config.servers)
+    call = asyncio.create_task(network.call(1, "report", b"", timeout=60))
+    await asyncio.sleep(0)
+    (call_id,) = network._calls
+    network._dispatch(1, _Return(call_id, b""))
+    call.cancel()
+    with pytest.raises(asyncio.CancelledError):
+        await call
+
+
+async def test_only_the_first_transmission_of_a_large_proposal_is_relayed(directories, monkeypatch):
+    monkeypatch.setattr(relay, "PROGRESS_INTERVAL_SECONDS", 60)
+    # Server 4 is down.
+    origin, *recipients = [PeerNetwork(each, each.config.servers) for each in directories[:4]]
+    received = asyncio.Queue()
+    for network in recipients:
+        network.on_message = lambda *arguments: received.put_nowait(arguments)
+
+    async def count_sent_copies(proposal):
+        sent_bytes = origin.sent_bytes
+        origin.send((1, 2, 3, 4), proposal)
+        assert [await received.get() for _ in recipients] == [(0, proposal)] * 3
+        return round((origin.sent_bytes - sent_bytes) / len(proposal.encoded_delta))
+
+    async with asyncio.timeout(30), asyncio.TaskGroup() as tasks:
+        running = [tasks.create_task(each.run("127.0.0.1")) for each in (origin, *recipients)]
+        while any(len(each._inbound) < 3 * 4 for each in (origin, *recipients)):
+            await asyncio.sleep(0.02)
+        large = Proposal(bytes(MIN_RELAYED_BYTES), 0.5)
+        assert await count_sent_copies(large) == 1
+        assert await count_sent_copies(large) == 3
+        assert await count_sent_copies(Proposal(bytes(MIN_RELAYED_BYTES - 1), 0.0)) == 3
+        for task in running:
+            task.cancel()

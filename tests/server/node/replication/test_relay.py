@@ -1,0 +1,132 @@
+"""The relayed broadcast, between nine nodes on a network in memory. Node 0 is the origin."""
+
+import asyncio
+import itertools
+import random
+import time
+from collections import Counter, defaultdict
+from functools import partial
+from unittest.mock import Mock
+
+import msgspec
+import pytest
+
+from cutlayer.server.node.replication import relay
+from cutlayer.server.node.replication.relay import Piece, Relay, RelayMessage
+
+RECIPIENTS = range(1, 9)
+FRAME = random.Random(0).randbytes(5_000_003)
+
+
+class Network:
+    """`is_lost(sender, recipient)` chooses the messages to drop."""
+
+    def __init__(self, is_lost=lambda sender, recipient: False):
+        self.is_lost = is_lost
+        self.sent_bytes = Counter()
+        self.delivered = defaultdict(list)
+        self.nodes = [
+            Relay(index, partial(self.send, index), partial(self.deliver, index))
+            for index in range(9)
+        ]
+
+    def send(self, sender, recipients, message):
+        message = msgspec.msgpack.decode(msgspec.msgpack.encode(message), type=RelayMessage)
+        for recipient in recipients:
+            self.sent_bytes[sender] += len(message.content) if isinstance(message, Piece) else 0
+            if not self.is_lost(sender, recipient):
+                asyncio.get_running_loop().call_soon(self.nodes[recipient].receive, sender, message)
+
+    def deliver(self, recipient, origin, frame):
+        self.delivered[recipient].append((origin, frame))
+
+    async def broadcast(self, expected_recipients, frame=FRAME):
+        """Return the number of copies that the origin sent."""
+        self.sent_bytes.clear()
+        self.delivered.clear()
+        assert self.nodes[0].broadcast(RECIPIENTS, frame)
+        async with asyncio.timeout(30):
+            while len(self.delivered) < len(expected_recipients):
+                await asyncio.sleep(0.01)
+        assert self.delivered == {recipient: [(0, frame)] for recipient in expected_recipients}
+        return self.sent_bytes[0] / len(frame)
+
+
+@pytest.mark.parametrize("size", [1, 9, 509_000, len(FRAME)])
+async def test_origin_sends_one_copy(size):
+    assert await Network().broadcast(RECIPIENTS, FRAME[:size]) == 1
+
+
+@pytest.mark.parametrize("failed", [{3}, {1, 2, 5, 8}])
+async def test_failed_relays_are_bypassed_and_then_excluded(failed):
+    network = Network(lambda sender, recipient: bool({sender, recipient} & failed))
+    live = set(RECIPIENTS) - failed
+    assert 1 < await network.broadcast(live) < 3.01
+    assert await network.broadcast(live) == 1
+
+
+async def test_excluded_relay_still_receives_and_is_used_again_later(monkeypatch):
+    network = Network(lambda sender, recipient: sender == 3)
+    await network.broadcast(RECIPIENTS)
+    network.is_lost = lambda sender, recipient: False
+    await network.broadcast(RECIPIENTS)
+    assert network.sent_bytes[3] == 0
+    later = time.monotonic() + relay.EXCLUSION_SECONDS
+    monkeypatch.setattr(relay, "time", type("Clock", (), {"monotonic": lambda: later}))
+    await network.broadcast(RECIPIENTS)
+    assert network.sent_bytes[3] > 0
+
+
+async def test_recipient_that_hears_only_the_origin_excludes_no_relay():
+    network = Network(lambda sender, recipient: recipient == 3 and sender != 0)
+    for _ in range(2):
+        assert await network.broadcast(RECIPIENTS) < 2
+        assert all(network.sent_bytes[index] for index in RECIPIENTS)
+
+
+async def test_repeated_pieces_deliver_one_frame():
+    network = Network()
+    send = network.nodes[0]._send
+    network.nodes[0]._send = lambda recipients, message: send([*recipients] * 2, message)
+    assert await network.broadcast(RECIPIENTS) == 2
+
+
+async def test_too_few_recipients_leave_the_frame_to_the_caller():
+    network = Network()
+    assert not network.nodes[0].broadcast([1, 2], FRAME)
+    assert not network.sent_bytes
+
+
+async def test_relay_that_trickles_its_pieces_is_bypassed():
+    network, loop = Network(), asyncio.get_running_loop()
+    delays = (0.9 * relay.PROGRESS_INTERVAL_SECONDS * index for index in range(1, 99))
+    send = network.nodes[3]._send
+    network.nodes[3]._send = lambda *arguments: loop.call_later(next(delays), send, *arguments)
+    assert await network.broadcast(RECIPIENTS, FRAME * 4) > 1
+
+
+async def test_stall_of_the_origin_excludes_no_relay():
+    network, sent_counts = Network(), itertools.count()
+    network.is_lost = lambda sender, recipient: sender == 0 and 3 <= next(sent_counts) < 16
+    assert await network.broadcast(RECIPIENTS) > 1
+    assert not network.nodes[0]._excluded_until
+
+
+async def test_exclusions_end_once_they_cover_most_relays():
+    network = Network()
+    for failed in ({1, 2, 3}, {4, 5}):
+        network.is_lost = lambda sender, recipient, failed=failed: recipient and sender in failed
+        await network.broadcast(RECIPIENTS)
+    network.is_lost = lambda sender, recipient: False
+    assert await network.broadcast(RECIPIENTS) == 1
+    assert all(network.sent_bytes[index] for index in RECIPIENTS)
+
+
+async def test_recipient_requests_nothing_after_its_own_stall():
+    send = Mock()
+    recipient = Relay(1, send, Mock())
+    recipient.receive(0, Piece(0, 7, 0, 2, 0, memoryview(b"")))
+    time.sleep(2 * relay.MAX_INTERVAL_SECONDS)
+    for _ in range(3):
+        await asyncio.sleep(0)
+    send.assert_not_called()

@@ -1,0 +1,48 @@
+import torch
+
+from cutlayer import Client
+from cutlayer.bench.cluster.local import LocalCluster, wait_until
+
+TASK_SOURCE = 'task = {tail = "slow_tail:build_tail", activation_shape = [4], class_count = 2}'
+TAIL_SOURCE = """
+import os, time, torch
+
+class Tail(torch.nn.Linear):
+    def forward(self, inputs):
+        if self.training and inputs[0, 0] == 7:
+            print("SLOW_PASS", flush=True)
+            while not os.path.exists({release_file!r}):
+                time.sleep(0.01)
+        return super().forward(inputs)
+
+def build_tail():
+    return Tail(4, 2)
+"""
+
+
+def create_batch(value):
+    return torch.full((1, 4), value), torch.tensor([0])
+
+
+def test_slow_batch_is_computed_once_while_other_clients_train(tmp_path):
+    def count_available_workers():
+        return cluster.admin.get_status().servers[0].gauges["workers"]
+
+    release_file = tmp_path / "release"
+    (tmp_path / "task").mkdir()
+    (tmp_path / "task/task.toml").write_text(TASK_SOURCE)
+    (tmp_path / "task/slow_tail.py").write_text(TAIL_SOURCE.format(release_file=str(release_file)))
+    with LocalCluster(tmp_path, task_file=tmp_path / "task/task.toml", worker_count=2) as cluster:
+        slow_client, *other_clients = map(Client, cluster.join_clients(["slow", "a", "b", "c"]))
+        wait_until(lambda: count_available_workers() == 2)
+        for client in (slow_client, *other_clients):
+            client.train_step(*create_batch(1.0))
+        slow_step = slow_client.start_step(*create_batch(7.0))
+        wait_until(lambda: count_available_workers() == 1)
+        for client in other_clients:
+            client.predict(create_batch(1.0)[0], timeout=60)
+            assert client.train_step(*create_batch(1.0), timeout=60).step_id == 2
+        release_file.touch()
+        assert not slow_step.result(60).duplicate
+        wait_until(lambda: count_available_workers() == 2)
+        assert cluster.get_log_file(0).read_text().count("SLOW_PASS") == 1

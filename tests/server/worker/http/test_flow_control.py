@@ -1,0 +1,121 @@
+"""The order and the bounds of a worker's credit, without sockets."""
+
+import asyncio
+from collections import Counter
+
+import pytest
+
+from cutlayer.protocol.errors import UnavailableError
+from cutlayer.server.worker.http.flow_control import MAX_CHARGE_SHARE, POOL_BYTES, FlowControl
+
+WINDOW_SIZE = 64
+ROW_SIZE = 128 << 10
+
+
+async def run_ready_tasks():
+    for _ in range(200):
+        await asyncio.sleep(0)
+
+
+class SimulatedWorker:
+    """Computes one batch at a time, in the order of the grants."""
+
+    def __init__(self):
+        self.flow, self.computed = FlowControl(lambda: WINDOW_SIZE), []
+        self._replica_lock = asyncio.Lock()
+
+    async def send_batch(self, client, row_count, body_size=1, transfer_seconds=0, unread_size=0):
+        credit = self.flow.open_credit(client, body_size)
+        try:
+            await self.flow.reserve_body(credit, ROW_SIZE)
+            await self.flow.reserve_rows(credit, row_count)
+            async with self._replica_lock:
+                for _ in range(3):
+                    await asyncio.sleep(0)
+                self.computed.append((client, row_count))
+            self.flow.release_rows(credit, unread_size)
+            credit.transfer_seconds = transfer_seconds
+            if unread_size:
+                await asyncio.Future()
+        finally:
+            self.flow.mark_answered(credit, 0)
+
+    def start_batch(self, *arguments, **options):
+        return asyncio.create_task(self.send_batch(*arguments, **options))
+
+    async def send_until(self, batch_count, client, row_count, body_size=1):
+        while len(self.computed) < batch_count:
+            await self.send_batch(client, row_count, body_size)
+
+
+@pytest.mark.parametrize("row_size", [1, ROW_SIZE], ids=["window binds", "pool binds"])
+async def test_clients_get_equal_rows_whatever_their_batch_sizes(row_size):
+    worker, row_counts = SimulatedWorker(), Counter()
+    batch_sizes = [8, 16, 32, 64] * 20
+    await asyncio.gather(
+        *(worker.send_until(5000, i, size, size * row_size) for i, size in enumerate(batch_sizes))
+    )
+    for client, row_count in worker.computed:
+        row_counts[client] += row_count
+    assert len(row_counts) == len(batch_sizes)
+    assert min(row_counts.values()) > 0.8 * max(row_counts.values())
+
+
+async def test_small_batch_waits_only_for_the_decoded_large_ones():
+    worker = SimulatedWorker()
+    load = asyncio.gather(*(worker.send_until(300, index, 512, 32 << 20) for index in range(30)))
+    for _ in range(3):
+        await run_ready_tasks()
+        first_index = len(worker.computed)
+        await worker.send_batch("small", 4)
+        assert worker.computed.index(("small", 4), first_index) <= first_index + 2
+    assert not load.done()
+    await load
+
+
+@pytest.mark.parametrize("body_size", [2 << 20, 32 << 20])
+async def test_slow_readers_do_not_delay_an_equal_batch_on_a_fast_link(body_size):
+    worker = SimulatedWorker()
+    await worker.send_batch("fast", 32, body_size)
+    for index in range(100):
+        await worker.send_batch(index, 32, body_size, transfer_seconds=60)
+    readers = [worker.start_batch(i, 32, body_size, unread_size=body_size) for i in range(100)]
+    for _ in range(3):
+        await run_ready_tasks()
+    assert len(worker.computed) == 101 + POOL_BYTES // body_size
+    await asyncio.wait_for(worker.send_batch("fast", 32, body_size), 10)
+    await asyncio.wait_for(worker.send_batch("new", 32, 2 << 20), 10)
+    assert all(reader.cancel() for reader in readers)
+
+
+async def test_one_slow_client_cannot_fill_a_pool():
+    worker, size = SimulatedWorker(), 32 << 20
+    readers = [worker.start_batch("slow", 1, size, unread_size=size) for _ in range(8)]
+    await run_ready_tasks()
+    await asyncio.wait_for(worker.send_batch("other", 1, size), 10)
+    assert all(reader.cancel() for reader in readers)
+
+
+async def test_unread_replies_that_exceed_their_bodies_are_bounded():
+    worker, size = SimulatedWorker(), int(MAX_CHARGE_SHARE * POOL_BYTES)
+    readers = [worker.start_batch(index, 64, unread_size=size) for index in range(30)]
+    await run_ready_tasks()
+    assert 2 * POOL_BYTES < len(worker.computed) * size <= 2 * POOL_BYTES + 2 * size
+    assert all(reader.cancel() for reader in readers)
+    await asyncio.wait_for(worker.send_batch("other", 64), 10)
+
+
+async def test_refused_and_cancelled_batches_return_all_their_credit():
+    flow = FlowControl(lambda: WINDOW_SIZE)
+    for _ in range(20):
+        credits = [flow.open_credit(str(index), POOL_BYTES) for index in range(4)]
+        tasks = [asyncio.create_task(flow.reserve_body(credit, ROW_SIZE)) for credit in credits]
+        await run_ready_tasks()
+        assert [task.done() for task in tasks] == [True, True, False, False]
+        flow.refuse_waiter(credits[2], "no majority")
+        flow.mark_answered(credits[0], 0)
+        tasks[3].cancel()  # After its grant, and before it resumes.
+        with pytest.raises(UnavailableError, match="not applied: no majority"):
+            await tasks[2]
+        for credit in credits:
+            flow.mark_answered(credit, 0)
