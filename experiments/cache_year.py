@@ -26,7 +26,7 @@ SCANS_PER_DAILY_BLOCK = 5000
 
 @dataclass
 class Clinic:
-    """`owed_row_count` is its share: what it supplied, less what smaller quotas took since."""
+    """`expected_row_count` is its share: what it supplied, less what smaller quotas took since."""
 
     name: str
     scan_count: int
@@ -34,7 +34,7 @@ class Clinic:
     leave_day: int
     absent_days: range
     step_id: int = 0
-    owed_row_count: int = 0
+    expected_row_count: int = 0
 
 
 def create_clinics(client_count: int, generator: np.random.Generator) -> list[Clinic]:
@@ -85,8 +85,8 @@ def simulate_year(
                 count = min(BLOCK_ROW_COUNT, int(generator.integers(1, 4 * BLOCK_ROW_COUNT)))
                 block = BlockRef(str(clinic.step_id), "", clinic.step_id, count, count * row_size)
                 commands.append(CacheCommand(clinic.name, block))
-                clinic.owed_row_count += count
-            clinic.owed_row_count = min(clinic.owed_row_count, share)
+                clinic.expected_row_count += count
+            clinic.expected_row_count = min(clinic.expected_row_count, share)
         commands += commands[::10]  # Resubmissions after a failover.
         changes = policy.update_cache(cache, registry, commands)
         cache = {name: entry for name, entry in (cache | changes).items() if entry}
@@ -108,7 +108,7 @@ def summarize_day(
         "client_count": len(members),
         "share": share,
         "cache_mib": byte_count / 2**20,
-        "below_share": sum(count_rows(c.name) < c.owed_row_count for c in members),
+        "below_share": sum(count_rows(c.name) < c.expected_row_count for c in members),
         "above_share": sum(count_rows(c.name) > share for c in members),
         "rows_after_leave": sum(map(count_rows, cache.keys() - {c.name for c in members})),
         "small": average_rows([c for c in members if c.scan_count < 10_000]),

@@ -80,16 +80,16 @@ def recover_markers(disks: list[Disk], markers: np.ndarray) -> tuple[int, set[by
     """Return how many marker rows the disks yield, in the clear or decrypted, and the keys used."""
     files = [item for disk in disks for item in disk.items()]
     blocks = {content: path for path, content in files if path.parent.name == "blocks"}
-    needles = [row.ravel()[:64] for row in markers]
+    patterns = [row.ravel()[:64] for row in markers]
     plaintexts, keys = [content for _, content in files], set()
     for key in set(generate_keys(disks)):
         for content, path in blocks.items():
             plaintext = decrypt_block(key, path, content)
-            if any(needle.tobytes() in plaintext for needle in needles):
+            if any(pattern.tobytes() in plaintext for pattern in patterns):
                 plaintexts.append(plaintext)
                 keys.add(key)
     text = b"".join(plaintexts)
-    count = sum(n.tobytes() in text or n.astype("<f4").tobytes() in text for n in needles)
+    count = sum(n.tobytes() in text or n.astype("<f4").tobytes() in text for n in patterns)
     return count, keys
 
 

@@ -14,7 +14,7 @@ from dataclasses import dataclass
 import click
 import numpy as np
 
-from cutlayer.server.node.steps.routing import Router
+from cutlayer.server.node.steps.routing import LoadBalancer
 
 SERVER_COUNT = 9
 WORKERS = range(8)
@@ -212,7 +212,7 @@ class Model:
 def main(seed_count):
     """Print each policy's mean samples/s, p99 gradient latency and moves/s."""
     for name, scenario in SCENARIOS.items():
-        for policy in (NoMoves, TwoChoices, FrequentTwoChoices, Router):
+        for policy in (NoMoves, TwoChoices, FrequentTwoChoices, LoadBalancer):
             results = [Model(policy, scenario, seed).run() for seed in range(seed_count)]
             rate, p99, moves = map(statistics.fmean, zip(*results, strict=True))
             click.echo(f"{name:16} {policy.__name__:20} {rate:7.0f} {p99:6.0f} ms {moves:6.1f}")

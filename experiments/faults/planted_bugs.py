@@ -173,8 +173,9 @@ WINDOW_BUGS = {
         [
             Edit(
                 "commit/machine.py",
-                "= self._find_problem(coordinator)",
-                "= self._find_problem(coordinator) * (self._coordinator_seen_at is None)",
+                "= self._find_unavailable_reason(coordinator)",
+                "= self._find_unavailable_reason(coordinator)"
+                " * (self._coordinator_seen_at is None)",
             )
         ],
         60,

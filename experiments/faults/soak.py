@@ -12,13 +12,20 @@ import click
 from cutlayer.bench.cluster.network import restart_in_private_network
 from cutlayer.bench.counting.tail import COUNTING_TASK_FILE
 from cutlayer.bench.faults.kinds import CLIENT_FAULTS, SERVER_FAULTS
-from cutlayer.bench.history.events import Call, Fault, History, Phase, ServerUsage, write_history
+from cutlayer.bench.history.events import (
+    Fault,
+    History,
+    Phase,
+    ServerUsage,
+    StepCall,
+    write_history,
+)
 from cutlayer.bench.load.launcher import LoadSettings
 from cutlayer.bench.run import ClusterSettings, run_local
 from experiments.faults.output import exit_with_violations, print_table
 
 INTERVAL_COUNT = 6
-SPARED_INDEX = 0
+FAULT_FREE_INDEX = 0
 
 
 def print_trends(history: History) -> None:
@@ -31,7 +38,7 @@ def print_trends(history: History) -> None:
         samples = [
             usage
             for usage in history.select(ServerUsage)
-            if usage.index == SPARED_INDEX and start <= usage.time < start + length
+            if usage.index == FAULT_FREE_INDEX and start <= usage.time < start + length
         ]
         rows[f"to {(index + 1) * length / 60:.0f}"] = [
             [usage.memory_bytes / 2**20 for usage in samples],
@@ -61,7 +68,12 @@ def main(output_directory: Path, minutes: float, rate: float, seed: int) -> None
     faults = tuple(kind for kind in SERVER_FAULTS if kind != "stale-majority")
     events = run_local(
         ClusterSettings(
-            3, 2, COUNTING_TASK_FILE, faults=faults, fault_interval=8, spared_index=SPARED_INDEX
+            3,
+            2,
+            COUNTING_TASK_FILE,
+            faults=faults,
+            fault_interval=8,
+            fault_free_index=FAULT_FREE_INDEX,
         ),
         LoadSettings(
             16,
@@ -77,7 +89,7 @@ def main(output_directory: Path, minutes: float, rate: float, seed: int) -> None
     )
     write_history(output_directory / "history.gz", events)
     history = History(events)
-    print(f"{len(history.select(Call))} calls, {len(history.select(Fault))} server faults")
+    print(f"{len(history.select(StepCall))} calls, {len(history.select(Fault))} server faults")
     print_trends(history)
     exit_with_violations([history])
 

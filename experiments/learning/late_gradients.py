@@ -15,7 +15,7 @@ from experiments.learning.learner import Learner, TailConnection, create_learner
 from experiments.learning.results import Result, create_command
 from experiments.learning.sequential import SequentialTail
 
-FOUNDER_COUNT, JOINER_COUNT = 4, 2
+INITIAL_CLIENT_COUNT, JOINER_COUNT = 4, 2
 STAGE_STEP_COUNT = 150
 TEST_COUNT = 1000
 
@@ -61,17 +61,17 @@ def run_experiment(variant: str, seed: int, scale: float, settings: Overrides) -
     dataset, timing = variant.split("-")
     learners = [
         DelayedLearner(each.seed, each.data, each.head)
-        for each in create_learners(dataset, seed, range(FOUNDER_COUNT + JOINER_COUNT))
+        for each in create_learners(dataset, seed, range(INITIAL_CLIENT_COUNT + JOINER_COUNT))
     ]
     for learner in learners:
         learner.first_late_step = _FIRST_LATE_STEPS[timing]
         learner.predicts_weights = timing != "late"
     step_count = max(1, round(scale * STAGE_STEP_COUNT))
-    tail = SequentialTail(seed, 1e-3, step_count * (FOUNDER_COUNT + len(learners)))
-    tail.train(learners[:FOUNDER_COUNT], step_count)
+    tail = SequentialTail(seed, 1e-3, step_count * (INITIAL_CLIENT_COUNT + len(learners)))
+    tail.train(learners[:INITIAL_CLIENT_COUNT], step_count)
     tail.train(learners, step_count)
     scores = [learner.score_tails([tail.module], TEST_COUNT)[0] for learner in learners]
-    founders, joiners = fmean(scores[:FOUNDER_COUNT]), fmean(scores[FOUNDER_COUNT:])
+    founders, joiners = fmean(scores[:INITIAL_CLIENT_COUNT]), fmean(scores[INITIAL_CLIENT_COUNT:])
     return {"summary": {"founders": founders, "joiners": joiners}}
 
 

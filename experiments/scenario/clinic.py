@@ -12,7 +12,7 @@ import numpy as np
 import torch
 from msgspec.structs import replace
 
-from cutlayer.bench.history.events import Call, Participant, open_recorder
+from cutlayer.bench.history.events import Participant, StepCall, open_recorder
 from cutlayer.bench.load.recorded_client import RecordedClient
 from cutlayer.bench.load.workload import (
     BUSY_BATCH_SIZES,
@@ -119,7 +119,7 @@ def run_clinic(
     load_kernels()
     source = BatchSource(task.task, member.index)
 
-    def record_call(call: Call) -> None:
+    def record_call(call: StepCall) -> None:
         """Millisecond times halve the compressed history."""
         times = {key: getattr(call, key) for key in ("started_at", "gradient_at", "finished_at")}
         record(replace(call, **{key: round(value, 3) for key, value in times.items() if value}))

@@ -7,7 +7,6 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from cutlayer.bench.history.events import (
-    Call,
     Digest,
     Fault,
     FinalEntry,
@@ -15,6 +14,7 @@ from cutlayer.bench.history.events import (
     Participant,
     Phase,
     ServerUsage,
+    StepCall,
     read_events,
 )
 from cutlayer.bench.history.summary import Steps
@@ -64,7 +64,7 @@ class Run:
             [
                 Phase(0, self.timeline.start_at, self.timeline.get_time("end")),
                 *participants.values(),
-                *(call for call in self._clients.select(Call) if call.client in participants),
+                *(call for call in self._clients.select(StepCall) if call.client in participants),
                 *self.final_entries,
                 *self.faults,
                 *(

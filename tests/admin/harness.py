@@ -15,7 +15,7 @@ from cutlayer.bench.cluster.local import wait_until
 from cutlayer.bench.cluster.monitor import observe_digests
 from cutlayer.bench.counting.tail import COUNTING_TASK_FILE
 from cutlayer.bench.history.checker import check_history
-from cutlayer.bench.history.events import ACKNOWLEDGED, Call, History, Participant
+from cutlayer.bench.history.events import ACKNOWLEDGED, History, Participant, StepCall
 from cutlayer.bench.load.launcher import read_final_entries
 from cutlayer.bench.load.recorded_client import RecordedClient
 from cutlayer.bench.load.workload import BatchSource
@@ -84,7 +84,7 @@ class Load:
             future.result()
 
     def list_calls(self):
-        return [event for event in self.events if isinstance(event, Call)]
+        return [event for event in self.events if isinstance(event, StepCall)]
 
     def wait_for_steps(self):
         """Wait until each client has started and finished a step after this call."""

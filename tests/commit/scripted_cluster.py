@@ -6,7 +6,7 @@ from collections import deque
 from functools import partial
 
 from cutlayer.commit import actions
-from cutlayer.commit.admission import Request
+from cutlayer.commit.admission import AdmissionQuery
 from cutlayer.commit.machine import CommitMachine
 from cutlayer.protocol.records import Identity
 from cutlayer.state.ledger import Step
@@ -74,7 +74,9 @@ class ScriptedCluster:
         request_id = next(self._request_ids)
         identity = Identity("client", client, client)
         self._requests[request_id] = (index, Step(client, step_id, digest, 1, (), 0.0, False, 0.0))
-        self.machines[index].add_request(Request(request_id, identity, step_id, digest, **options))
+        self.machines[index].add_request(
+            AdmissionQuery(request_id, identity, step_id, digest, **options)
+        )
         self.deliver_messages()
         return request_id
 

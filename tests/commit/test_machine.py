@@ -17,7 +17,7 @@ def start_single_node():
                 machine.finish_swap(action, action.new)
             elif isinstance(action, WriteSnapshot):
                 machine.finish_write(action)
-    assert machine.problem == ""
+    assert machine.unavailable_reason == ""
     return machine
 
 

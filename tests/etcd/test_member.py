@@ -264,7 +264,7 @@ async def test_new_cluster_waits_for_every_server_and_survives_crashes(tmp_path)
         await harness.commit()
 
 
-async def test_founders_killed_before_their_first_entry_start_again(tmp_path, monkeypatch):
+async def test_initial_members_killed_before_their_first_entry_start_again(tmp_path, monkeypatch):
     async def create_wal_header(arguments):
         wal_directory = disk_identity.get_wal_directory(harness.data_directories[0])
         wal_directory.mkdir(parents=True)

@@ -6,7 +6,13 @@ import pytest
 from msgspec.structs import replace
 
 from cutlayer.bench.history.checker import check_history
-from cutlayer.bench.history.events import Call, FinalEntry, Participant, ServerUsage, write_history
+from cutlayer.bench.history.events import (
+    FinalEntry,
+    Participant,
+    ServerUsage,
+    StepCall,
+    write_history,
+)
 from cutlayer.protocol.api import ServerStatus
 from experiments.scenario.observations import Leave, StatusSample, open_observer, read_observations
 from experiments.scenario.run import Run
@@ -30,7 +36,7 @@ def write_run(directory, *, step_time=5.0, ledger_sample_count=32):
                     observe(ServerUsage(index, second, second - start, 0, 0, 0, 0, 0))
             observe(StatusSample(second, True, tuple(servers), {}))
         for member in TIMELINE.list_members():
-            call = Call(member.name, 0, 32, step_time, step_time + 1, 0, step_id=1, version=1)
+            call = StepCall(member.name, 0, 32, step_time, step_time + 1, 0, step_id=1, version=1)
             participant = Participant(member.name, member.index)
             write_history(directory / f"{member.name}.history", [participant, call])
             entry = FinalEntry(member.name, 1, ledger_sample_count)

@@ -13,7 +13,7 @@ from cutlayer.replay.admission import NewBlock
 from cutlayer.replay.escrow import ESCROW_OWNER
 from cutlayer.replay.owned_files import get_owner_tag
 from cutlayer.replay.quota import EMPTY_CACHE_ENTRY, QuotaPolicy
-from cutlayer.server.cache.service import NodeCache
+from cutlayer.server.cache.service import CacheService
 from cutlayer.server.ipc.cache_host import compare_versions
 from cutlayer.server.ipc.cache_messages import CacheUpdate, NodeInstruction, PlanUpdate
 from cutlayer.server.ipc.row_file import RowFile, create_memory_file
@@ -59,7 +59,7 @@ class FakeNode:
         self.draw_weights = {}
         self.health = CacheHealth()
         ErasureApi(self.api, self)
-        NodeCache(self, self.data_directory / "cache")
+        CacheService(self, self.data_directory / "cache")
         self.task = asyncio.create_task(self.cache.run())
 
     def restart(self):

@@ -68,11 +68,11 @@ class Client:
         self._set_timer(RESEND_SECONDS)
         if self._step_id > MAX_STEP_COUNT - 4 * world.has_faults:
             return
-        digest = b"modified" if world.is_unlucky(0.05) else b"original"
+        digest = b"modified" if world.should_inject_fault(0.05) else b"original"
         self._send(self._server, self._step_id, digest)
-        if world.is_unlucky(0.2):
+        if world.should_inject_fault(0.2):
             self._send(world.random.choice(world.servers), self._step_id, digest)
-        if world.is_unlucky(0.1):  # A prediction (step 0), or an old step.
+        if world.should_inject_fault(0.1):  # A prediction (step 0), or an old step.
             step_id = world.random.randrange(self._step_id)
             self._send(world.random.choice(world.servers), step_id, b"original")
         self._server = world.servers[(self._server.index + 1) % len(world.servers)]
@@ -87,7 +87,7 @@ class Client:
 
     def _accept_answer(self, server, attempt, answer):
         world = self._world
-        if attempt.step_id != self._step_id or world.is_unlucky(0.05):
+        if attempt.step_id != self._step_id or world.should_inject_fault(0.05):
             return
         error = getattr(answer, "error", None)
         if isinstance(answer, Publish | AllowRead):
@@ -133,7 +133,9 @@ class WindowClient:
             return
         self._stream_id += 1
         self._blocked_attempt = None
-        if not world.is_unlucky(0.3):  # Otherwise it moves to another worker of its server.
+        if not world.should_inject_fault(
+            0.3
+        ):  # Otherwise it moves to another worker of its server.
             self._server = world.servers[(self._server.index + 1) % len(world.servers)]
         self._restart_timeout()
         self._send_step(self._stream_id, None)
@@ -151,7 +153,7 @@ class WindowClient:
                 partial(self._accept_answer, stream_id),
                 self.name,
                 step_id,
-                b"modified" if world.is_unlucky(0.05) else b"original",
+                b"modified" if world.should_inject_fault(0.05) else b"original",
                 self._version,
                 previous=previous,
                 on_gradient=partial(self._accept_gradient, stream_id),
@@ -162,7 +164,7 @@ class WindowClient:
         world = self._world
         delay = world.random.uniform(0, 2 * self._pause_seconds)
         world.schedule(delay, self._send_step, stream_id, attempt)
-        if world.is_unlucky(0.05):  # The link drops, or the client crashes.
+        if world.should_inject_fault(0.05):  # The link drops, or the client crashes.
             self._restart_timeout(0.01)
 
     def _accept_answer(self, stream_id, attempt, answer):

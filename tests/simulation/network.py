@@ -23,13 +23,13 @@ class Network:
 
     def send(self, sender, recipient, message):
         world = self._world
-        if (sender, recipient) in self.cut_links or world.is_unlucky(self.loss_rate):
+        if (sender, recipient) in self.cut_links or world.should_inject_fault(self.loss_rate):
             if isinstance(message, Proposal):
                 self.lost_proposals.append((sender, recipient, message))
             return
         delay = world.draw_delay(0.002) + self.send_delays.get(sender, 0.0)
         self._schedule_delivery(delay, sender, recipient, message)
-        if world.is_unlucky(self._duplicate_rate):
+        if world.should_inject_fault(self._duplicate_rate):
             self._schedule_delivery(world.random.uniform(0, 2), sender, recipient, message)
 
     def deliver_lost_proposals(self):
@@ -64,13 +64,13 @@ class Log:
         if swap.new.epoch > swap.expected.epoch and election.is_voting:
             world.statistics["handover attempts"] += election.coordinator is not None
         is_isolated = process.index in self.isolated_nodes
-        if is_isolated or world.is_unlucky(self._failure_rate):
+        if is_isolated or world.should_inject_fault(self._failure_rate):
             timeout = world.random.choice((0.01, 0.1, SWAP_TIMEOUT_SECONDS))
             world.schedule(timeout, process.handle, process.machine.finish_swap, swap, None)
             if world.random.random() < 0.7:
                 world.schedule(world.random.uniform(0, 2) ** 2, self._apply_late, process, swap)
             return
-        if world.is_unlucky(0.05):
+        if world.should_inject_fault(0.05):
             world.schedule(world.draw_delay(0.003), self._apply, swap)
         request_delay, reply_delay = world.draw_delay(0.003), world.draw_delay(0.003)
         if request_delay + reply_delay < SWAP_TIMEOUT_SECONDS:

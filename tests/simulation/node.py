@@ -3,7 +3,7 @@
 from collections import deque
 
 from cutlayer.commit import actions
-from cutlayer.commit.admission import Request
+from cutlayer.commit.admission import AdmissionQuery
 from cutlayer.commit.machine import CommitMachine
 from cutlayer.protocol.records import Identity
 from cutlayer.state.ledger import Step
@@ -112,7 +112,7 @@ class Process:
             return
         identity = Identity("client", attempt.client, attempt.client)
         self.machine.add_request(
-            Request(
+            AdmissionQuery(
                 attempt.request_id,
                 identity,
                 attempt.step_id,
@@ -185,7 +185,7 @@ class Process:
         world, request_id = self._world, attempt.request_id
         if request_id not in self.attempts:
             return
-        if world.is_unlucky(0.02) or (attempt.previous and attempt.previous.has_failed):
+        if world.should_inject_fault(0.02) or (attempt.previous and attempt.previous.has_failed):
             self._abandon_step(attempt)
             return
         attempt.earlier_local_steps = tuple(self._local_steps[-8:])

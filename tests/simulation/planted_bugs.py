@@ -81,7 +81,7 @@ PLANTED_BUGS = {
     ),
     "read-without-a-barrier": PlantedBug(
         Admission,
-        "_decide",
+        "_decide_admission",
         "request.read_number is None or version.number < request.read_number",
         "version.number < request.min_version",
         "linearizable read",
@@ -118,8 +118,8 @@ PLANTED_BUGS = {
     ),
     "admit-steps-without-a-majority": PlantedBug(
         CommitMachine,
-        "_advance",
-        "self._find_problem(coordinator)",
+        "_advance_state",
+        "self._find_unavailable_reason(coordinator)",
         '""',
         "no gradient without a majority",
     ),

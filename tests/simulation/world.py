@@ -37,7 +37,7 @@ class World:
         self._event_ids = itertools.count()
         self._delay_rate = self.random.choice((0, 0.01, 0.05))
         self.first_version, self.initial_record = create_first_state(self.random.choice((0, 9999)))
-        self.merge_rule = CountingRule(lambda: self.is_unlucky(0.01))
+        self.merge_rule = CountingRule(lambda: self.should_inject_fault(0.01))
         self.max_write_bytes_per_second = self.random.choice((5e3, 1e9))
         self.servers = [Server(index) for index in range(self.random.choice(_SERVER_COUNTS))]
         self.network = Network(self)
@@ -76,7 +76,7 @@ class World:
     def schedule(self, delay, callback, *arguments):
         heapq.heappush(self._events, (self.now + delay, next(self._event_ids), callback, arguments))
 
-    def is_unlucky(self, probability):
+    def should_inject_fault(self, probability):
         """Always false once the faults have stopped."""
         return self.has_faults and self.random.random() < probability
 
@@ -137,7 +137,8 @@ class World:
             link = (process.index, self.log.record.coordinator)
             machine = process.machine
             return bool({link, link[::-1]} & self.network.cut_links) or (
-                not machine.problem and machine.chain.version.digest == self.log.record.digest
+                not machine.unavailable_reason
+                and machine.chain.version.digest == self.log.record.digest
             )
 
         has_recovered = self._run_until(has_trained, RECOVERY_TIMEOUT_SECONDS)
@@ -183,7 +184,7 @@ class World:
 
     def _describe_processes(self):
         return [
-            (server.index, server.process.machine.problem, list(server.process.attempts))
+            (server.index, server.process.machine.unavailable_reason, list(server.process.attempts))
             for server in self.servers
             if server.process
         ]

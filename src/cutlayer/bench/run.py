@@ -43,7 +43,7 @@ class ClusterSettings:
     cpus: Sequence[int] | None = None
     faults: tuple[str, ...] = ()
     fault_interval: float = 2.0
-    spared_index: int | None = None
+    fault_free_index: int | None = None
     device: str = "cpu"
     precision: str | None = None
 
@@ -108,7 +108,9 @@ def start_local_cluster(
         )
         faults = None
         if settings.faults:
-            faults = ServerFaults(cluster, network, settings.faults, seed, settings.spared_index)
+            faults = ServerFaults(
+                cluster, network, settings.faults, seed, settings.fault_free_index
+            )
         yield stack.enter_context(cluster), faults
 
 

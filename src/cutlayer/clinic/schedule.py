@@ -64,7 +64,7 @@ class Schedule(msgspec.Struct, frozen=True):
         """Every sample that may ever have been trained."""
         return self.sample_ids.union(self.retired_ids, *(each.sample_ids for each in self.fences))
 
-    def locate(self, sample_count: int) -> Position:
+    def get_position(self, sample_count: int) -> Position:
         """Return the position when the ledger has counted `sample_count` samples."""
         offset = max(0, sample_count - self.first_sample_count)
         first_epoch_size = len(self.sample_ids - self.skipped_ids)
@@ -83,7 +83,7 @@ class Schedule(msgspec.Struct, frozen=True):
 
     def list_remaining_ids(self, sample_count: int) -> list[int]:
         """Return the rest of the current epoch's order."""
-        position = self.locate(sample_count)
+        position = self.get_position(sample_count)
         return self.compute_order(position.epoch)[position.offset :]
 
     def continue_with(self, sample_ids: frozenset[int], sample_count: int) -> "Schedule":
@@ -91,7 +91,7 @@ class Schedule(msgspec.Struct, frozen=True):
 
         The current epoch goes on with the samples that it has not trained, new ones included.
         """
-        position = self.locate(sample_count)
+        position = self.get_position(sample_count)
         trained_ids = self.compute_order(position.epoch)[: position.offset]
         skipped_ids = self._get_skipped_ids(position.epoch).union(trained_ids)
         retired_ids = (self.retired_ids | self.sample_ids) - sample_ids

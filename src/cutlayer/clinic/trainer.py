@@ -171,7 +171,7 @@ class Trainer:
         self._store.save_schedule(stored)
         is_changed = stored.sample_ids != id_set
         schedule = stored.continue_with(id_set, session.sample_count) if is_changed else stored
-        epoch = schedule.locate(session.sample_count).epoch
+        epoch = schedule.get_position(session.sample_count).epoch
         summary.completed_epochs, summary.last_step_id = epoch, session.last_step_id
         next_ids, fence = schedule.list_remaining_ids(session.sample_count), None
         if is_changed:

@@ -12,7 +12,7 @@ from cutlayer.protocol.errors import CutlayerError
 from cutlayer.protocol.quorum import get_majority
 from cutlayer.protocol.records import ClientRecord
 from cutlayer.protocol.task import ReplaySettings
-from cutlayer.state.version import Candidate, MergeRule, Version
+from cutlayer.state.version import Candidate, MergeArithmetic, Version
 
 CachePolicy = Callable[
     [
@@ -144,7 +144,7 @@ class Context:
 
     index: int
     server_count: int
-    merge_rule: MergeRule
+    merge_rule: MergeArithmetic
     update_cache: CachePolicy
     max_write_bytes_per_second: float
     timeouts: CommitTimeouts = field(default_factory=create_timeouts)

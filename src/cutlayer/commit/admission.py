@@ -15,7 +15,7 @@ READ_RETRY_SECONDS = 0.02
 
 
 @dataclass
-class Request:
+class AdmissionQuery:
     """A step, a prediction (`step_id` 0), or a bare read (`identity` None).
 
     `min_version` comes from a verified receipt, so that version is certainly committed.
@@ -48,7 +48,7 @@ class Admission:
     def __init__(self, context: Context, chain: Chain) -> None:
         self._context = context
         self._chain = chain
-        self._waiting: list[Request] = []
+        self._waiting: list[AdmissionQuery] = []
         self._clients_by_request: dict[int, str] = {}
         self._pending_steps: dict[str, dict[int, int]] = {}
         self._uncomputed: set[int] = set()
@@ -61,9 +61,9 @@ class Admission:
     def has_work(self) -> bool:
         return bool(self._clients_by_request)
 
-    def add_request(self, request: Request) -> None:
+    def add_request(self, request: AdmissionQuery) -> None:
         request.deadline = self._context.now + self._context.timeouts.admission
-        if not self._decide(request):
+        if not self._decide_admission(request):
             self._waiting.append(request)
             self._start_read()
 
@@ -123,7 +123,9 @@ class Admission:
 
     def advance(self) -> None:
         """Decide the waiting requests again, oldest first."""
-        self._waiting = [request for request in self._waiting if not self._decide(request)]
+        self._waiting = [
+            request for request in self._waiting if not self._decide_admission(request)
+        ]
         self._start_read()
 
     def _refuse_all(self, request_ids: list[int], reason: str) -> None:
@@ -137,7 +139,7 @@ class Admission:
             coordinator, epoch, incarnation = self._session
             self._context.send(ClaimRelease(epoch, incarnation, client), coordinator)
 
-    def _decide(self, request: Request) -> bool:
+    def _decide_admission(self, request: AdmissionQuery) -> bool:
         """Return True once the request has its answer."""
         version = self._chain.version
         if self._context.now > request.deadline:
@@ -163,7 +165,7 @@ class Admission:
         self._context.actions.append(answer)
         return True
 
-    def _check_step(self, request: Request) -> str | None:
+    def _check_step(self, request: AdmissionQuery) -> str | None:
         """Return the client's name if the request is a new step."""
         if request.identity is None:
             return None
@@ -176,11 +178,11 @@ class Admission:
         )
         return request.identity.name if is_new else None
 
-    def _follows_pending_steps(self, request: Request, client: str) -> bool:
+    def _follows_pending_steps(self, request: AdmissionQuery, client: str) -> bool:
         last_step = next(reversed(self._pending_steps.get(client, {}).items()), None)
         return last_step == (request.previous_request_id, request.step_id - 1)
 
-    def _admit_step(self, request: Request, client: str) -> bool:
+    def _admit_step(self, request: AdmissionQuery, client: str) -> bool:
         if self._session is None:
             return False
         if client in self._pending_steps and (

@@ -31,11 +31,11 @@ class Election:
         self.may_lead = True
         self._context = context
         self._chain = chain
-        self._heard_at: dict[int, float] = {}
+        self._last_message_at: dict[int, float] = {}
         self._start_epoch: int | None = None
         self._start_number: int | None = None
         self._next_swap_at: float | None = 0.0
-        self._vacancy: tuple[int, float] | None = None
+        self._leaderless_since: tuple[int, float] | None = None
         self._connected: dict[int, Heartbeat] = {}
         self.handover = Handover(context)
 
@@ -58,13 +58,13 @@ class Election:
         heartbeat = self._connected.get(record.coordinator)
         return record.coordinator if heartbeat and heartbeat.leading_epoch == record.epoch else None
 
-    def list_heard(self) -> tuple[int, ...]:
+    def list_live_peers(self) -> tuple[int, ...]:
         threshold = self._context.now - self._context.timeouts.failure
-        return tuple(peer for peer, time in self._heard_at.items() if time > threshold)
+        return tuple(peer for peer, time in self._last_message_at.items() if time > threshold)
 
     def accept_heartbeat(self, sender: int, heartbeat: Heartbeat) -> None:
         self.heartbeats[sender] = heartbeat
-        self._heard_at[sender] = self._context.now
+        self._last_message_at[sender] = self._context.now
         self._chain.learn_record(heartbeat.record)
         self._update_connected()
 
@@ -77,8 +77,8 @@ class Election:
 
         A heartbeat that was read after the stall is already current.
         """
-        for peer, heard_at in self._heard_at.items():
-            self._heard_at[peer] = min(self._context.now, heard_at + seconds)
+        for peer, last_message_at in self._last_message_at.items():
+            self._last_message_at[peer] = min(self._context.now, last_message_at + seconds)
 
     def retire(self) -> None:
         """Stop leading and voting for good, so that the peers need not wait for a timeout."""
@@ -105,8 +105,8 @@ class Election:
     def _update_connected(self) -> None:
         self._connected = {
             peer: self.heartbeats[peer]
-            for peer in self.list_heard()
-            if self._context.index in self.heartbeats[peer].heard
+            for peer in self.list_live_peers()
+            if self._context.index in self.heartbeats[peer].live_peers
         }
 
     def _start_voting(self, may_swap: bool) -> None:
@@ -123,19 +123,19 @@ class Election:
         """Campaign only when a majority lacks a coordinator, so one bad link deposes nobody."""
         context, record = self._context, self._chain.record
         voters = [peer for peer, heartbeat in self._connected.items() if heartbeat.voting]
-        is_incumbent = record.coordinator == context.index
+        is_recorded_coordinator = record.coordinator == context.index
         supporter_count = 1 + sum(
-            is_incumbent or not self._connected[peer].has_coordinator for peer in voters
+            is_recorded_coordinator or not self._connected[peer].has_coordinator for peer in voters
         )
         if self.coordinator is not None or supporter_count < context.majority or self._chain.alarm:
-            self._vacancy = None
+            self._leaderless_since = None
             return False
-        if self._vacancy is None or self._vacancy[0] != record.epoch:
-            self._vacancy = (record.epoch, context.now)
-        if is_incumbent:
+        if self._leaderless_since is None or self._leaderless_since[0] != record.epoch:
+            self._leaderless_since = (record.epoch, context.now)
+        if is_recorded_coordinator:
             return True
         rank = sum(peer < context.index for peer in voters) + 2 * (record.coordinator in voters)
-        return context.now >= self._vacancy[1] + rank * context.timeouts.campaign_stagger
+        return context.now >= self._leaderless_since[1] + rank * context.timeouts.campaign_stagger
 
     def _swap(self, new: CommitRecord) -> None:
         is_campaign = self.is_voting

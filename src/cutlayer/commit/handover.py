@@ -63,8 +63,8 @@ class Handover:
         """A successor with a cut link would exclude the server at its other end."""
         candidate = heartbeats[index]
         reaches_all = all(
-            {peer, *heartbeat.heard} <= {index, *candidate.heard}
-            and index in (peer, *heartbeat.heard)
+            {peer, *heartbeat.live_peers} <= {index, *candidate.live_peers}
+            and index in (peer, *heartbeat.live_peers)
             for peer, heartbeat in heartbeats.items()
         )
         return candidate.available and reaches_all and index not in self.slow_servers

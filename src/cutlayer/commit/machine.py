@@ -22,7 +22,7 @@ from cutlayer.commit.actions import (
     Swap,
     Write,
 )
-from cutlayer.commit.admission import Admission, Request
+from cutlayer.commit.admission import Admission, AdmissionQuery
 from cutlayer.commit.chain import Chain
 from cutlayer.commit.contributor import Contributor
 from cutlayer.commit.coordinator import Coordinator
@@ -40,7 +40,7 @@ MAX_TICK_GAP_SECONDS = 0.2
 class CommitMachine:
     """`version` and `stored` come from the disk. `initial` is the commit log's first record.
 
-    `problem` is empty while the node takes requests, and otherwise says why it refuses them.
+    `unavailable_reason` is empty while the node accepts requests.
     """
 
     def __init__(
@@ -56,7 +56,7 @@ class CommitMachine:
         self.chain.record = initial
         self.election = Election(context, self.chain)
         self.gauges: dict[str, float] = {}
-        self.problem = "this server is starting"
+        self.unavailable_reason = "this server is starting"
         self._latency_meter = LatencyMeter(context)
         self._contributor = Contributor(context, nonce)
         self._admission = Admission(context, self.chain)
@@ -85,7 +85,7 @@ class CommitMachine:
         if self._coordinator and self._coordinator.is_stalled:
             self.election.leading_epoch = None
         if self._contributor.is_overdue(self.chain.version):
-            self._reset("the servers commit nothing; check their disks and etcd")
+            self._reset_incarnation("the servers commit nothing; check their disks and etcd")
         self.election.tick(is_log_ready)
         self.chain.fetch_missing(
             {peer: heartbeat.number for peer, heartbeat in self.election.connected.items()}
@@ -112,7 +112,9 @@ class CommitMachine:
                 self.chain.accept_transfer(message)
             case messages.Rejection():
                 if message.incarnation == self._contributor.incarnation:
-                    self._reset("the coordinator rejected a contribution", message.reason)
+                    self._reset_incarnation(
+                        "the coordinator rejected a contribution", message.reason
+                    )
             case messages.ClaimGrant() | messages.ClaimRecall():
                 self._admission.accept_claim_message(sender, message)
                 self._is_admission_stale = True
@@ -147,7 +149,7 @@ class CommitMachine:
     def finish_apply(self, result: Version) -> None:
         self.chain.finish_apply(result)
 
-    def add_request(self, request: Request) -> None:
+    def add_request(self, request: AdmissionQuery) -> None:
         """Ask for admission. The answer is AllowTraining, AllowRead or Refuse."""
         if not self._refuse_if_unavailable(request.request_id):
             self._admission.add_request(request)
@@ -155,7 +157,7 @@ class CommitMachine:
     def add_steps(self, steps: Mapping[int, Step], slot: NDArray[np.float32], replica: int) -> None:
         """Contribute admitted steps, by request ID. `slot` holds the sum of their gradients.
 
-        Publish or Refuse follows for each. A sum cannot give up a step, so a replica's steps must
+        Publish or Refuse follows for each. A sum cannot be split up, so a replica's steps must
         be withdrawn all together.
         """
         are_admitted = set(map(self._admission.mark_computed, steps))
@@ -178,11 +180,11 @@ class CommitMachine:
 
     def get_status(self) -> CommitStatus:
         return CommitStatus(
-            unavailable_reason=self.problem,
+            unavailable_reason=self.unavailable_reason,
             has_alarm=bool(self.chain.alarm),
             coordinator=self.election.coordinator,
             heartbeats=self.election.heartbeats | {self.context.index: self.create_heartbeat()},
-            live_peers=self.election.list_heard(),
+            live_peers=self.election.list_live_peers(),
             connected_peers=tuple(self.election.connected),
             slow_servers=self.election.handover.slow_servers,
             successor=self.election.handover.successor,
@@ -190,10 +192,10 @@ class CommitMachine:
 
     def take_actions(self) -> list[Action]:
         context = self.context
-        self._advance()
+        self._advance_state()
         while context.own_messages:
             self.receive(context.index, context.own_messages.pop(0))
-            self._advance()
+            self._advance_state()
         actions, context.actions = context.actions, []
         for action in actions:
             if isinstance(action, Write):
@@ -205,11 +207,11 @@ class CommitMachine:
             record=self.chain.record,
             number=self.chain.version.number,
             digest=self.chain.version.digest,
-            heard=self.election.list_heard(),
+            live_peers=self.election.list_live_peers(),
             voting=self.election.is_voting and not self.chain.alarm,
             leading_epoch=self.election.leading_epoch,
             has_coordinator=self.election.coordinator is not None,
-            available=not self.problem,
+            available=not self.unavailable_reason,
             gauges=self.gauges,
             latencies=self._latency_meter.get_latencies(),
         )
@@ -221,12 +223,12 @@ class CommitMachine:
         self.chain.accept_proposal(sender, candidate)
 
     def _refuse_if_unavailable(self, request_id: int) -> bool:
-        if self.problem:
-            error = UnavailableError(f"not applied: {self.problem}")
+        if self.unavailable_reason:
+            error = UnavailableError(f"not applied: {self.unavailable_reason}")
             self.context.actions.append(Refuse(request_id, error))
-        return bool(self.problem)
+        return bool(self.unavailable_reason)
 
-    def _advance(self) -> None:
+    def _advance_state(self) -> None:
         epoch, coordinator = self.chain.record.epoch, self.election.coordinator
         if coordinator != self.context.index:
             self._coordinator = None
@@ -235,14 +237,14 @@ class CommitMachine:
         if self._coordinator:
             self._coordinator.advance()
         if self._published is not self.chain.version:
-            self._publish()
-        self.problem = self._find_problem(coordinator)
-        if self.problem:
-            self._admission.refuse_waiting(self.problem)
+            self._publish_version()
+        self.unavailable_reason = self._find_unavailable_reason(coordinator)
+        if self.unavailable_reason:
+            self._admission.refuse_waiting(self.unavailable_reason)
             if self._contributor.has_work or self._admission.has_work:
-                self._reset(self.problem)
+                self._reset_incarnation(self.unavailable_reason)
         self._send_heartbeat_if_due(coordinator)
-        if coordinator is not None and not self.problem:
+        if coordinator is not None and not self.unavailable_reason:
             self._admission.set_session(coordinator, epoch, self._contributor.incarnation)
             self._contributor.resend_if_due(coordinator, epoch)
             # The coordinator's own contribution does not travel, so it is flushed last.
@@ -256,23 +258,23 @@ class CommitMachine:
             self._is_admission_stale = False
             self._admission.advance()
 
-    def _publish(self) -> None:
+    def _publish_version(self) -> None:
         version = self._published = self.chain.version
         request_ids = self._contributor.take_merged(version)
         self.context.actions.append(Publish(version, tuple(request_ids)))
         for request_id in request_ids:
             self._admission.finish_step(request_id)
         if self._contributor.is_superseded(version):
-            self._reset("this server restarted")
+            self._reset_incarnation("this server restarted")
         self._is_admission_stale = True
 
-    def _reset(self, reason: str, detail: str = "") -> None:
+    def _reset_incarnation(self, reason: str, detail: str = "") -> None:
         """Clients are told `reason`. `detail` may name a client, so it is only logged."""
         self._admission.reset(reason)
         self._contributor.reset(self.chain.version, reason)
         self.context.actions.append(ReportDiscard(f"{reason}: {detail}" if detail else reason))
 
-    def _find_problem(self, coordinator: int | None) -> str:
+    def _find_unavailable_reason(self, coordinator: int | None) -> str:
         if self.chain.alarm:
             return f"ALARM: committed state is missing: {self.chain.alarm}"
         if self.election.is_retired:
@@ -300,7 +302,7 @@ class CommitMachine:
         return ""
 
     def _send_heartbeat_if_due(self, coordinator: int | None) -> None:
-        state = (coordinator, self.election.is_voting, self.problem)
+        state = (coordinator, self.election.is_voting, self.unavailable_reason)
         if self.context.now >= self._heartbeat_at or state != self._announced:
             self._announced = state
             self._heartbeat_at = self.context.now + HEARTBEAT_SECONDS

@@ -37,12 +37,12 @@ class Latencies(msgspec.Struct, frozen=True):
 
 
 class Heartbeat(_Message, frozen=True):
-    """Sent by every node to every other. `heard` lists the nodes whose heartbeats arrive."""
+    """Sent by every node to every other. `live_peers` lists the nodes whose heartbeats arrive."""
 
     record: CommitRecord
     number: int
     digest: bytes
-    heard: tuple[int, ...]
+    live_peers: tuple[int, ...]
     voting: bool
     leading_epoch: int | None
     has_coordinator: bool

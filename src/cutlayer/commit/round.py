@@ -12,7 +12,7 @@ from cutlayer.state.task_state import TaskCommand, find_feature_level, find_new_
 from cutlayer.state.version import (
     Cursor,
     Delta,
-    MergeRule,
+    MergeArithmetic,
     Version,
     apply_changes,
     compute_checksum,
@@ -24,7 +24,7 @@ def merge_round(
     version: Version,
     epoch: int,
     contributions: Sequence[tuple[int, Contribution]],
-    rule: MergeRule,
+    rule: MergeArithmetic,
     update_cache: CachePolicy,
 ) -> MergeResult:
     """Merge `contributions`, given as (node, contribution). Return None if that overflows."""

@@ -25,7 +25,7 @@ _CANCEL_DELAY_SECONDS = 0.1
 Operations = Sequence[Mapping[str, object]]
 
 
-class Entry(msgspec.Struct, frozen=True):
+class KeyValue(msgspec.Struct, frozen=True):
     """A key as etcd returns it. The gateway omits empty fields."""
 
     key: bytes = b""
@@ -37,7 +37,7 @@ class Contents(msgspec.Struct, frozen=True):
     """All keys of one member at one revision."""
 
     revision: int
-    entries: tuple[Entry, ...]
+    entries: tuple[KeyValue, ...]
 
     def decode_record(self) -> CommitRecord | None:
         """Return None if no record was ever written. Raises EtcdError on visible damage."""
@@ -117,4 +117,4 @@ async def _holds_contents(gateway: EtcdGateway, index: int, contents: Contents) 
 
 
 def _parse_contents(revision: int, range_reply: Mapping[str, object]) -> Contents:
-    return Contents(revision, msgspec.convert(range_reply.get("kvs", ()), tuple[Entry, ...]))
+    return Contents(revision, msgspec.convert(range_reply.get("kvs", ()), tuple[KeyValue, ...]))

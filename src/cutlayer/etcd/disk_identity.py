@@ -44,15 +44,15 @@ class DiskStamp(msgspec.Struct, frozen=True):
 class DiskMarker(msgspec.Struct, frozen=True):
     """What a server knows about its disk.
 
-    `founders` are the disk IDs, by server index, that formed the cluster. `fault` says why the
-    etcd data must never be started again, and is empty for an intact disk.
+    `initial_member_ids` are the disk IDs, by server index, that formed the cluster.
+    `fault` says why the etcd data must never be started again, and is empty for an intact disk.
     """
 
     server_name: str
     disk_id: str
     write_count: int = 0
     state: DiskState = "empty"
-    founders: tuple[str, ...] = ()
+    initial_member_ids: tuple[str, ...] = msgspec.field(default=(), name="founders")
     fault: str = ""
     watermark: WalWatermark = WalWatermark()
     peer_stamps: dict[int, DiskStamp] = {}

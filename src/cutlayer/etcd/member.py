@@ -49,7 +49,7 @@ class DiskReport(msgspec.Struct, frozen=True):
 
     stamp: DiskStamp
     state: DiskState
-    founders: tuple[str, ...]
+    initial_member_ids: tuple[str, ...]
     remembered_stamp: DiskStamp | None
 
 
@@ -103,7 +103,9 @@ class EtcdMember:
     def get_report(self, asking_index: int) -> DiskReport:
         marker = self._marker
         stamp = DiskStamp(marker.disk_id, marker.write_count)
-        return DiskReport(stamp, marker.state, marker.founders, self._peer_stamps.get(asking_index))
+        return DiskReport(
+            stamp, marker.state, marker.initial_member_ids, self._peer_stamps.get(asking_index)
+        )
 
     async def run(self) -> NoReturn:
         """Supervise until cancelled. Raises OSError if the disk fails."""
@@ -138,8 +140,10 @@ class EtcdMember:
         """Server 0 names the founding disks. A disk that is not among them must join."""
         reports = await self._collect_reports()
         for report in reports.values():
-            if self._marker.disk_id in report.founders:
-                await self._update_marker(state="founding", founders=report.founders)
+            if self._marker.disk_id in report.initial_member_ids:
+                await self._update_marker(
+                    state="founding", initial_member_ids=report.initial_member_ids
+                )
                 return
         if any(report.state != "empty" for report in reports.values()):
             await self._discard_member()
@@ -152,7 +156,9 @@ class EtcdMember:
         # Two equal rounds of reports prove that all disks were empty at one instant.
         elif self._index == 0 and _list_disks(reports) == _list_disks(await self._query_peers()):
             disk_ids = [report.stamp.disk_id for _, report in sorted(reports.items())]
-            await self._update_marker(state="founding", founders=(self._marker.disk_id, *disk_ids))
+            await self._update_marker(
+                state="founding", initial_member_ids=(self._marker.disk_id, *disk_ids)
+            )
 
     async def _find_quorum_peer(self) -> int:
         """Peers report only to a server's current address, so a replaced machine stops here."""
@@ -173,7 +179,7 @@ class EtcdMember:
         await self._update_marker(
             state="joining",
             disk_id=disk_identity.generate_disk_id(),
-            founders=(),
+            initial_member_ids=(),
             fault="",
             watermark=WalWatermark(),
         )
@@ -194,7 +200,9 @@ class EtcdMember:
             await asyncio.to_thread(shutil.rmtree, self._etcd_directory)
             return
         # etcd ignores the initial cluster once it has a WAL.
-        disk_ids = dict(enumerate(self._marker.founders)) or {self._index: self._marker.disk_id}
+        disk_ids = dict(enumerate(self._marker.initial_member_ids)) or {
+            self._index: self._marker.disk_id
+        }
         self.is_ready = self._marker.state == "member"
         await self._run_member(
             {index: self._build_peer_url(index, disk_id) for index, disk_id in disk_ids.items()}
@@ -202,7 +210,7 @@ class EtcdMember:
 
     async def _run_member(self, peer_urls: Mapping[int, str]) -> None:
         """Run etcd until it exits or the monitor gives up on it."""
-        is_founding = self._marker.state == "founding"
+        is_bootstrapping = self._marker.state == "founding"
         address = self._gateway.servers[self._index]
         arguments = [
             *self._command,
@@ -210,7 +218,7 @@ class EtcdMember:
             f"--name={self._index}",
             f"--initial-advertise-peer-urls={peer_urls[self._index]}",
             f"--initial-cluster={','.join(f'{index}={url}' for index, url in peer_urls.items())}",
-            f"--initial-cluster-state={'new' if is_founding else 'existing'}",
+            f"--initial-cluster-state={'new' if is_bootstrapping else 'existing'}",
         ]
         await self._update_marker()
         started_at = time.monotonic()
@@ -240,7 +248,7 @@ class EtcdMember:
     async def _handle_exit(self, etcd_exit: EtcdExit) -> None:
         self._set_problem(str(etcd_exit))
         if etcd_exit.proves_lost_state:
-            await self._record_fault(f"the cluster disowns its state ({etcd_exit})")
+            await self._record_fault(f"it has lost acknowledged state ({etcd_exit})")
         elif etcd_exit.suggests_damage:
             self._crash_count += 1
             if self._crash_count >= _CRASH_LIMIT:

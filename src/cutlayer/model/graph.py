@@ -66,7 +66,7 @@ class StoredTensor(msgspec.Struct, frozen=True):
     is_parameter: bool
 
 
-class Operation(msgspec.Struct, frozen=True, omit_defaults=True):
+class GraphOperation(msgspec.Struct, frozen=True, omit_defaults=True):
     """Calls `target`, a layer's name or a key of OPERATORS, and names the result."""
 
     name: str
@@ -85,7 +85,7 @@ class Graph(msgspec.Struct, frozen=True):
 
     layers: dict[str, Layer]
     tensors: dict[str, StoredTensor]
-    operations: list[Operation]
+    operations: list[GraphOperation]
     format_version: Literal[1] = 1
 
 

@@ -47,7 +47,7 @@ def build_tail(task: Task, task_directory: Path) -> nn.Module:
 
 
 @dataclass(frozen=True)
-class Entry:
+class TensorEntry:
     """One tensor of the tail. A tied tensor has several names.
 
     A tensor that is not float32 is stored as its bytes, one array element each, so that it
@@ -100,7 +100,7 @@ class Layout:
             self._names_by_id.setdefault(id(tensor), []).append(name)
             tensors[id(tensor)] = tensor
 
-        def take_entries(selected: list[Tensor]) -> tuple[Entry, ...]:
+        def take_entries(selected: list[Tensor]) -> tuple[TensorEntry, ...]:
             return tuple(self._append(tensors.pop(id(tensor))) for tensor in selected)
 
         trainable = [parameter for parameter in module.parameters() if parameter.requires_grad]
@@ -122,11 +122,11 @@ class Layout:
         self.constants = take_entries(list(tensors.values()))
         self.entries = self.parameters + self.buffers + self.constants
 
-    def _append(self, tensor: Tensor) -> Entry:
+    def _append(self, tensor: Tensor) -> TensorEntry:
         start, shape = self.size, tuple(tensor.shape)
         self.size += math.prod(shape) * (1 if tensor.dtype == torch.float32 else tensor.itemsize)
         names = tuple(self._names_by_id[id(tensor)])
-        return Entry(names, shape, tensor.dtype, slice(start, self.size))
+        return TensorEntry(names, shape, tensor.dtype, slice(start, self.size))
 
     def flatten_state(self, state_dict: Mapping[str, Tensor]) -> FlatArray:
         """Return the weights that hold `state_dict`. Raises ConfigurationError on a mismatch."""

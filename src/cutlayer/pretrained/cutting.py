@@ -12,7 +12,7 @@ from cutlayer.model.graph import (
     INPUT_NAME,
     OPERATORS,
     Graph,
-    Operation,
+    GraphOperation,
     Reference,
     build_graph_module,
 )
@@ -91,7 +91,7 @@ def split_model(
     return SplitModel(head, tail, activations)
 
 
-def _select_operations(trace: Trace, input_name: str, output_name: str) -> list[Operation]:
+def _select_operations(trace: Trace, input_name: str, output_name: str) -> list[GraphOperation]:
     """Return the operations that compute `output_name` from `input_name`, in order."""
     required_names, operations = {output_name}, []
     for operation in reversed(trace.graph.operations):
@@ -139,7 +139,9 @@ def _extract_part(trace: Trace, input_name: str, output_name: str) -> Part:
     return Part(Graph(layers, tensors, _rename_input(operations, input_name, INPUT_NAME)), weights)
 
 
-def _rename_input(operations: list[Operation], old_name: str, new_name: str) -> list[Operation]:
+def _rename_input(
+    operations: list[GraphOperation], old_name: str, new_name: str
+) -> list[GraphOperation]:
     def rename_reference(reference: Reference) -> Reference:
         return Reference(new_name) if reference.name == old_name else reference
 
@@ -162,7 +164,7 @@ def _convert_to_grayscale(head: Part, channel_count: int) -> Part:
         layers = graph.layers | {name: replace(layer, options=layer.options | {"in_channels": 1})}
         weight = head.weights[f"{name}.weight"].sum(dim=1, keepdim=True)
         return Part(replace(graph, layers=layers), head.weights | {f"{name}.weight": weight})
-    expansion = Operation(
+    expansion = GraphOperation(
         "<channels>", "expand.default", [Reference(INPUT_NAME), [-1, channel_count, -1, -1]]
     )
     operations = [expansion, *_rename_input(graph.operations, INPUT_NAME, expansion.name)]

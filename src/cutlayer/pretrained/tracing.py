@@ -10,8 +10,8 @@ from cutlayer.model.graph import (
     BATCH_SIZE_NAME,
     INPUT_NAME,
     Graph,
+    GraphOperation,
     Layer,
-    Operation,
     Reference,
     StoredTensor,
 )
@@ -90,7 +90,7 @@ class Trace:
             target, arguments, keywords = layer_name, [source], {}
         elif kind == "scaled_dot_product_attention" and self._is_full_mask(*arguments[3:4]):
             arguments[3] = None
-        operation = Operation(
+        operation = GraphOperation(
             node.name,
             target,
             self._convert_argument(arguments),

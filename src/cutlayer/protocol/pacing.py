@@ -8,7 +8,7 @@ MIN_BYTES_PER_SECOND = 1000
 _INTERVAL_SECONDS = 0.05
 
 
-class Pacer:
+class BandwidthLimiter:
     """Transfer at most `chunk_size` bytes at a time, and call `wait` after each."""
 
     def __init__(self, bytes_per_second: float | None, max_chunk_size: int) -> None:

@@ -15,7 +15,7 @@ if TYPE_CHECKING:  # The cache process imports this module, and must not import 
 
 BLOCK_ROW_COUNT = 32
 REFRESH_PROBABILITY = 0.05
-NEWCOMER_SAMPLE_COUNT = 512
+WARMUP_SAMPLE_COUNT = 512
 """Up to this many samples a client's rows are all admitted, because its head changes fast."""
 RARE_PREVALENCE = 1 / 16
 MAX_COLLECTED_BYTES = 512 << 20
@@ -102,7 +102,7 @@ class RowCollector:
         `sample_count` is the client's total, this step included. The collector is unchanged.
         """
         candidate = self._candidates.get(client) or _Candidate(deque())
-        probability = min(1, max(REFRESH_PROBABILITY, NEWCOMER_SAMPLE_COUNT / sample_count))
+        probability = min(1, max(REFRESH_PROBABILITY, WARMUP_SAMPLE_COUNT / sample_count))
         capacity = _get_capacity(demand)
         missing_count = min(capacity, demand.missing_row_count) - len(candidate.rows)
         count = min(

@@ -34,10 +34,10 @@ Tensors = dict[str, Buffer]
 _Value = TypeVar("_Value")
 
 
-class MergeRule(Protocol):
+class MergeArithmetic(Protocol):
     """The arithmetic of a merge. `cutlayer.tail.merge` implements it."""
 
-    def with_settings(self, settings: MergeSettings) -> "MergeRule": ...
+    def with_settings(self, settings: MergeSettings) -> "MergeArithmetic": ...
 
     def encode_sum(self, *slots: NDArray[np.float32]) -> Buffer: ...
 
@@ -194,7 +194,7 @@ def _extend_ledger(
     return result
 
 
-def apply_delta(parent: Version, candidate: Candidate, rule: MergeRule) -> Version:
+def apply_delta(parent: Version, candidate: Candidate, rule: MergeArithmetic) -> Version:
     """Return the version that `candidate` describes. Raises if the state is not reproduced."""
     delta = candidate.delta
     tensors = delta.tensors or parent.tensors

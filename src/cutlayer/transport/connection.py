@@ -34,7 +34,7 @@ from cutlayer.protocol.errors import (
     ErrorReply,
     InvalidRequestError,
 )
-from cutlayer.protocol.pacing import MIN_BYTES_PER_SECOND, Pacer
+from cutlayer.protocol.pacing import MIN_BYTES_PER_SECOND, BandwidthLimiter
 from cutlayer.protocol.records import ServerAddress
 from cutlayer.transport.download import Download
 
@@ -188,7 +188,7 @@ class Connection:
         self.is_request_sent = False
         self.received_at = 0.0
         self._rate = options.max_bytes_per_second
-        self._pacer = Pacer(self._rate, _READ_BUFFER_SIZE)
+        self._pacer = BandwidthLimiter(self._rate, _READ_BUFFER_SIZE)
         self.is_aborted = False
         self._transport: asyncio.Transport | None = None
         self._proxy = select_proxy(address, options.proxy)

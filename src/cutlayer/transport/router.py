@@ -26,7 +26,7 @@ from cutlayer.transport.connection import (
 )
 
 _HEALTH_REQUEST = Request("GET", "/health", max_reply_size=MAX_MESSAGE_SIZE)
-_HEAD_START_SECONDS = 0.3
+_HEDGE_DELAY_SECONDS = 0.3
 _STAGGER_SECONDS = 0.06
 _TICK_SECONDS = 0.015
 _MAX_DELAY_FACTOR = 5.0
@@ -88,11 +88,11 @@ class Router:
         The delays stretch while probes are slow. Otherwise every search on a congested network
         would start a handshake with every server.
         """
-        factor = min(_MAX_DELAY_FACTOR, max(1.0, 2 * self.probe_seconds / _HEAD_START_SECONDS))
+        factor = min(_MAX_DELAY_FACTOR, max(1.0, 2 * self.probe_seconds / _HEDGE_DELAY_SECONDS))
         indexes = sorted(self.shuffle_indexes(), key=lambda index: (index != first, index == last))
-        head_start = 0.0 if first is None else _HEAD_START_SECONDS
+        hedge_delay = 0.0 if first is None else _HEDGE_DELAY_SECONDS
         return {
-            index: 0.0 if index == first else factor * (head_start + rank * _STAGGER_SECONDS)
+            index: 0.0 if index == first else factor * (hedge_delay + rank * _STAGGER_SECONDS)
             for rank, index in enumerate(indexes)
         }
 

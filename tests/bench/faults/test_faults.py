@@ -18,11 +18,11 @@ from cutlayer.bench.faults.windows import FaultyWindowClient
 from cutlayer.bench.history.checker import check_history
 from cutlayer.bench.history.events import (
     ACKNOWLEDGED,
-    Call,
     Exclusion,
     FinalEntry,
     History,
     Participant,
+    StepCall,
 )
 from cutlayer.bench.load.launcher import read_final_entries
 from cutlayer.bench.load.recorded_client import RETRYABLE_OUTCOMES, RecordedClient
@@ -234,5 +234,5 @@ async def test_batches_are_refused_without_a_majority(recording, factory):
     assert (await client.train_batch(batch, step_id=2)).outcome == ACKNOWLEDGED
     history = recording.check()
     assert history.select(FinalEntry)[0].cells[:3] == (1, 1, 0)
-    assert max(call.step_id for call in history.select(Call)) == 2
+    assert max(call.step_id for call in history.select(StepCall)) == 2
     cluster.wait_until_healthy()

@@ -5,19 +5,19 @@ from msgspec.structs import replace
 
 from cutlayer.bench.history.checker import check_history
 from cutlayer.bench.history.events import (
-    Call,
     Digest,
     Export,
     Fault,
     FinalEntry,
     History,
     Participant,
+    StepCall,
     View,
 )
 
 
 def create_call(client, batch_number, time, seen_version, **fields):
-    return Call(client, batch_number, 8, time, time + 0.5, seen_version, **fields)
+    return StepCall(client, batch_number, 8, time, time + 0.5, seen_version, **fields)
 
 
 def create_events():
@@ -77,7 +77,7 @@ def test_client_without_an_answer_during_a_hang_is_a_violation():
 
 @pytest.mark.parametrize(("is_pinned", "expected"), [(False, {"P8"}), (True, set())])
 def test_only_a_call_that_can_fail_over_must_do_so(is_pinned, expected):
-    call = Call("b", 4, 8, 21, 34, 5, outcome="unavailable", is_pinned=is_pinned)
+    call = StepCall("b", 4, 8, 21, 34, 5, outcome="unavailable", is_pinned=is_pinned)
     events = create_events() | {"hang": Fault("hang-worker", (0,), 20, 40, 1.0), "call": call}
     assert list_promises(events) == expected
 

@@ -3,12 +3,12 @@ import gzip
 import pytest
 
 from cutlayer.bench.history.events import (
-    Call,
     FinalEntry,
     GeneratorUsage,
     History,
     Participant,
     Phase,
+    StepCall,
     open_recorder,
     read_events,
 )
@@ -22,9 +22,9 @@ def write_history(path, name, start=100, cpu_share=0.1):
     with open_recorder(path) as record:
         record(Participant(name, 0))
         record(Phase(0, start, start + 10, 5))
-        record(Call(name, 0, 10, 101, 102, 0, outcome="outcome_unknown"))
-        record(Call(name, 0, 10, 103, 103.5, 0, step_id=1, version=1))
-        record(Call(name, 0, 10, 104, 105, 1, "resend", step_id=1, version=1, duplicate=True))
+        record(StepCall(name, 0, 10, 101, 102, 0, outcome="outcome_unknown"))
+        record(StepCall(name, 0, 10, 103, 103.5, 0, step_id=1, version=1))
+        record(StepCall(name, 0, 10, 104, 105, 1, "resend", step_id=1, version=1, duplicate=True))
         record(GeneratorUsage(name, 105, cpu_share, 0.001))
         record(FinalEntry(name, 1, 10))
     return path
@@ -48,9 +48,9 @@ def test_gradient_latency_ends_before_the_acknowledgement_and_includes_retries()
     events = [
         Participant("a", 0),
         Phase(0, 100, 110),
-        Call("a", 0, 10, 101, 102, 0, outcome="unavailable"),
-        Call("a", 0, 10, 102, 104, 0, outcome="outcome_unknown", step_id=1, gradient_at=102.25),
-        Call("a", 0, 10, 104, 105, 0, step_id=1, version=1, gradient_at=102.25),
+        StepCall("a", 0, 10, 101, 102, 0, outcome="unavailable"),
+        StepCall("a", 0, 10, 102, 104, 0, outcome="outcome_unknown", step_id=1, gradient_at=102.25),
+        StepCall("a", 0, 10, 104, 105, 0, step_id=1, version=1, gradient_at=102.25),
         FinalEntry("a", 1, 10),
     ]
     summary = summarize_history(History(events))

@@ -5,13 +5,13 @@ from msgspec.structs import replace
 
 from cutlayer.bench.history.checker import check_history
 from cutlayer.bench.history.events import (
-    Call,
     Exclusion,
     Export,
     Fault,
     FinalEntry,
     History,
     Participant,
+    StepCall,
     View,
 )
 from cutlayer.protocol.errors import AuthenticationError
@@ -20,7 +20,7 @@ from cutlayer.protocol.errors import AuthenticationError
 def create_step(batch_number, step_id, time, seen_version, **fields):
     """Return a pending step of client a, computed on a's earlier steps and on b's only step."""
     view = View(step_id - 1, step_id, 1, 1)
-    call = Call("a", batch_number, 8, time, time + 2, seen_version, step_id=step_id, view=view)
+    call = StepCall("a", batch_number, 8, time, time + 2, seen_version, step_id=step_id, view=view)
     return replace(call, gradient_at=time + 0.1, **fields)
 
 
@@ -29,7 +29,7 @@ def create_events():
     return {
         "a": Participant("a", 0, timeout=2.0),
         "b": Participant("b", 1),
-        "b1": Call("b", 0, 8, 0, 0.5, 0, step_id=1, version=1, view=View(0, 0, 1, 0)),
+        "b1": StepCall("b", 0, 8, 0, 0.5, 0, step_id=1, version=1, view=View(0, 0, 1, 0)),
         "a1": create_step(0, 1, 1, 0, version=3),
         "a2": create_step(1, 2, 1.2, 1, version=3, duplicate=True),
         "crashed_3": create_step(2, 3, 4, 3, outcome="abandoned"),

@@ -5,7 +5,7 @@ import torch
 
 from cutlayer.bench.counting import tail as counting
 from cutlayer.bench.history.events import Phase
-from cutlayer.bench.load.pacer import Pacer
+from cutlayer.bench.load.pacer import StepPacer
 from cutlayer.bench.load.workload import BatchSource, GradientInspector
 from cutlayer.protocol.formats.dense import quantize_int8
 from cutlayer.protocol.task import load_task
@@ -66,7 +66,7 @@ def test_older_weights_are_reported():
 @pytest.mark.parametrize(("rate", "busy_rate"), [(200, 100), (4000, 640)])
 def test_pacer_meets_the_rate_with_a_busy_client(rate, busy_rate):
     """Every step takes 0.1 s, so without pauses the busy client sends 640 samples/s."""
-    pacer = Pacer([Phase(0, 30, 130, rate)], share=1.0, busy_share=0.5, seed=0)
+    pacer = StepPacer([Phase(0, 30, 130, rate)], share=1.0, busy_share=0.5, seed=0)
     ready_clients = [(1.0, index) for index in range(50)]
     totals = {True: 0, False: 0}
     while ready_clients[0][0] < 130:

@@ -11,7 +11,7 @@ from pydicom.dataset import Dataset
 from pydicom.fileset import FileSet
 
 from cutlayer.clinic.scans import image_cache, table
-from cutlayer.clinic.scans.class_loss import describe_class_losses
+from cutlayer.clinic.scans.class_coverage import describe_class_losses
 from cutlayer.clinic.scans.image_directory import ImageDirectory
 from cutlayer.clinic.scans.images import decode_image
 from cutlayer.clinic.scans.label_rows import LabelOptions

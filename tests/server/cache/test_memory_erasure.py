@@ -24,7 +24,7 @@ pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="only root reads non-d
 UNPRIVILEGED_GROUP = ["setpriv", "--regid=65534", "--clear-groups", "--pdeathsig=keep"]
 # With 0 and 255 in each channel, int8 quantization stores these very bytes.
 MARKER = np.array([0, 255, *np.random.default_rng(0).integers(256, size=14)], np.uint8)
-NEEDLES = {"int8": MARKER.tobytes(), "float32": MARKER.astype(np.float32).tobytes()}
+MARKER_PATTERNS = {"int8": MARKER.tobytes(), "float32": MARKER.astype(np.float32).tobytes()}
 SHORT_INTERVALS_SOURCE = """
 import sys
 from cutlayer.server.ipc import cache_messages
@@ -44,8 +44,8 @@ def create_marked_batch():
     return activations.contiguous(), torch.zeros(32, dtype=torch.int64)
 
 
-def count_markers(cluster, needles=NEEDLES, index=0):
-    """Return the matches in all writable memory of server `index`, by role and needle name."""
+def count_markers(cluster, patterns=MARKER_PATTERNS, index=0):
+    """Return the matches in all writable memory of server `index`, by role and pattern name."""
     counts = Counter()
     for process, role in get_process_roles(cluster, index).items():
         directory = Path(f"/proc/{process.pid}")
@@ -56,7 +56,7 @@ def count_markers(cluster, needles=NEEDLES, index=0):
                     with contextlib.suppress(OSError):
                         memory.seek(start)
                         content = memory.read(stop - start)
-                        counts += {(role, name): content.count(n) for name, n in needles.items()}
+                        counts += {(role, name): content.count(n) for name, n in patterns.items()}
     return counts
 
 

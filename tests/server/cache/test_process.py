@@ -22,13 +22,13 @@ from cutlayer.protocol.records import ServerAddress
 from cutlayer.protocol.task import REFERENCE_TASK_FILE, ReplaySettings
 from cutlayer.server.cache.host import ProcessHost
 from cutlayer.server.cache.peer_calls import PeerCalls
-from cutlayer.server.ipc.channel import Channel, create_listener
+from cutlayer.server.ipc.channel import MessageChannel, create_listener
 from cutlayer.server.ipc.inbox import PeerConnection, create_inbox, send_connection
 from cutlayer.server.ipc.peer_listener import serve_peer_port
 from cutlayer.server.ipc.supervisor_messages import (
     FromCache,
     NodeUpdate,
-    Retire,
+    RetireCache,
     ToCache,
     VersionChanges,
 )
@@ -53,8 +53,8 @@ class EchoCache:
     async def start(self, directory, inbox, tasks):
         self.servers, self.received = directory.config.servers, []
         node_end, cache_end = socket.socketpair()
-        self.node = await Channel.open(node_end, FromCache)
-        channel = await Channel.open(cache_end, ToCache)
+        self.node = await MessageChannel.open(node_end, FromCache)
+        channel = await MessageChannel.open(cache_end, ToCache)
         self.host = ProcessHost(
             directory, channel, self.create_update(5), inbox.receiving_end, tasks
         )
@@ -160,7 +160,7 @@ def test_no_report_of_a_worker_is_lost_in_a_replacement(directories):
             tasks.create_task(send_reports(link))
             while not old.received:
                 await asyncio.sleep(0)
-            old.node.send(Retire())
+            old.node.send(RetireCache())
             await old.host.wait_until_retired()
             received = list(old.received)
             new = await EchoCache().start(directories[0], inbox, tasks)

@@ -3,7 +3,7 @@ import random
 import time
 from unittest.mock import Mock
 
-from cutlayer.server.ipc.channel import MAX_SMALL_FRAME_BYTES, Channel, encode_frame
+from cutlayer.server.ipc.channel import MAX_SMALL_FRAME_BYTES, MessageChannel, encode_frame
 from cutlayer.server.ipc.worker_messages import ControlReply
 from cutlayer.server.node.supervision import worker_pool
 
@@ -12,7 +12,7 @@ MESSAGE = ControlReply(1, "", random.Random(0).randbytes(MAX_SMALL_FRAME_BYTES +
 
 async def test_large_message_arrives_whole_or_not_at_all():
     reader = asyncio.StreamReader()
-    channel = Channel(reader, None, ControlReply)
+    channel = MessageChannel(reader, None, ControlReply)
     reader.feed_data((2 * encode_frame(MESSAGE))[:-1])
     reader.feed_eof()
     assert await channel.receive() == MESSAGE
@@ -21,11 +21,13 @@ async def test_large_message_arrives_whole_or_not_at_all():
 
 async def test_worker_stalls_only_once_its_large_message_does(tmp_path, monkeypatch):
     reader, now = asyncio.StreamReader(), time.monotonic()
-    channel = Channel(reader, Mock(), ControlReply)
+    channel = MessageChannel(reader, Mock(), ControlReply)
     reader.feed_data(encode_frame(MESSAGE)[:100])
     receiving = asyncio.create_task(channel.receive())
     pool = worker_pool.WorkerPool(tmp_path, tmp_path, "cpu", Mock(size=1), None)
-    pool.workers[1] = worker_pool.WorkerHandle(0, 1, None, channel, None, None, heard_at=now - 5)
+    pool.workers[1] = worker_pool.WorkerHandle(
+        0, 1, None, channel, None, None, last_message_at=now - 5
+    )
     stall_times = asyncio.Queue()
     pool.on_stall = lambda worker: stall_times.put_nowait(time.monotonic())
     monkeypatch.setattr(worker_pool, "STALL_SECONDS", 0.3)

@@ -8,7 +8,7 @@ import msgspec
 
 from cutlayer.protocol.cache_records import CacheHealth
 from cutlayer.protocol.errors import CutlayerError, OutcomeUnknownError, UnavailableError
-from cutlayer.server.cache.service import NodeCache
+from cutlayer.server.cache.service import CacheService
 from cutlayer.server.ipc.cache_host import compare_versions
 from cutlayer.server.ipc.cache_messages import NewBlock
 
@@ -36,7 +36,7 @@ class SimulatedServer:
         return [server.index for server in self._world.servers if server.cache]
 
     def start(self, state=None):
-        cache = NodeCache(self, self.directory)
+        cache = CacheService(self, self.directory)
         if state:
             cache.import_state(state)
         else:

@@ -7,7 +7,7 @@ from collections.abc import Sequence
 
 from cutlayer.bench.faults.kinds import LINK_FAULTS
 from cutlayer.bench.faults.link import DIRECTIONS, Link, LinkFault
-from cutlayer.bench.history.events import ACKNOWLEDGED, Call
+from cutlayer.bench.history.events import ACKNOWLEDGED, StepCall
 from cutlayer.bench.load.recorded_client import RecordedClient
 from cutlayer.bench.load.workload import NumberedBatch
 from cutlayer.protocol.errors import UnavailableError
@@ -53,14 +53,14 @@ class FaultyClient:
         for copy in self._copies:
             await copy.close()
 
-    async def train_batch(self, batch: NumberedBatch) -> Call:
+    async def train_batch(self, batch: NumberedBatch) -> StepCall:
         """Acknowledge one step: `batch`, or a replacement if it is refused or abandoned."""
         is_faulty = self._kinds and self._acknowledged and self._random.random() < FAULT_PROBABILITY
         return await self.train_with_fault(
             batch, self._random.choice(self._kinds) if is_faulty else None
         )
 
-    async def train_with_fault(self, batch: NumberedBatch, kind: str | None) -> Call:
+    async def train_with_fault(self, batch: NumberedBatch, kind: str | None) -> StepCall:
         """Like `train_batch`. A fault needs an earlier step that was acknowledged."""
         client, sample_count = self._client, len(batch.labels)
         step_id = None

@@ -43,7 +43,7 @@ Injection = Iterator[Injected]
 class ServerFaults:
     """Create this before entering `cluster`, because it extends the servers' command lines.
 
-    Server `spared_index` is never killed, so that a leak in it can show.
+    Server `fault_free_index` is never killed, so that a leak in it can show.
     """
 
     def __init__(
@@ -52,13 +52,13 @@ class ServerFaults:
         network: PrivateNetwork | None,
         kinds: Sequence[str],
         seed: int,
-        spared_index: int | None = None,
+        fault_free_index: int | None = None,
     ) -> None:
         self._cluster = cluster
         self._network = network
         self._random = random.Random(seed)
         self._servers = list(range(cluster.server_count))
-        self._candidates = [index for index in self._servers if index != spared_index]
+        self._candidates = [index for index in self._servers if index != fault_free_index]
         self._merge_point_counts: Counter[str] = Counter()
         self._recovery_point_counts: Counter[str] = Counter()
         self._minority_size = (cluster.server_count - 1) // 2

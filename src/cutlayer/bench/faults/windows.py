@@ -14,7 +14,7 @@ from cutlayer.admin.operations import set_client_state
 from cutlayer.bench.faults.clients import FAULT_PROBABILITY, draw_link_fault
 from cutlayer.bench.faults.kinds import LINK_FAULTS
 from cutlayer.bench.faults.link import Link
-from cutlayer.bench.history.events import Call, Exclusion, Recorder
+from cutlayer.bench.history.events import Exclusion, Recorder, StepCall
 from cutlayer.bench.load.recorded_client import RETRYABLE_OUTCOMES, RecordedClient
 from cutlayer.bench.load.workload import NumberedBatch
 from cutlayer.protocol.errors import OutcomeUnknownError, UnavailableError
@@ -92,7 +92,7 @@ class FaultyWindowClient:
                 await self._set_state("active")
                 self._steps.clear()
 
-        while isinstance(result := await client.submit_batch_once(batch), Call):
+        while isinstance(result := await client.submit_batch_once(batch), StepCall):
             if result.outcome not in RETRYABLE_OUTCOMES:
                 return False
             if result.outcome == UnavailableError.code:

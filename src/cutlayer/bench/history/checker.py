@@ -14,7 +14,6 @@ from cutlayer.bench.faults.kinds import HANG_FAULTS
 from cutlayer.bench.history.events import (
     ABANDONED,
     ACKNOWLEDGED,
-    Call,
     Digest,
     Exclusion,
     Export,
@@ -22,6 +21,7 @@ from cutlayer.bench.history.events import (
     FinalEntry,
     History,
     Participant,
+    StepCall,
 )
 from cutlayer.bench.history.step_bounds import StepBounds
 from cutlayer.protocol.errors import (
@@ -38,7 +38,7 @@ _FAILOVER_SECONDS = 10.0
 _NOT_APPLIED_OUTCOMES = {UnavailableError.code, StepConflictError.code}
 _EXPECTED_OUTCOMES = {ACKNOWLEDGED, ABANDONED, UnavailableError.code, OutcomeUnknownError.code}
 
-Batches = Sequence[Sequence[Call]]
+Batches = Sequence[Sequence[StepCall]]
 
 
 class Violation(NamedTuple):
@@ -67,7 +67,7 @@ def check_history(history: History) -> list[Violation]:
             violations.append(Violation("P2", f"no final ledger entry for {participant.name!r}"))
     if history.select(Export):
         bounds = StepBounds(history, batches_by_client)
-        violations += _check_views(history.select(Call), bounds)
+        violations += _check_views(history.select(StepCall), bounds)
         violations += _check_exports(history.select(Export), bounds)
     violations += _check_digests(history.select(Digest))
     violations += [
@@ -84,7 +84,7 @@ def check_history(history: History) -> list[Violation]:
 
 
 def _check_call(
-    call: Call, timeout: float | None, exclusions: Sequence[Exclusion]
+    call: StepCall, timeout: float | None, exclusions: Sequence[Exclusion]
 ) -> Iterator[Violation]:
     wait_started_at = max(call.started_at, call.gradient_at or 0)
     seconds = max(wait_started_at - call.started_at, call.finished_at - wait_started_at)
@@ -158,14 +158,14 @@ def _check_failover(batches: Batches, faults: Sequence[Fault]) -> Iterator[Viola
                 waiting_since = math.inf
 
 
-def _classify_batches(batches: Batches, last_step_id: int) -> tuple[list[Call], list[Call]]:
+def _classify_batches(batches: Batches, last_step_id: int) -> tuple[list[StepCall], list[StepCall]]:
     """Return the first call of each batch that was certainly applied, and of each that may be.
 
     Steps commit without gaps, so each ID up to `last_step_id` belongs to exactly one batch. That
     decides most pending steps that were never acknowledged.
     """
-    certain: list[Call] = []
-    unresolved: list[tuple[Call, bool, set[int]]] = []
+    certain: list[StepCall] = []
+    unresolved: list[tuple[StepCall, bool, set[int]]] = []
     acknowledged_ids: set[int] = set()
     max_acknowledged_id = max_sent_id = 0
     for calls in batches:
@@ -228,7 +228,7 @@ def _check_final_entry(batches: Batches, entry: FinalEntry) -> Iterator[Violatio
             )
 
 
-def _check_views(calls: Sequence[Call], bounds: StepBounds) -> Iterator[Violation]:
+def _check_views(calls: Sequence[StepCall], bounds: StepBounds) -> Iterator[Violation]:
     """The weights include the version seen before the call, and only what its reply commits.
 
     An early gradient may also show steps that are later voided. It may come from the first send
@@ -252,7 +252,7 @@ def _check_views(calls: Sequence[Call], bounds: StepBounds) -> Iterator[Violatio
                 yield Violation("P9", f"row {row} has at most {maximum} committed steps: {call}")
 
 
-def _get_own_count_range(call: Call) -> tuple[float, float]:
+def _get_own_count_range(call: StepCall) -> tuple[float, float]:
     if call.gradient_at:
         may_be_resend = call.duplicate or call.outcome != ACKNOWLEDGED
         return call.step_id - 1, call.step_id - 1 + may_be_resend

@@ -67,11 +67,11 @@ class View(Record, frozen=True):
     decreased_row_count: int = 0
 
 
-class Call(Record, frozen=True):
+class StepCall(Record, frozen=True, tag="Call"):
     """One call of `train_step`, or of `submit_step` together with the `wait` that follows it.
 
     Calls with one `batch_number` have the same payload. Only a pending step has `gradient_at`, the
-    time of its early gradient. If its `wait` times out, each further `wait` is another Call.
+    time of its early gradient. If its `wait` times out, each further `wait` is another StepCall.
     `is_unapplied` means that an error listed it in `unapplied_step_ids`, and `is_pinned` that the
     caller could connect to only one server.
 
@@ -189,7 +189,7 @@ Event = (
     Phase
     | Workload
     | Participant
-    | Call
+    | StepCall
     | Exclusion
     | FinalEntry
     | Export
@@ -214,12 +214,12 @@ class History:
     def select(self, event_type: type[EventType]) -> list[EventType]:
         return self._events_by_type[event_type]
 
-    def group_batches(self) -> dict[str, list[list[Call]]]:
+    def group_batches(self) -> dict[str, list[list[StepCall]]]:
         """Return each participant's batches, each as its calls, all in order of starting time."""
-        batches: dict[str, dict[int, list[Call]]] = {
+        batches: dict[str, dict[int, list[StepCall]]] = {
             participant.name: defaultdict(list) for participant in self.select(Participant)
         }
-        for call in sorted(self.select(Call), key=lambda call: call.started_at):
+        for call in sorted(self.select(StepCall), key=lambda call: call.started_at):
             batches[call.client][call.batch_number].append(call)
         return {name: list(by_number.values()) for name, by_number in batches.items()}
 

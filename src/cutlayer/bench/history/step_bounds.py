@@ -6,11 +6,11 @@ import numpy as np
 
 from cutlayer.bench.history.events import (
     ACKNOWLEDGED,
-    Call,
     Export,
     FinalEntry,
     History,
     Participant,
+    StepCall,
 )
 from cutlayer.protocol.errors import ConfigurationError
 
@@ -23,7 +23,7 @@ class StepBounds:
     """
 
     def __init__(
-        self, history: History, batches_by_client: Mapping[str, Sequence[Sequence[Call]]]
+        self, history: History, batches_by_client: Mapping[str, Sequence[Sequence[StepCall]]]
     ) -> None:
         participants, exports = history.select(Participant), history.select(Export)
         self.rows = {participant.row: index for index, participant in enumerate(participants)}
@@ -33,7 +33,7 @@ class StepBounds:
                 "give each load machine its own range with --first-client"
             )
         versions = {export.version for export in exports}
-        versions.update(v for c in history.select(Call) for v in (c.version, c.seen_version))
+        versions.update(v for c in history.select(StepCall) for v in (c.version, c.seen_version))
         self._columns = {version: index for index, version in enumerate(sorted(versions))}
 
         final_counts = {entry.client: entry.last_step_id for entry in history.select(FinalEntry)}
@@ -55,7 +55,7 @@ class StepBounds:
 
         self._minimum[-1] = self._minimum[:-1].sum(axis=0)
         # Clients outside the history leave the total without an upper bound.
-        witness_rows = {call.view.witness_row for call in history.select(Call) if call.view}
+        witness_rows = {call.view.witness_row for call in history.select(StepCall) if call.view}
         if witness_rows.union(*(export.counts for export in exports)) <= self.rows.keys():
             self._maximum[-1] = self._maximum[:-1].sum(axis=0)
 

@@ -11,7 +11,6 @@ import numpy as np
 from cutlayer.bench.history.checker import check_history
 from cutlayer.bench.history.events import (
     ACKNOWLEDGED,
-    Call,
     Fault,
     GeneratorUsage,
     History,
@@ -19,6 +18,7 @@ from cutlayer.bench.history.events import (
     Participant,
     Phase,
     ServerUsage,
+    StepCall,
     Workload,
 )
 from cutlayer.protocol.errors import ConfigurationError
@@ -96,7 +96,7 @@ def summarize_history(history: History, *, with_series: bool = False) -> Figures
     results = [_summarize_phase(history, steps, phase) for phase in phases]
     best = max(results, key=lambda r: (r["meets_latency_target"], r["samples_per_second"]))
     violations = check_history(history)
-    calls = history.select(Call)
+    calls = history.select(StepCall)
     summary = {
         **best,
         "clients": len(names),

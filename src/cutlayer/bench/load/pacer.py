@@ -10,7 +10,7 @@ _MAX_CREDIT_SECONDS = 1.0
 _JITTER_SLOT_COUNT = 4
 
 
-class Pacer:
+class StepPacer:
     """Gives each batch a time slot in proportion to its size.
 
     Busy clients do not wait for their slots, but push back those of the regular clients. They pause

@@ -28,17 +28,17 @@ from cutlayer.bench.faults.windows import FaultyWindowClient
 from cutlayer.bench.history.events import (
     ACKNOWLEDGED,
     STALLED,
-    Call,
     GeneratorUsage,
     LoadKind,
     Participant,
     Phase,
     Recorder,
+    StepCall,
     Workload,
     open_recorder,
 )
 from cutlayer.bench.load.head_batches import HeadBatchSource
-from cutlayer.bench.load.pacer import Pacer
+from cutlayer.bench.load.pacer import StepPacer
 from cutlayer.bench.load.recorded_client import RecordedClient
 from cutlayer.bench.load.workload import (
     BUSY_BATCH_SIZES,
@@ -110,7 +110,7 @@ async def _train_batch(client: RecordedClient | FaultyClient, batch: NumberedBat
     return (await client.train_batch(batch)).outcome == ACKNOWLEDGED
 
 
-async def _run_client(sender: _Sender, pacer: Pacer, end: float, plan: LoadPlan) -> None:
+async def _run_client(sender: _Sender, pacer: StepPacer, end: float, plan: LoadPlan) -> None:
     client = sender.client
     is_busy = _is_busy(client.participant)
     generator = random.Random(f"{plan.seed}-{client.participant.row}")
@@ -157,7 +157,7 @@ async def _generate_load(
     start, phases = msgspec.json.decode(line, type=tuple[float, list[Phase]])
     end = phases[-1].finished_at
     busy_share = 1.0 if all(map(_is_busy, plan.participants)) else 0.5
-    pacer = Pacer(phases, plan.share, busy_share, plan.seed)
+    pacer = StepPacer(phases, plan.share, busy_share, plan.seed)
     await sleep_until(start)
     usage = asyncio.create_task(_record_usage(plan.participants[0].name, record))
     tasks = [
@@ -172,7 +172,7 @@ async def _generate_load(
     usage.cancel()
     for participant, task in zip(plan.participants, tasks, strict=True):
         if task.cancel():
-            record(Call(participant.name, -1, 0, end, time.time(), 0, outcome=STALLED))
+            record(StepCall(participant.name, -1, 0, end, time.time(), 0, outcome=STALLED))
         with contextlib.suppress(asyncio.CancelledError):
             await task
 

@@ -9,7 +9,7 @@ from collections.abc import Callable, Sequence
 
 from msgspec.structs import replace
 
-from cutlayer.bench.history.events import ABANDONED, Call, Intent, Participant, Recorder
+from cutlayer.bench.history.events import ABANDONED, Intent, Participant, Recorder, StepCall
 from cutlayer.bench.load.workload import BatchFactory, GradientInspector, NumberedBatch
 from cutlayer.client.async_client import AsyncClient
 from cutlayer.client.steps.pending_step import AsyncPendingStep
@@ -68,8 +68,8 @@ class RecordedClient:
 
     async def send_batch(
         self, batch: NumberedBatch, step_id: int | None = None, intent: Intent = "train"
-    ) -> Call:
-        """Call `train_step` once."""
+    ) -> StepCall:
+        """StepCall `train_step` once."""
         create_call = self._start_call(batch, intent)
         try:
             result = await self.client.train_step(
@@ -102,7 +102,7 @@ class RecordedClient:
         with contextlib.suppress(TimeoutError):
             await asyncio.wait_for(self.send_batch(batch, step_id), seconds)
 
-    async def train_batch(self, batch: NumberedBatch, step_id: int | None = None) -> Call:
+    async def train_batch(self, batch: NumberedBatch, step_id: int | None = None) -> StepCall:
         """Send `batch` until it is acknowledged or gets a final error."""
         while (call := await self.send_batch(batch, step_id)).outcome in RETRYABLE_OUTCOMES:
             pass
@@ -112,14 +112,14 @@ class RecordedClient:
         self, batch: NumberedBatch, step_id: int | None = None
     ) -> AsyncPendingStep | None:
         """Submit `batch` until it has its gradient. Return None after a final error."""
-        while isinstance(result := await self.submit_batch_once(batch, step_id), Call):
+        while isinstance(result := await self.submit_batch_once(batch, step_id), StepCall):
             if result.outcome not in RETRYABLE_OUTCOMES:
                 return None
         return result
 
     async def submit_batch_once(
         self, batch: NumberedBatch, step_id: int | None = None
-    ) -> AsyncPendingStep | Call:
+    ) -> AsyncPendingStep | StepCall:
         """Return the failed call, or the step, whose outcome a background task records."""
         create_call = self._start_call(batch, "train")
         try:
@@ -152,7 +152,7 @@ class RecordedClient:
         """Wait until every pending step is acknowledged or has a final error."""
         await asyncio.gather(*self._waiters)
 
-    async def _record_acknowledgement(self, pending: AsyncPendingStep, call: Call) -> None:
+    async def _record_acknowledgement(self, pending: AsyncPendingStep, call: StepCall) -> None:
         while True:
             try:
                 result = await pending.wait(self.participant.timeout)
@@ -175,9 +175,9 @@ class RecordedClient:
             )
         )
 
-    def _start_call(self, batch: NumberedBatch, intent: Intent) -> Callable[..., Call]:
+    def _start_call(self, batch: NumberedBatch, intent: Intent) -> Callable[..., StepCall]:
         return functools.partial(
-            Call,
+            StepCall,
             client=self.participant.name,
             batch_number=batch.number,
             sample_count=len(batch.labels),

@@ -19,7 +19,7 @@ from tqdm.contrib.logging import logging_redirect_tqdm
 
 from cutlayer.client.async_client import ClientOptions
 from cutlayer.client.client import Client
-from cutlayer.clinic.scans.class_loss import MAX_LOST_FRACTION, describe_class_losses
+from cutlayer.clinic.scans.class_coverage import MAX_LOST_FRACTION, describe_class_losses
 from cutlayer.clinic.scans.combination import READER_RULES
 from cutlayer.clinic.scans.image_cache import ImageCache
 from cutlayer.clinic.scans.image_directory import ImageDirectory

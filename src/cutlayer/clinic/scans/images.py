@@ -71,7 +71,7 @@ def decode_image(path: Path, image_size: int) -> DecodedImage | DecodeFailure:
     try:
         with warnings.catch_warnings(action="ignore"):  # Most real files violate some DICOM rule.
             try:
-                brightness, patient = _read_picture(path, image_size), ""
+                brightness, patient = _read_raster_image(path, image_size), ""
             except UnidentifiedImageError:
                 brightness, patient = _read_dicom(path)
         resized = Image.fromarray(brightness).resize(
@@ -101,7 +101,7 @@ def _check_pixel_count(width: int, height: int) -> None:
         )
 
 
-def _read_picture(path: Path, image_size: int) -> Brightness:
+def _read_raster_image(path: Path, image_size: int) -> Brightness:
     with Image.open(path, formats=("PNG", "JPEG")) as image:
         _check_pixel_count(*image.size)
         image.draft("L", (2 * image_size, 2 * image_size))  # JPEG decodes faster at a lower scale.

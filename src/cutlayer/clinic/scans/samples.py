@@ -7,7 +7,7 @@ from pathlib import Path
 
 import xxhash
 
-from cutlayer.clinic.scans.class_loss import ListedImage
+from cutlayer.clinic.scans.class_coverage import ListedImage
 from cutlayer.clinic.scans.combination import combine_rows
 from cutlayer.clinic.scans.image_cache import CachedImage, ImageCache
 from cutlayer.clinic.scans.image_directory import ImageDirectory

@@ -11,8 +11,8 @@ import uvloop
 from cutlayer.deployment.directories import ServerDirectory
 from cutlayer.protocol.errors import CutlayerError
 from cutlayer.server.cache.host import ProcessHost
-from cutlayer.server.cache.service import NodeCache
-from cutlayer.server.ipc.channel import Channel
+from cutlayer.server.cache.service import CacheService
+from cutlayer.server.ipc.channel import MessageChannel
 from cutlayer.server.ipc.supervisor_messages import NodeUpdate, StartFailure, ToCache
 from cutlayer.system.logs import configure_logging
 from cutlayer.system.processes import prepare_child, reset_node_watchdog
@@ -26,7 +26,7 @@ async def _run_cache(
     handover_descriptor: int,
 ) -> None:
     """Exit with code 0 only after writing the handover file."""
-    node = await Channel[ToCache].open(socket.socket(fileno=channel_descriptor), ToCache)
+    node = await MessageChannel[ToCache].open(socket.socket(fileno=channel_descriptor), ToCache)
     update = await node.receive()
     if not isinstance(update, NodeUpdate):
         sys.exit(1)
@@ -35,7 +35,7 @@ async def _run_cache(
             host = ProcessHost(
                 directory, node, update, socket.socket(fileno=inbox_descriptor), tasks
             )
-            cache = NodeCache(host, cache_directory)
+            cache = CacheService(host, cache_directory)
         except (CutlayerError, OSError) as error:
             node.send(StartFailure(str(error)))
             await node.flush_and_close()

@@ -13,7 +13,7 @@ from cutlayer.deployment.directories import ServerDirectory
 from cutlayer.protocol.cache_records import CacheHealth
 from cutlayer.server.cache.peer_calls import PeerCalls
 from cutlayer.server.ipc.cache_host import CacheListener
-from cutlayer.server.ipc.channel import Channel
+from cutlayer.server.ipc.channel import MessageChannel
 from cutlayer.server.ipc.inbox import (
     PeerConnection,
     WorkerConnection,
@@ -41,7 +41,7 @@ class ProcessHost:
     def __init__(
         self,
         directory: ServerDirectory,
-        node: Channel[ToCache],
+        node: MessageChannel[ToCache],
         first_update: NodeUpdate,
         inbox: socket.socket,
         tasks: asyncio.TaskGroup,
@@ -58,7 +58,7 @@ class ProcessHost:
         self._request_ids = itertools.count()
         self._requests: dict[int, asyncio.Future[CommitReply]] = {}
         self._worker_serials = itertools.count()
-        self._workers: dict[int, Channel[bytes]] = {}
+        self._workers: dict[int, MessageChannel[bytes]] = {}
         self._worker_tasks: set[asyncio.Task[None]] = set()
         self._is_retiring = asyncio.Event()
 
@@ -137,7 +137,10 @@ class ProcessHost:
         if (rows := await request_row_file(connection)) is None:
             connection.close()
             return
-        channel, serial = await Channel[bytes].open(connection, bytes), next(self._worker_serials)
+        channel, serial = (
+            await MessageChannel[bytes].open(connection, bytes),
+            next(self._worker_serials),
+        )
         with contextlib.closing(channel), contextlib.closing(rows):
             # A worker that started after a leave is not replaced for it, and must not get its keys.
             while self.version.number < version_number:

@@ -32,7 +32,7 @@ logger = logging.getLogger(__name__)
 
 
 @dataclass
-class Holding:
+class ClientCacheState:
     """One client's keys in memory, and the IDs of its shares and blocks on the disk."""
 
     keys: dict[str, SharedKey] = field(default_factory=dict)
@@ -43,7 +43,7 @@ class Holding:
 class LocalState:
     """What one process hands to its successor on the same machine. It contains keys."""
 
-    holdings: dict[str, Holding]
+    holdings: dict[str, ClientCacheState]
     queued_blocks: list[QueuedBlock]
     proven_at: float
     has_escrow_key: bool
@@ -67,7 +67,7 @@ class LocalCache:
         self.version = version
         self.blocks = BlockStore(directory)
         self.shares = ShareStore(directory, server_index)
-        self.holdings: defaultdict[str, Holding] = defaultdict(Holding)
+        self.holdings: defaultdict[str, ClientCacheState] = defaultdict(ClientCacheState)
         self.changed_clients: set[str] = set()
         self.queue = BlockQueue()
         self.byte_count = 0
@@ -109,7 +109,9 @@ class LocalCache:
         clients = [client for client in self.version.clients if self.may_hold(client)]
         return LocalState(
             holdings={
-                client: Holding(holding.keys if self.is_current else {}, holding.stored_ids)
+                client: ClientCacheState(
+                    holding.keys if self.is_current else {}, holding.stored_ids
+                )
                 for client, holding in self.holdings.items()
                 if not self.has_left(client)
             },

@@ -18,13 +18,13 @@ from cutlayer.protocol.errors import (
     UnavailableError,
 )
 from cutlayer.protocol.records import ServerAddress
-from cutlayer.server.ipc.channel import STREAM_BUFFER_BYTES, Channel, accept_tls_stream
+from cutlayer.server.ipc.channel import STREAM_BUFFER_BYTES, MessageChannel, accept_tls_stream
 from cutlayer.server.ipc.peer_listener import CACHE_PREAMBLE, HANDSHAKE_TIMEOUT_SECONDS
 
 _MAX_IDLE_CONNECTION_COUNT = 8
 
 
-class _Greeting(msgspec.Struct, tag=True):
+class _Handshake(msgspec.Struct, tag=True):
     """The callee's first message. It started from version `first_version_number`."""
 
     first_version_number: int
@@ -42,7 +42,7 @@ class _Return(msgspec.Struct, tag=True):
 
 
 class _Connection(NamedTuple):
-    channel: Channel[_Greeting | _Return]
+    channel: MessageChannel[_Handshake | _Return]
     first_version_number: int
 
 
@@ -61,7 +61,7 @@ class PeerCalls:
     ) -> None:
         self.servers = servers
         self._index = directory.config.index
-        self._greeting = _Greeting(first_version_number)
+        self._handshake = _Handshake(first_version_number)
         self._client_context = directory.create_peer_client_context()
         self._server_context = directory.create_peer_server_context()
         self._idle_connections: defaultdict[ServerAddress, list[_Connection]] = defaultdict(list)
@@ -103,8 +103,8 @@ class PeerCalls:
                 streams = await accept_tls_stream(connection, self._server_context)
         except OSError:
             return
-        with contextlib.closing(Channel[_Call](*streams, _Call)) as channel:
-            channel.send(self._greeting)
+        with contextlib.closing(MessageChannel[_Call](*streams, _Call)) as channel:
+            channel.send(self._handshake)
             # A sender that is not in `servers` has been replaced.
             while (call := await channel.receive()) and call.sender in self.servers:
                 if call.recipient != self._index:
@@ -125,13 +125,13 @@ class PeerCalls:
         reader, writer = await asyncio.open_connection(
             address.host, address.peer_port, limit=STREAM_BUFFER_BYTES
         )
-        channel = Channel[_Greeting | _Return](reader, writer, _Greeting | _Return)
+        channel = MessageChannel[_Handshake | _Return](reader, writer, _Handshake | _Return)
         with contextlib.ExitStack() as cleanup:
             cleanup.callback(channel.close)
             writer.write(CACHE_PREAMBLE)
             await writer.start_tls(self._client_context, server_hostname=SERVER_NAME)
-            greeting = await channel.receive()
-            if not isinstance(greeting, _Greeting):
+            handshake = await channel.receive()
+            if not isinstance(handshake, _Handshake):
                 raise ConnectionResetError
             cleanup.pop_all()
-        return _Connection(channel, greeting.first_version_number)
+        return _Connection(channel, handshake.first_version_number)

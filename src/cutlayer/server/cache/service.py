@@ -41,7 +41,7 @@ _REPORT_DECODER = msgspec.msgpack.Decoder(WorkerReport)
 logger = logging.getLogger(__name__)
 
 
-class NodeCache:
+class CacheService:
     """Implements `CacheListener`. Nothing here is on the commit path: a failed pass is repeated."""
 
     def __init__(self, host: CacheHost, cache_directory: Path) -> None:

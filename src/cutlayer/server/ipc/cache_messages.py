@@ -10,11 +10,11 @@ from cutlayer.replay.sampling import ReadableBlock
 from cutlayer.replay.shares import ReplayPlan
 
 
-class _Message(msgspec.Struct, frozen=True, tag=True):
+class _CacheMessage(msgspec.Struct, frozen=True, tag=True):
     pass
 
 
-class StoreBlock(_Message, frozen=True):
+class StoreBlock(_CacheMessage, frozen=True):
     """Fsync a block and your share of its key."""
 
     client: str
@@ -23,12 +23,12 @@ class StoreBlock(_Message, frozen=True):
     content: bytes
 
 
-class FetchBlock(_Message, frozen=True):
+class FetchBlock(_CacheMessage, frozen=True):
     client: str
     block: BlockRef
 
 
-class FetchShares(_Message, frozen=True):
+class FetchShares(_CacheMessage, frozen=True):
     """`owners` maps key IDs to clients."""
 
     owners: dict[str, str]
@@ -59,7 +59,7 @@ class ClientCache(msgspec.Struct, frozen=True):
     label_counts: tuple[int, ...] = ()
 
 
-class CacheUpdate(_Message, frozen=True):
+class CacheUpdate(_CacheMessage, frozen=True):
     """From a node to its workers. None stands for a client that has left or is suspended."""
 
     quota: Quota
@@ -67,15 +67,15 @@ class CacheUpdate(_Message, frozen=True):
     clients: dict[str, ClientCache | None]
 
 
-class PlanUpdate(_Message, frozen=True):
+class PlanUpdate(_CacheMessage, frozen=True):
     plan: ReplayPlan
 
 
-class DiscardRows(_Message, frozen=True):
+class DiscardRows(_CacheMessage, frozen=True):
     """The node has lost the majority: forget the rows that are not yet in a block."""
 
 
-class UnreadableRows(_Message, frozen=True):
+class UnreadableRows(_CacheMessage, frozen=True):
     clients: set[str]
 
 

@@ -62,7 +62,7 @@ async def accept_tls_stream(connection: socket.socket, ssl_context: ssl.SSLConte
     return reader, asyncio.StreamWriter(transport, protocol, reader, loop)
 
 
-class Channel(Generic[MessageT]):
+class MessageChannel(Generic[MessageT]):
     """Receives messages of `message_type`, a union of tagged structs.
 
     `chunk_received_at` is the monotonic time at which a part of a large message last arrived.
@@ -78,7 +78,7 @@ class Channel(Generic[MessageT]):
         self._decoder: msgspec.msgpack.Decoder[MessageT] = msgspec.msgpack.Decoder(message_type)
 
     @classmethod
-    async def open(cls, connection: socket.socket, message_type: Any) -> "Channel[MessageT]":
+    async def open(cls, connection: socket.socket, message_type: Any) -> "MessageChannel[MessageT]":
         streams = await asyncio.open_connection(sock=connection, limit=STREAM_BUFFER_BYTES)
         return cls(*streams, message_type)
 

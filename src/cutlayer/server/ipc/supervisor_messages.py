@@ -12,7 +12,7 @@ from cutlayer.server.ipc.cache_host import ChangedClients
 from cutlayer.state.version import Version, apply_changes
 
 
-class _Message(msgspec.Struct, frozen=True, tag=True):
+class _SupervisorMessage(msgspec.Struct, frozen=True, tag=True):
     pass
 
 
@@ -48,7 +48,7 @@ class VersionChanges(msgspec.Struct, frozen=True):
         return ChangedClients(list(self.ledger), list(self.cache), list(self.clients))
 
 
-class NodeUpdate(_Message, frozen=True):
+class NodeUpdate(_SupervisorMessage, frozen=True):
     """The first one lists every table entry as changed."""
 
     changes: VersionChanges
@@ -57,37 +57,37 @@ class NodeUpdate(_Message, frozen=True):
     connected_peers: frozenset[int]
 
 
-class CommitReply(_Message, frozen=True):
+class CommitReply(_SupervisorMessage, frozen=True):
     """It follows the NodeUpdate that has the result."""
 
     request_id: int
     error: ErrorReply | None
 
 
-class Retire(_Message, frozen=True):
+class RetireCache(_SupervisorMessage, frozen=True):
     """Write the state of the remaining clients to the handover file, and exit."""
 
 
-class CommitRequest(_Message, frozen=True):
+class CommitRequest(_SupervisorMessage, frozen=True):
     """Commit `command`. None requests a linearizable read."""
 
     request_id: int
     command: Command | None
 
 
-class CacheReport(_Message, frozen=True):
+class CacheReport(_SupervisorMessage, frozen=True):
     """The process's heartbeat."""
 
     gauges: dict[str, float]
 
 
-class HealthReport(_Message, frozen=True):
+class HealthReport(_SupervisorMessage, frozen=True):
     health: CacheHealth
 
 
-class StartFailure(_Message, frozen=True):
+class StartFailure(_SupervisorMessage, frozen=True):
     reason: str
 
 
-ToCache = NodeUpdate | CommitReply | Retire
+ToCache = NodeUpdate | CommitReply | RetireCache
 FromCache = CommitRequest | CacheReport | HealthReport | StartFailure

@@ -9,7 +9,7 @@ from cutlayer.state.ledger import Step
 from cutlayer.system.buffers import Buffer
 
 
-class _Message(msgspec.Struct, frozen=True, tag=True):
+class _WorkerMessage(msgspec.Struct, frozen=True, tag=True):
     pass
 
 
@@ -38,7 +38,7 @@ class Load(msgspec.Struct):
     queued_clients: set[str] = msgspec.field(default_factory=set)
 
 
-class Alive(_Message, frozen=True):
+class Alive(_WorkerMessage, frozen=True):
     """Sent five times a second by a worker that is ready.
 
     `clients` have begun a request with batches since the last message.
@@ -51,7 +51,7 @@ class Alive(_Message, frozen=True):
     load: Load
 
 
-class AdmissionRequest(_Message, frozen=True):
+class AdmissionRequest(_WorkerMessage, frozen=True):
     request_id: int
     identity: Identity
     step_id: int
@@ -62,18 +62,18 @@ class AdmissionRequest(_Message, frozen=True):
     previous_request_id: int | None = None
 
 
-class Computed(_Message, frozen=True):
+class Computed(_WorkerMessage, frozen=True):
     """The sum of the gradients of `steps` is in the slot `slot_index`, until they are answered."""
 
     slot_index: int
     steps: dict[int, Step]
 
 
-class Abandoned(_Message, frozen=True):
+class Abandoned(_WorkerMessage, frozen=True):
     request_id: int
 
 
-class ControlRequest(_Message, frozen=True):
+class ControlRequest(_WorkerMessage, frozen=True):
     request_id: int
     identity: Identity
     method: str
@@ -84,7 +84,7 @@ class ControlRequest(_Message, frozen=True):
     offset: int = 0
 
 
-class Admitted(_Message, frozen=True):
+class Admitted(_WorkerMessage, frozen=True):
     """The batch trains if `is_new`; otherwise it is answered from committed weights."""
 
     request_id: int
@@ -94,7 +94,7 @@ class Admitted(_Message, frozen=True):
     reference_scaling: InputScaling | None = None  # Only if `entry` has no scaling.
 
 
-class Failed(_Message, frozen=True):
+class Failed(_WorkerMessage, frozen=True):
     request_id: int
     error: ErrorReply
 
@@ -105,7 +105,7 @@ class WeightsRef(msgspec.Struct, frozen=True):
     sequence: int
 
 
-class NewVersion(_Message, frozen=True):
+class NewVersion(_WorkerMessage, frozen=True):
     """A committed version. It is the first to include the steps `request_ids`."""
 
     number: int
@@ -119,24 +119,24 @@ class NewVersion(_Message, frozen=True):
     restores: tuple[Restore, ...] = ()
 
 
-class TaskUpdate(_Message, frozen=True):
+class TaskUpdate(_WorkerMessage, frozen=True):
     """The node's task. It is a worker's first message, and is sent again when it changes."""
 
     task: Task
     code_digest: str
 
 
-class NodeStatus(_Message, frozen=True):
+class NodeStatus(_WorkerMessage, frozen=True):
     """Sent ten times a second. `unavailable_reason` is empty while the node admits batches."""
 
     unavailable_reason: str
 
 
-class Retire(_Message, frozen=True):
+class RetireWorker(_WorkerMessage, frozen=True):
     """A successor takes the new connections. Finish the requests in progress, and exit."""
 
 
-class ControlReply(_Message, frozen=True):
+class ControlReply(_WorkerMessage, frozen=True):
     request_id: int
     content_type: str
     body: Buffer
@@ -145,4 +145,4 @@ class ControlReply(_Message, frozen=True):
 
 
 ToNode = Alive | AdmissionRequest | Computed | Abandoned | ControlRequest
-ToWorker = Admitted | Failed | NewVersion | ControlReply | Retire | TaskUpdate | NodeStatus
+ToWorker = Admitted | Failed | NewVersion | ControlReply | RetireWorker | TaskUpdate | NodeStatus

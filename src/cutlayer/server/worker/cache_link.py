@@ -5,7 +5,7 @@ import contextlib
 import socket
 from collections.abc import Callable
 
-from cutlayer.server.ipc.channel import Channel
+from cutlayer.server.ipc.channel import MessageChannel
 from cutlayer.server.ipc.inbox import WorkerConnection, send_connection, serve_row_file
 from cutlayer.server.ipc.row_file import RowFile, create_memory_file
 
@@ -20,7 +20,7 @@ class CacheLink:
         self._rows_descriptor = create_memory_file()
         self.rows = RowFile(self._rows_descriptor)
         self._inbox = inbox
-        self._channel: Channel[bytes] | None = None
+        self._channel: MessageChannel[bytes] | None = None
         self._unsent_payloads: list[bytes] = []
         self._is_closing = False
 
@@ -44,7 +44,7 @@ class CacheLink:
                 self._channel = None
                 await channel.flush_and_close()
 
-    async def _connect(self, version_number: int) -> Channel[bytes]:
+    async def _connect(self, version_number: int) -> MessageChannel[bytes]:
         own_end, cache_end = socket.socketpair()
         with cache_end:
             message = WorkerConnection(version_number)
@@ -52,7 +52,7 @@ class CacheLink:
                 await asyncio.sleep(_RETRY_SECONDS)
         own_end.setblocking(False)
         await serve_row_file(own_end, self._rows_descriptor)
-        return await Channel.open(own_end, bytes)
+        return await MessageChannel.open(own_end, bytes)
 
     def _flush(self) -> None:
         if self._channel:

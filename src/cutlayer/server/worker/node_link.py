@@ -7,14 +7,14 @@ from collections.abc import Callable
 from typing import TypeVar
 
 from cutlayer.protocol.task import Task
-from cutlayer.server.ipc.channel import Channel
+from cutlayer.server.ipc.channel import MessageChannel
 from cutlayer.server.ipc.worker_messages import (
     Admitted,
     ControlReply,
     Failed,
     NewVersion,
     NodeStatus,
-    Retire,
+    RetireWorker,
     TaskUpdate,
     ToNode,
     ToWorker,
@@ -52,7 +52,7 @@ class NodeLink:
     `silence_seconds` is how long this worker has run without a message from its node.
     """
 
-    def __init__(self, channel: Channel[ToWorker], first_request_id: int) -> None:
+    def __init__(self, channel: MessageChannel[ToWorker], first_request_id: int) -> None:
         self.version: NewVersion
         self.on_step_end: Callable[[int], None] = lambda request_id: None
         self.on_task: Callable[[Task], None] = lambda task: None
@@ -98,7 +98,7 @@ class NodeLink:
                 self.unavailable_reason = message.unavailable_reason
             elif isinstance(message, TaskUpdate):
                 self.on_task(message.task)
-            elif isinstance(message, Retire):
+            elif isinstance(message, RetireWorker):
                 self.is_retiring.set()
             elif isinstance(message, NewVersion):
                 self.version = message

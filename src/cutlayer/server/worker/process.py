@@ -17,7 +17,7 @@ from cutlayer.deployment.directories import ServerDirectory
 from cutlayer.protocol.errors import CutlayerError, InvalidBatchError
 from cutlayer.protocol.task import Task, TaskSettings
 from cutlayer.protocol.tensors import Batch
-from cutlayer.server.ipc.channel import Channel
+from cutlayer.server.ipc.channel import MessageChannel
 from cutlayer.server.ipc.shared_memory import WeightsRing, map_arrays
 from cutlayer.server.ipc.worker_messages import TaskUpdate, ToWorker, WorkerOptions
 from cutlayer.server.worker.cache_link import CacheLink
@@ -51,7 +51,7 @@ class Worker:
     def __init__(
         self,
         options: WorkerOptions,
-        channel: Channel[ToWorker],
+        channel: MessageChannel[ToWorker],
         update: TaskUpdate,
         runner: ComputeRunner,
     ) -> None:
@@ -170,7 +170,7 @@ def _warm_up(replica: Replica, task: TaskSettings, device: str) -> None:
 
 async def _create_worker(options: WorkerOptions, runner: ComputeRunner) -> Worker:
     connection = socket.socket(fileno=options.channel_descriptor)
-    channel: Channel[ToWorker] = await Channel.open(connection, ToWorker)
+    channel: MessageChannel[ToWorker] = await MessageChannel.open(connection, ToWorker)
     update = await channel.receive()
     if not isinstance(update, TaskUpdate):
         os._exit(0)  # The node has exited.

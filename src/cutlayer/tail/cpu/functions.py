@@ -8,7 +8,7 @@ from torch import Tensor
 from torch.autograd.function import once_differentiable
 
 from cutlayer.protocol.bfloat16 import Array, view_as_array, view_as_tensor
-from cutlayer.tail.cpu.operations import Operation
+from cutlayer.tail.cpu.operations import LayerOperation
 
 
 class OperationChain(torch.autograd.Function):
@@ -16,7 +16,10 @@ class OperationChain(torch.autograd.Function):
 
     @staticmethod
     def forward(
-        context: Any, inputs: Tensor, operations: Sequence[Operation], *parameters: Tensor | None
+        context: Any,
+        inputs: Tensor,
+        operations: Sequence[LayerOperation],
+        *parameters: Tensor | None,
     ) -> Tensor:
         arrays = [_view_channels_last(inputs)]
         for operation in operations:

@@ -20,8 +20,8 @@ from cutlayer.tail.cpu.operations import (
     Convolution,
     Flattening,
     GroupNormalization,
+    LayerOperation,
     LinearMap,
-    Operation,
     Rectification,
 )
 from cutlayer.tail.cpu.winograd import (
@@ -114,9 +114,9 @@ class Bfloat16Layers:
             input = _run_operations(operations, input) if operations else layers.pop(0)(input)
         return input
 
-    def _take_operations(self, layers: list[nn.Module], inputs: object) -> list[Operation]:
+    def _take_operations(self, layers: list[nn.Module], inputs: object) -> list[LayerOperation]:
         """Remove the leading `layers` that can run as one chain, and return their operations."""
-        operations: list[Operation] = []
+        operations: list[LayerOperation] = []
         if not (isinstance(inputs, Tensor) and inputs.ndim == 4):
             return operations
         if not self._is_supported_image(inputs, inputs.shape[1]):
@@ -137,7 +137,9 @@ class Bfloat16Layers:
                 operations.append(operation)
         return operations
 
-    def _create_operation(self, layer: nn.Module, channel_count: int | None) -> Operation | None:
+    def _create_operation(
+        self, layer: nn.Module, channel_count: int | None
+    ) -> LayerOperation | None:
         """Return None if no chain can include `layer`. Vectors have a `channel_count` of None."""
         is_image = channel_count is not None
         if _has_hooks(layer):
@@ -165,7 +167,7 @@ def pack_weight(parameter: Tensor, packed: Tensor) -> None:
     kernels.pack_weights(weights.numpy(), view_as_array(packed))
 
 
-def _run_operations(operations: Sequence[Operation], inputs: Tensor) -> Tensor:
+def _run_operations(operations: Sequence[LayerOperation], inputs: Tensor) -> Tensor:
     parameters = [parameter for operation in operations for parameter in operation.parameters]
     return _apply_function(OperationChain, inputs, operations, *parameters)
 

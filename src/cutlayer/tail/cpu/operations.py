@@ -32,7 +32,7 @@ class PatchIndex(NamedTuple):
     output_width: int
 
 
-class Operation(ABC):
+class LayerOperation(ABC):
     """One layer in one pass. With `needs_outputs`, its derivative reads its outputs."""
 
     parameters: tuple[Tensor | None, ...] = ()
@@ -48,7 +48,7 @@ class Operation(ABC):
         """Return the gradients of `inputs` and `parameters`. `is_needed` has the same order."""
 
 
-class Convolution(Operation):
+class Convolution(LayerOperation):
     """`layer` as matrix products of the input's patches with its `packed_weight`."""
 
     def __init__(self, layer: nn.Conv2d, packed_weight: Tensor) -> None:
@@ -94,7 +94,7 @@ class Convolution(Operation):
             yield slice(start, stop), patches[: stop - start]
 
 
-class GroupNormalization(Operation):
+class GroupNormalization(LayerOperation):
     def __init__(self, layer: nn.GroupNorm) -> None:
         self.parameters = layer.weight, layer.bias
         self._weight, self._bias = layer.weight.detach().numpy(), layer.bias.detach().numpy()
@@ -139,7 +139,7 @@ class GroupNormalization(Operation):
         return input_gradient, *affine_gradients
 
 
-class Rectification(Operation):
+class Rectification(LayerOperation):
     def compute_outputs(self, inputs: Array) -> Array:
         return _mask_values(inputs, inputs)
 
@@ -149,7 +149,7 @@ class Rectification(Operation):
         return (_mask_values(gradient, inputs),)
 
 
-class Flattening(Operation):
+class Flattening(LayerOperation):
     """Converts images to vectors in PyTorch's order, which has the channel first."""
 
     def compute_outputs(self, inputs: Array) -> Array:
@@ -161,7 +161,7 @@ class Flattening(Operation):
         return (gradient.reshape(len(inputs), inputs.shape[3], -1).mT.copy().reshape(inputs.shape),)
 
 
-class LinearMap(Operation):
+class LinearMap(LayerOperation):
     def __init__(self, layer: nn.Linear, packed_weight: Tensor) -> None:
         self.parameters = packed_weight, layer.bias
         self._weight = view_as_array(packed_weight)

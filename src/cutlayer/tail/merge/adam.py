@@ -8,7 +8,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from cutlayer.model.layout import Entry, FlatArray, Layout
+from cutlayer.model.layout import FlatArray, Layout, TensorEntry
 from cutlayer.protocol.task import MergeSettings
 from cutlayer.system.buffers import Buffer, allocate_buffer
 from cutlayer.tail.merge import schedule
@@ -34,7 +34,7 @@ MIN_THREADED_PARAMETER_COUNT = 1 << 20
 class Shard(NamedTuple):
     """A part of a parameter whose step depends on no other."""
 
-    entry: Entry
+    entry: TensorEntry
     span: slice
 
 
@@ -78,17 +78,17 @@ class AdamRule(MergeRule):
         """Repeat the last step, since a replica's gradients are merged one round late."""
         self._subtract_step(state, state, output)
 
-    def _split_entries(self, entries: Iterable[Entry]) -> Iterator[Shard]:
+    def _split_entries(self, entries: Iterable[TensorEntry]) -> Iterator[Shard]:
         for entry in entries:
             for span in split_span(entry.span, self._get_shard_length(entry)):
                 yield Shard(entry, span)
 
-    def _get_shard_length(self, entry: Entry) -> int:
+    def _get_shard_length(self, entry: TensorEntry) -> int:
         """A multiple of the quantization's block length, so that it changes no stored format."""
         return SPAN_LENGTH
 
     def _get_learning_rates(self, inputs: RoundInput) -> dict[tuple[str, ...], float]:
-        """Return each parameter's learning rate for a round, by `Entry.names`."""
+        """Return each parameter's learning rate for a round, by `TensorEntry.names`."""
         rate = schedule.compute_learning_rates(
             self._settings, inputs.merged_sample_count, inputs.batch_weight
         ).merge

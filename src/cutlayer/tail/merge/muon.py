@@ -4,7 +4,7 @@ import math
 
 import numpy as np
 
-from cutlayer.model.layout import Entry, FlatArray, Layout
+from cutlayer.model.layout import FlatArray, Layout, TensorEntry
 from cutlayer.protocol.task import MergeSettings
 from cutlayer.system.buffers import Buffer, view_bytes
 from cutlayer.tail.merge.adam import (
@@ -51,7 +51,7 @@ class MuonRule(AdamRule):
         momentum = bytes(4 * self._layout.parameter_count)
         return state | {"momentum": momentum, "step": bytes(self._format_1.byte_count)}
 
-    def _get_shard_length(self, entry: Entry) -> int:
+    def _get_shard_length(self, entry: TensorEntry) -> int:
         column_count = math.prod(entry.shape[1:])
         if column_count <= SHARD_ROW_COUNT:
             return math.prod(entry.shape)

@@ -98,13 +98,13 @@ def test_a_server_coordinates_again_after_a_merge_that_was_only_slow(tmp_path, m
         ThreadPoolExecutor(1) as executor,
     ):
 
-        def count_vacancies():
+        def count_coordinator_losses():
             return cluster.get_log_file(0).read_text().count("the coordinator is None")
 
-        vacancy_count = count_vacancies()
+        loss_count = count_coordinator_losses()
         trigger.touch()
         step = executor.submit(client.train_step, *make_batch(), timeout=60)
-        wait_until(lambda: count_vacancies() > vacancy_count)
+        wait_until(lambda: count_coordinator_losses() > loss_count)
         trigger.unlink()
         assert step.result().step_id == 1
         assert cluster.get_coordinator() == 0

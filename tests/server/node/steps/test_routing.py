@@ -6,13 +6,13 @@ import pytest
 
 from cutlayer.commit.slowness import ROW_SECONDS_GAUGE, STEP_SECONDS_GAUGE
 from cutlayer.server.node.steps.compute_speed import EXPIRY_SECONDS, SAMPLE_COUNT, ComputeSpeed
-from cutlayer.server.node.steps.routing import Router
+from cutlayer.server.node.steps.routing import LoadBalancer
 from experiments.routing_model import FAULT_AT, WORKERS, Model, NoMoves, Scenario
 
-IDLE_PEERS = {1: Router(1).update_gauges(0.1, WORKERS, False, 0.0)}
+IDLE_PEERS = {1: LoadBalancer(1).update_gauges(0.1, WORKERS, False, 0.0)}
 
 
-def run_model(rate, policy=Router, start=25, end=30, **options):
+def run_model(rate, policy=LoadBalancer, start=25, end=30, **options):
     return Model(policy, Scenario(rate, start=start, end=end, **options), seed=0).run()
 
 
@@ -33,7 +33,7 @@ class RecoveringModel(Model):
     """Server 2 is 20 times as slow for `fault_seconds`. `step_count` counts its measured steps."""
 
     def __init__(self, fault_seconds, start, seed):
-        super().__init__(Router, Scenario(20_000, start=start, end=start + 5), seed=seed)
+        super().__init__(LoadBalancer, Scenario(20_000, start=start, end=start + 5), seed=seed)
         self.step_count = 0
         self._fault_seconds = fault_seconds
 
@@ -78,7 +78,7 @@ def test_noisy_loads_move_few_clients():
 
 def count_moves(clients, upload_seconds=0.0, link_delay=0.0):
     """Each client has a worker to itself, and takes 200 steps."""
-    router, move_count = Router(0), 0
+    router, move_count = LoadBalancer(0), 0
     for _ in range(200):
         for worker, client in enumerate(clients):
             router.record_batch(client, worker, 32, True)
@@ -109,7 +109,7 @@ def test_compute_speed_ignores_a_cold_start_and_expires():
 
 
 def test_router_keeps_no_name_of_an_absent_client():
-    router = Router(0)
+    router = LoadBalancer(0)
     for _ in range(3):
         router.record_batch("leaver", 0, 32, is_trained=True)
     router.record_stages(0, {"compute": [0.01] * 3})

@@ -232,7 +232,7 @@ async def test_overdue_computation_completes_and_other_requests_fail_over(runner
     await start_step(queue)
 
 
-@pytest.mark.parametrize("iteration_count", range(compute_queue.IO_ITERATIONS_PER_TURN + 3))
+@pytest.mark.parametrize("iteration_count", range(compute_queue.IO_ITERATIONS_PER_COMPUTATION + 3))
 @use_runner
 async def test_cancelled_waiter_does_not_block_the_queue(runner, iteration_count):
     """One of the cancellations falls between the grant of the turn and its use."""

@@ -11,7 +11,7 @@ from concurrent.futures import Future, ThreadPoolExecutor
 from typing import TypeVar
 
 from cutlayer.commit import actions
-from cutlayer.commit.admission import Request
+from cutlayer.commit.admission import AdmissionQuery
 from cutlayer.commit.log import CommitLog
 from cutlayer.commit.machine import CommitMachine
 from cutlayer.commit.messages import Command, Message
@@ -93,7 +93,9 @@ class CommitDriver:
                     with self.update() as machine:
                         may_lead = not self._watchdog.is_overdue(self.timeouts.computation)
                         machine.tick(is_log_ready(), may_lead)
-                    if state != (state := (machine.problem, machine.election.coordinator)):
+                    if state != (
+                        state := (machine.unavailable_reason, machine.election.coordinator)
+                    ):
                         logger.log(
                             logging.ERROR if machine.chain.alarm else logging.INFO,
                             "%s; the coordinator is %s",
@@ -115,7 +117,7 @@ class CommitDriver:
         try:
             while self._is_running and (pending := self._machine.take_actions()):
                 for action in pending:
-                    self._perform(action)
+                    self._perform_action(action)
         except Exception as error:
             # The remaining actions are lost, so `run` must end even if the caller handles this.
             self._failure, self._is_running = error, False
@@ -144,7 +146,9 @@ class CommitDriver:
         error = UnavailableError("not applied: the commit log did not answer")
         return await self._wait_for_answer(
             request_id,
-            lambda machine: machine.add_request(Request(request_id, min_version=min_version)),
+            lambda machine: machine.add_request(
+                AdmissionQuery(request_id, min_version=min_version)
+            ),
             self.timeouts.read,
             error,
         )
@@ -185,7 +189,7 @@ class CommitDriver:
         with self.update() as machine:
             machine.receive(sender, message)
 
-    def _perform(self, action: actions.Action) -> None:
+    def _perform_action(self, action: actions.Action) -> None:
         match action:
             case actions.Send():
                 self._peers.send(action.recipients, action.message)

@@ -23,7 +23,7 @@ from cutlayer.deployment.directories import ServerDirectory
 from cutlayer.protocol.errors import CutlayerError, ErrorReply, OutcomeUnknownError
 from cutlayer.protocol.records import ServerAddress
 from cutlayer.server.ipc.channel import (
-    Channel,
+    MessageChannel,
     Streams,
     create_listener,
     encode_frame,
@@ -106,7 +106,7 @@ class PeerNetwork:
             for lane in _QUEUE_LENGTHS
             if peer != self._index
         }
-        self._inbound: dict[tuple[int, Lane], Channel[_Frame]] = {}
+        self._inbound: dict[tuple[int, Lane], MessageChannel[_Frame]] = {}
         self._handlers: dict[str, CallHandler] = {}
         self._calls: dict[int, asyncio.Future[_Return]] = {}
         self._call_ids = itertools.count(secrets.randbits(56))
@@ -245,9 +245,9 @@ class PeerNetwork:
                 await writer.drain()
 
     def _accept(self, streams: Streams) -> None:
-        self._tasks.create_task(self._receive(Channel(*streams, _Frame)))
+        self._tasks.create_task(self._receive(MessageChannel(*streams, _Frame)))
 
-    async def _receive(self, channel: Channel[_Frame]) -> None:
+    async def _receive(self, channel: MessageChannel[_Frame]) -> None:
         with contextlib.closing(channel):
             try:
                 hello = await channel.receive()
@@ -258,7 +258,7 @@ class PeerNetwork:
             except msgspec.DecodeError as error:
                 logger.error("closed a peer connection after a malformed message: %s", error)
 
-    def _register_inbound(self, hello: Hello, channel: Channel[_Frame]) -> bool:
+    def _register_inbound(self, hello: Hello, channel: MessageChannel[_Frame]) -> bool:
         if hello.recipient != self._index or (hello.sender, hello.lane) not in self._outboxes:
             return False
         if hello.address != self._servers[hello.sender]:

@@ -25,7 +25,7 @@ COORDINATOR_WAIT_FACTOR = 3.0
 Gauges = Mapping[str, float]
 
 
-class Router:
+class LoadBalancer:
     """Every duration is a window's median, or its mean without outliers.
 
     So neither a stall nor a few clients with slow links count, while a lasting slowdown does.

@@ -8,7 +8,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from cutlayer.commit import actions
-from cutlayer.commit.admission import Request
+from cutlayer.commit.admission import AdmissionQuery
 from cutlayer.protocol.errors import CutlayerError, ErrorReply, UnavailableError
 from cutlayer.protocol.records import Restore
 from cutlayer.server.ipc.worker_messages import (
@@ -25,7 +25,7 @@ from cutlayer.server.node.replication.commit_driver import Answer, CommitDriver
 from cutlayer.server.node.steps.compute_speed import ComputeSpeed
 from cutlayer.server.node.steps.queue_balancer import QueueBalancer
 from cutlayer.server.node.steps.receipts import create_receipt, read_receipt
-from cutlayer.server.node.steps.routing import Gauges, Router
+from cutlayer.server.node.steps.routing import Gauges, LoadBalancer
 from cutlayer.server.node.steps.statistics import StepStatistics
 from cutlayer.server.node.supervision.worker_pool import WorkerHandle, WorkerPool
 from cutlayer.state.ledger import EMPTY_ENTRY, find_reference_scaling
@@ -44,7 +44,7 @@ class StepService:
         receipt_key: bytes,
         statistics: StepStatistics,
     ) -> None:
-        self.router = Router(driver.index)
+        self.router = LoadBalancer(driver.index)
         self._compute_speed = ComputeSpeed()
         self._balancer = QueueBalancer(driver.index)
         self._serving_peers: dict[int, Gauges] = {}
@@ -111,7 +111,7 @@ class StepService:
                 self._statistics.start_request(request_id)
                 min_version = read_receipt(self._receipt_key, message.receipt)
                 machine.add_request(
-                    Request(
+                    AdmissionQuery(
                         request_id,
                         message.identity,
                         message.step_id,

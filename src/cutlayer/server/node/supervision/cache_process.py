@@ -19,7 +19,7 @@ from cutlayer.protocol.cache_records import CacheCommand, CacheHealth
 from cutlayer.protocol.errors import ConfigurationError, CutlayerError, ErrorReply
 from cutlayer.server.ipc.cache_host import ChangedClients, compare_versions
 from cutlayer.server.ipc.cache_messages import KEY_RETENTION_SECONDS
-from cutlayer.server.ipc.channel import Channel
+from cutlayer.server.ipc.channel import MessageChannel
 from cutlayer.server.ipc.inbox import PeerConnection, send_connection
 from cutlayer.server.ipc.row_file import create_memory_file
 from cutlayer.server.ipc.supervisor_messages import (
@@ -29,7 +29,7 @@ from cutlayer.server.ipc.supervisor_messages import (
     FromCache,
     HealthReport,
     NodeUpdate,
-    Retire,
+    RetireCache,
     StartFailure,
     VersionChanges,
 )
@@ -55,7 +55,7 @@ class CacheSupervisor:
     def __init__(self, node: Node) -> None:
         self.health = CacheHealth()
         self._node = node
-        self._channel: Channel[FromCache] | None = None
+        self._channel: MessageChannel[FromCache] | None = None
         self._sent_version = node.driver.version
         self._handover_descriptor = create_memory_file()
         self._is_obsolete = asyncio.Event()
@@ -101,7 +101,7 @@ class CacheSupervisor:
         with cache_end:
             process = await self._start_process(cache_end)
         async with contextlib.AsyncExitStack() as cleanup:
-            channel = self._channel = await Channel[FromCache].open(node_end, FromCache)
+            channel = self._channel = await MessageChannel[FromCache].open(node_end, FromCache)
             cleanup.callback(channel.close)
             cleanup.push_async_callback(stop_child, process)
             version = self.version
@@ -148,14 +148,14 @@ class CacheSupervisor:
         self.health = CacheHealth(process_failure=reason)
         self._node.gauges["cache_complete"] = 0.0
 
-    async def _retire_process(self, process: Process, channel: Channel[FromCache]) -> None:
+    async def _retire_process(self, process: Process, channel: MessageChannel[FromCache]) -> None:
         await self._is_obsolete.wait()
         pause_seconds = self._replaced_at + REPLACEMENT_PAUSE_SECONDS - time.monotonic()
         await asyncio.sleep(max(REPLACEMENT_DELAY_SECONDS, pause_seconds))
         # The handover omits the clients that have left. A later leave obsoletes the successor.
         self._is_obsolete.clear()
         self._replaced_at = time.monotonic()
-        channel.send(Retire())
+        channel.send(RetireCache())
         await asyncio.sleep(RETIREMENT_TIMEOUT_SECONDS)
         await self._kill_process(process)
 
@@ -188,7 +188,7 @@ class CacheSupervisor:
         self._node.pool.replace_workers()
 
     def _handle_message(
-        self, message: FromCache, channel: Channel[FromCache], tasks: asyncio.TaskGroup
+        self, message: FromCache, channel: MessageChannel[FromCache], tasks: asyncio.TaskGroup
     ) -> None:
         match message:
             case CommitRequest():
@@ -204,7 +204,9 @@ class CacheSupervisor:
             case StartFailure():
                 raise ConfigurationError(f"the cache cannot start: {message.reason}")
 
-    async def _answer_request(self, request: CommitRequest, channel: Channel[FromCache]) -> None:
+    async def _answer_request(
+        self, request: CommitRequest, channel: MessageChannel[FromCache]
+    ) -> None:
         command = request.command
         if isinstance(command, CacheCommand) and command.erasure:
             # This process has held the escrow key that the erasure has just destroyed.

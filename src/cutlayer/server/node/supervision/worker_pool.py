@@ -15,9 +15,9 @@ from cutlayer.model.layout import FlatArray, Layout
 from cutlayer.protocol.errors import ConfigurationError
 from cutlayer.protocol.task import Task
 from cutlayer.server.ipc import shared_memory
-from cutlayer.server.ipc.channel import Channel
+from cutlayer.server.ipc.channel import MessageChannel
 from cutlayer.server.ipc.inbox import create_inbox
-from cutlayer.server.ipc.worker_messages import Alive, Load, Retire, TaskUpdate, ToNode
+from cutlayer.server.ipc.worker_messages import Alive, Load, RetireWorker, TaskUpdate, ToNode
 from cutlayer.server.node.supervision.worker_process import WorkerProcess, spawn_worker
 from cutlayer.system.processes import stop_child
 
@@ -48,7 +48,7 @@ class WorkerHandle:
     index: int
     serial: int
     process: WorkerProcess
-    channel: Channel[ToNode]
+    channel: MessageChannel[ToNode]
     slots: FlatArray
     initial_task: Task
     is_obsolete: bool = False
@@ -56,7 +56,7 @@ class WorkerHandle:
     is_retiring: bool = False
     is_overdue: bool = False
     is_stalled: bool = False
-    heard_at: float | None = None
+    last_message_at: float | None = None
     retirement_deadline: float = math.inf
     erasure_deadline: float = math.inf
     unchecked_clients: set[str] = field(default_factory=set)
@@ -225,20 +225,20 @@ class WorkerPool:
             )
         slots = shared_memory.map_arrays(slots_descriptor, self._slot_size)
         os.close(slots_descriptor)
-        node_channel: Channel[ToNode] = await Channel.open(channel, ToNode)
+        node_channel: MessageChannel[ToNode] = await MessageChannel.open(channel, ToNode)
         node_channel.send(self._task)
         return WorkerHandle(index, serial, process, node_channel, slots, self._task.task)
 
     def _handle_message(self, worker: WorkerHandle, message: ToNode) -> None:
-        is_first = worker.heard_at is None
-        worker.heard_at = time.monotonic()
+        is_first = worker.last_message_at is None
+        worker.last_message_at = time.monotonic()
         worker.is_stalled = False
         if isinstance(message, Alive):
             worker.is_overdue, worker.load = message.is_overdue, message.load
             worker.unchecked_clients |= message.clients
             # Until the successor is ready, this worker may hold the device memory that it needs.
             if worker.is_retiring and message.request_count:
-                worker.retirement_deadline = worker.heard_at + RETIREMENT_TIMEOUT_SECONDS
+                worker.retirement_deadline = worker.last_message_at + RETIREMENT_TIMEOUT_SECONDS
         if not worker.is_retiring:
             self.responsive[worker.index] = worker
             if worker.is_overdue and len(self.responsive) > 1:
@@ -247,7 +247,7 @@ class WorkerPool:
             for predecessor in self.workers.values():
                 if predecessor.index == worker.index:
                     predecessor.is_retiring = True
-                    predecessor.channel.send(Retire())
+                    predecessor.channel.send(RetireWorker())
             self._has_started = True
             self.workers[worker.serial] = worker
             self._send_task(worker)
@@ -262,9 +262,11 @@ class WorkerPool:
             now = time.monotonic()
             for worker in list(self.workers.values()):
                 # Time in which this process did not run is not held against the worker.
-                worker.heard_at = min(now, (worker.heard_at or now) + now - checked_at - interval)
+                worker.last_message_at = min(
+                    now, (worker.last_message_at or now) + now - checked_at - interval
+                )
                 # Its Alive messages wait behind a backup that it forwards.
-                silence = now - max(worker.heard_at, worker.channel.chunk_received_at)
+                silence = now - max(worker.last_message_at, worker.channel.chunk_received_at)
                 if silence > STALL_SECONDS and not (worker.is_stalled or worker.is_retiring):
                     worker.is_stalled = True
                     self.responsive.pop(worker.index, None)

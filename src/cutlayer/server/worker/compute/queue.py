@@ -35,7 +35,7 @@ from cutlayer.tail.replica import Replica, StepOutput
 MIN_OVERDUE_SECONDS = 1.0
 FIRST_OVERDUE_SECONDS = 10.0
 OVERDUE_FACTOR = 4
-IO_ITERATIONS_PER_TURN = 6
+IO_ITERATIONS_PER_COMPUTATION = 6
 BACKGROUND_COST_FACTOR = 20
 """Requests pass a waiting teacher pass for this multiple of its expected duration."""
 
@@ -111,7 +111,7 @@ class ComputeQueue:
             scaling = self._replica.update_scaling(scaling, batch.activations, reference_rms)
             return self._replica.train(batch, label_counts, slot, accumulate, scaling)
 
-        async with self._take_turn(row_count - lag_row_count, is_retryable=True):
+        async with self._acquire_replica(row_count - lag_row_count, is_retryable=True):
             await self._rebase(row_count)
             request.raise_if_failed()
             with self._slots.lock_open_slot() as (slot, accumulate):
@@ -153,7 +153,7 @@ class ComputeQueue:
             replay = draw_replay_batch(row_count)
             return replay is not None and self._replica.replay_rows(replay, slot, accumulate)
 
-        async with self._take_turn(-math.inf, is_retryable=False):
+        async with self._acquire_replica(-math.inf, is_retryable=False):
             await self._rebase(row_count)
             with self._slots.lock_open_slot() as (slot, accumulate):
                 # If the slot's steps fail during the pass, the pool resets `has_replay`.
@@ -180,7 +180,7 @@ class ComputeQueue:
 
         With `is_retryable`, raises UnavailableError instead of waiting for an overdue computation.
         """
-        async with self._take_turn(row_count - lag_row_count, is_retryable):
+        async with self._acquire_replica(row_count - lag_row_count, is_retryable):
             while (version := self._link.version).weights != self._committed:
                 self._committed = None
                 if self._replica.has_one_instance:
@@ -276,19 +276,19 @@ class ComputeQueue:
                 waiter.turn.set_result(False)
 
     @contextlib.asynccontextmanager
-    async def _take_turn(self, row_count: float, is_retryable: bool) -> AsyncIterator[None]:
+    async def _acquire_replica(self, row_count: float, is_retryable: bool) -> AsyncIterator[None]:
         if self.is_overdue and is_retryable:
             raise UnavailableError(_OVERDUE_MESSAGE)
         with self._link.stage_times.measure("queue") if is_retryable else contextlib.nullcontext():
-            if self._is_taken and not await self._wait_for_turn(row_count, is_retryable):
+            if self._is_taken and not await self._wait_for_replica(row_count, is_retryable):
                 raise UnavailableError(_OVERDUE_MESSAGE)
         self._is_taken = True
         try:
             yield
         finally:
-            self._pass_turn(IO_ITERATIONS_PER_TURN)
+            self._release_replica(IO_ITERATIONS_PER_COMPUTATION)
 
-    async def _wait_for_turn(self, row_count: float, is_retryable: bool) -> bool:
+    async def _wait_for_replica(self, row_count: float, is_retryable: bool) -> bool:
         """Return False if the turn is refused."""
         turn: asyncio.Future[bool] = asyncio.get_running_loop().create_future()
         cost = row_count * self.seconds_per_row if self.seconds_per_row else 0.0
@@ -298,13 +298,13 @@ class ComputeQueue:
             return await turn
         except asyncio.CancelledError:
             if not turn.cancelled() and turn.result():
-                self._pass_turn(0)
+                self._release_replica(0)
             raise
 
-    def _pass_turn(self, iteration_count: int) -> None:
+    def _release_replica(self, iteration_count: int) -> None:
         """Let the event loop run first: replies and uploads each need several iterations."""
         if iteration_count:
-            asyncio.get_running_loop().call_soon(self._pass_turn, iteration_count - 1)
+            asyncio.get_running_loop().call_soon(self._release_replica, iteration_count - 1)
             return
         while self._waiting:
             if not (turn := heapq.heappop(self._waiting).turn).done():

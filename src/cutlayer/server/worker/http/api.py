@@ -13,7 +13,7 @@ from cutlayer.protocol.records import Identity, require_role
 from cutlayer.server.ipc import worker_messages as messages
 from cutlayer.server.worker.http.batch_reply import PlainReply, StreamReply, create_error_response
 from cutlayer.server.worker.http.batch_service import BatchService, Caller, create_result
-from cutlayer.server.worker.http.step_stream import StepStream
+from cutlayer.server.worker.http.step_stream import StepStreamHandler
 from cutlayer.server.worker.http.uploads import read_body
 from cutlayer.server.worker.node_link import NodeLink
 from cutlayer.system.buffers import allocate_buffer, split_chunks
@@ -51,7 +51,7 @@ class HttpApi:
             self._batches.record_caller(caller)
             if request.path == _STREAM_PATH:
                 _send_continue(request)
-                return await StepStream(request, caller, self._batches, self._link).run()
+                return await StepStreamHandler(request, caller, self._batches, self._link).run()
             step_id = _parse_step_id(step_match[1]) if step_match else 0
             return await self._handle_batch(request, caller, step_id)
         except errors.CutlayerError as error:

@@ -11,7 +11,7 @@ from aiohttp import web
 from cutlayer.protocol import api
 from cutlayer.protocol.api import FrameKind
 from cutlayer.protocol.errors import CutlayerError, ErrorReply, InvalidRequestError
-from cutlayer.protocol.pacing import MIN_BYTES_PER_SECOND, Pacer
+from cutlayer.protocol.pacing import MIN_BYTES_PER_SECOND, BandwidthLimiter
 
 CHUNK_BYTES = 1 << 18
 """Encrypting and copying a reply in pieces of this size keeps them in the core's cache."""
@@ -80,7 +80,9 @@ class StreamReply(PlainReply):
     def __init__(self, request: web.BaseRequest) -> None:
         super().__init__(request)
         self.response = web.StreamResponse(headers={"Content-Type": api.STREAM_CONTENT_TYPE})
-        self._pacer = Pacer(_parse_rate(request.headers.get(api.RATE_HEADER)), CHUNK_BYTES)
+        self._pacer = BandwidthLimiter(
+            _parse_rate(request.headers.get(api.RATE_HEADER)), CHUNK_BYTES
+        )
         self._lock = asyncio.Lock()
         self._is_finished = False
 

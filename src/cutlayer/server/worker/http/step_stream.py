@@ -16,7 +16,7 @@ from cutlayer.server.worker.node_link import NodeLink
 from cutlayer.system.congestion import avoid_idle_restart
 
 
-class StepStream:
+class StepStreamHandler:
     """One task computes the steps in order, and another acknowledges them in the same order.
 
     A third sends one gradient while the next step arrives, which fills a link in both directions.

@@ -3,7 +3,7 @@ import contextlib
 import pytest
 
 from cutlayer.clinic.scans import image_cache
-from cutlayer.clinic.scans.class_loss import describe_class_losses
+from cutlayer.clinic.scans.class_coverage import describe_class_losses
 from cutlayer.clinic.scans.image_directory import ImageDirectory
 from cutlayer.clinic.scans.images import decode_image
 from cutlayer.clinic.scans.labels import LabelOptions, read_labels
