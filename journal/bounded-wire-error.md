@@ -83,6 +83,20 @@ The product rounds scales down to powers of two from 0.7 and 1.4, which averages
 scale then takes one byte, and bfloat16 holds every level exactly. docs/wire-formats.md has the results.
 Swin-Tiny had no part in any choice. ConvNeXt could not be downloaded.
 
+## Training
+
+One clinic ran `cutlayer train --batch-size 16 --holdout 0.4` against one server, on 569 films with a trained
+head, and `cutlayer evaluate` on 431 others. Each cell is one run, so about 2 points are noise.
+
+| Accuracy (last epoch's training loss) | `float32` | `int4` now | `int4` of 0.4.0 |
+|---|---|---|---|
+| ViT-Base, 1 epoch | 79.8 (0.789) | 80.3 (0.798) | 74.0 (0.867) |
+| ResNet-50, 2 epochs | 83.5 (0.397) | 84.0 (0.395) | |
+
+ResNet-50 keeps its 4-bit codes, although its head's gradient has an error of 0.30, and once 1.06 with three
+synthetic images. That error falls only with the square root of the scale (0.43, 0.31, 0.21 and 0.15 at the cut
+for three halvings), probably because ReLUs in the tail switch. More bits buy little, and the run shows no loss.
+
 ## Cost for the reference model
 
 `python -m experiments.wire_formats int4`, three runs beside release 0.4.0 on the busy machine:
