@@ -88,6 +88,18 @@ async def test_slow_readers_do_not_delay_an_equal_batch_on_a_fast_link(body_size
     assert all(reader.cancel() for reader in readers)
 
 
+@pytest.mark.parametrize("body_size", [2 << 20, 8 << 20, 32 << 20])
+async def test_new_slow_readers_delay_neither_a_known_fast_client_nor_a_small_batch(body_size):
+    worker = SimulatedWorker()
+    await worker.send_batch("fast", 32, body_size)
+    readers = [worker.start_batch(i, 32, body_size, unread_size=body_size) for i in range(100)]
+    for _ in range(3):
+        await run_ready_tasks()
+    await asyncio.wait_for(worker.send_batch("fast", 32, body_size), 10)
+    await asyncio.wait_for(worker.send_batch("new", 32, 1 << 20), 10)
+    assert all(reader.cancel() for reader in readers)
+
+
 async def test_one_slow_client_cannot_fill_a_pool():
     worker, size = SimulatedWorker(), 32 << 20
     readers = [worker.start_batch("slow", 1, size, unread_size=size) for _ in range(8)]

@@ -3,7 +3,7 @@
 A batch takes credit twice, by fair queueing of rows (journal/flow-control.md):
 
 1. Bytes of a transfer pool, from before its upload until its reply is sent. Transfers that are
-   expected to be slow have their own pool, so they cannot delay the others.
+   expected to be fast, slow or either have separate pools, so that slow ones delay no others.
 2. Rows of the compute window, from before its decoding until its reply is encoded.
 """
 
@@ -21,7 +21,8 @@ MAX_CHARGE_SHARE = 0.4
 """A batch is charged at most this share of a limit, so any two fit, and leave space for others."""
 MAX_BATCHES_PER_CLIENT = 8
 FAST_TRANSFER_SECONDS = 4.0
-INITIAL_FAST_BODY_BYTES = 8 << 20
+INITIAL_FAST_BODY_BYTES = 1 << 20
+MAX_UNMEASURED_BODY_BYTES = 8 << 20
 MAX_LAG_ROW_COUNT = 512
 """How many rows a client that got less than its share may catch up on."""
 
@@ -35,6 +36,7 @@ class _Account:
     batch_count: int = 0
     byte_count: int = 0
     max_fast_body_size: float = INITIAL_FAST_BODY_BYTES
+    is_slow: bool = False
     rows_per_byte: float = 0.0
     computed_at: float | None = None
 
@@ -75,7 +77,7 @@ class FlowControl:
     def __init__(self, get_window_size: Callable[[], int]) -> None:
         self._get_window_size = get_window_size
         self._accounts: defaultdict[str, _Account] = defaultdict(_Account)
-        self._fast_pool, self._slow_pool = _Pool(), _Pool()
+        self._fast_pool, self._unmeasured_pool, self._slow_pool = _Pool(), _Pool(), _Pool()
         self._compute_waiters: list[Credit] = []
         self._row_count = 0
         self._virtual_time = 0
@@ -87,7 +89,12 @@ class FlowControl:
                 f"not applied: client {client!r} has {MAX_BATCHES_PER_CLIENT} batches in progress"
             )
         account.batch_count += 1
-        pool = self._fast_pool if body_size <= account.max_fast_body_size else self._slow_pool
+        if body_size <= account.max_fast_body_size:
+            pool = self._fast_pool
+        elif body_size <= MAX_UNMEASURED_BODY_BYTES and not account.is_slow:
+            pool = self._unmeasured_pool
+        else:
+            pool = self._slow_pool
         # Only time spent on this worker earns a lag, so neither a pause nor a move does.
         start_tag = max(account.finish_tag, self._virtual_time - account.lag_row_count)
         return Credit(account, pool, body_size, start_tag)
@@ -118,7 +125,8 @@ class FlowControl:
         if not credit.is_answered:
             credit.is_answered = True
             account.batch_count -= 1
-            if credit.transfer_seconds > FAST_TRANSFER_SECONDS:
+            account.is_slow = credit.transfer_seconds > FAST_TRANSFER_SECONDS
+            if account.is_slow:
                 account.max_fast_body_size = size * FAST_TRANSFER_SECONDS / credit.transfer_seconds
             elif credit.row_count:
                 account.max_fast_body_size = max(account.max_fast_body_size, 2 * size)
@@ -141,7 +149,7 @@ class FlowControl:
             waiters.remove(credit)
 
     def _grant_credit(self) -> None:
-        for pool in (self._fast_pool, self._slow_pool):
+        for pool in (self._fast_pool, self._unmeasured_pool, self._slow_pool):
             for credit in pool.upload_waiters:
                 assert credit.grant
                 if credit.grant.done() or credit.account.byte_count > MAX_CHARGE_SHARE * POOL_BYTES:
