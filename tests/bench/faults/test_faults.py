@@ -62,6 +62,14 @@ class Recording:
         self._stack.push_async_callback(client.close)
         return client
 
+    async def connect_to_each_server(self, factory):
+        clients = {}
+        while len(clients) < self.cluster.server_count:
+            client = self.add_client(timeout=60, factory=factory)
+            await client.train_batch(client.make_batch(2))
+            clients[client.client.server_index] = client
+        return list(clients.values())
+
     async def add_faulty_client(self, factory):
         link = self._stack.enter_context(contextlib.closing(Link()))
         client = self.add_client(await link.open(self.cluster.addresses), 30, factory)
@@ -142,8 +150,11 @@ async def test_server_fault_under_load_loses_and_repeats_nothing(recording, kind
     if kind in HANG_FAULTS:
         # A call that times out fails over in any case.
         clients += [recording.add_client(timeout=60) for _ in range(5)]
-        clients += [recording.add_client(None, 60, open_single_step_client) for _ in range(5)]
         window_clients += [recording.add_client(timeout=60) for _ in range(5)]
+    # The clients above connect during the fault, and so avoid its server.
+    clients += await recording.connect_to_each_server(open_single_step_client)
+    clients += await recording.connect_to_each_server(AsyncClient)
+    window_clients += await recording.connect_to_each_server(AsyncClient)
     injection = asyncio.create_task(asyncio.to_thread(recording.faults.run_fault, kind, 1.5))
 
     async def train_until_recovery(client):
