@@ -29,7 +29,11 @@ against float32, relative to their spread between 16 real films (synthetic image
 I expected the old rows of transformers to be badly damaged. They were not: 255 levels were enough for these
 two. Features 1,000 times the rest would erase the others, so tokens and vectors now always use the new form.
 The teacher's outputs are computed on the stored values, so rounding adds no error to the distillation
-targets. **Forgetting has not been measured with compressed rows.**
+targets.
+
+Forgetting with compressed rows was measured once, **without a paired uncompressed run**. In the `film-forgetting`
+scenario `source` with ResNet-18, `--seed 1` and `--set replay.budget_mib 500`, which turns compression on, the
+absent clinics' mean fell by at most 0.1 points of AUROC, 3.0 of sensitivity and 0.4 of specificity.
 
 ## Decompression is not free
 
