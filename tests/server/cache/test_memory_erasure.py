@@ -32,7 +32,7 @@ cache_messages.KEY_RETENTION_SECONDS = 10
 from cutlayer.server.cache import service as cache_service
 cache_service.CONFIRMATION_INTERVAL_SECONDS = 0.5
 if "server" in sys.orig_argv:
-    from cutlayer.server import worker_pool
+    from cutlayer.server.node.supervision import worker_pool
     worker_pool.REPLACEMENT_PAUSE_SECONDS = 0
 """
 

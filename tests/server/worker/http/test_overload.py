@@ -52,7 +52,8 @@ if "server" in sys.orig_argv:
 SHORT_TIMEOUTS_SOURCE = """
 import sys
 if "server" in sys.orig_argv:
-    from cutlayer.server import worker, worker_pool
+    from cutlayer.server.node.supervision import worker_pool
+    from cutlayer.server.worker import process as worker
     worker.MAX_NODE_SILENCE_SECONDS = 8
     worker_pool.RETIREMENT_TIMEOUT_SECONDS = 20
     worker_pool.ERASURE_TIMEOUT_SECONDS = 35
