@@ -1,0 +1,40 @@
+# Packages by process and audience
+
+## The problem
+
+In 0.4.0, `server/` had 63 flat modules for three processes, and files named `cache_*` ran in all
+three. `client/` held the client library, the clinic's trainer, the admin's library and the HTTPS
+transport. `commit/` claimed to have no I/O, but held the version store and the etcd gateway.
+Clinics imported four modules of `tail/`.
+
+## The move
+
+One script moved the files and rewrote imports, dotted names in strings, and paths in docs and
+planted bugs. It was rehearsed three times on a copy, because the source kept changing until the move.
+The contracts of import-linter came first, and showed which definitions were in the wrong module:
+
+| Definition | Now in | Why |
+|---|---|---|
+| `require_role` | `protocol/records.py` | Workers imported it from the node. |
+| `ErasureApi` | `server/node/control/erasure.py` | It runs in the node, and shared a file with the cache process's eraser. |
+| `Profile`, `find_conflict` | `state/profile.py` | `recover` imported them from the peer handshake. |
+| `KEY_RETENTION_SECONDS` | `server/ipc/cache_messages.py` | The node and the cache process both enforce it. |
+| `REFERENCE_BATCH_SIZE` | `model/batch_size.py` | It made clinics import the merge. |
+| `remove_client`, `audit_client` | `admin/erasure.py` | They made the client import the admin. |
+
+## What stayed, and why
+
+- `tail/input_folding.py` belongs in `model/`, but the docs of 0.4.0 publish its name, and a
+  forwarding module would be code kept only for old programs. It is one of two exceptions in the contracts.
+- The node imports the worker's entry point, because it forks its first workers. That is the other.
+- `protocol/jit.py` was planned for `system/`. Its cache files now use the checked format, which raises
+  a protocol error, so the move broke the layers.
+- `server/setting_checks.py` serves both `init` and the node, so it lies below both.
+
+## What failed
+
+The first full test run after the rehearsal had 15 failures and 3 errors, although ruff and mypy were
+clean. Most were imports inside strings: tests write `sitecustomize.py` files that shorten a server's
+timeouts. Python only prints an error in such a file and continues, so those tests timed out instead of
+failing at the import. Four of them had indented imports, and were missed a second time. The rest were
+paths relative to `__file__`, and planted bugs that name a renamed method.
