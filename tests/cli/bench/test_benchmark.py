@@ -29,6 +29,20 @@ def test_bench_writes_a_history_that_gives_the_same_report(cluster, tmp_path):
     assert json.loads(run_command("bench-report", history, "--json").stdout) == summary
 
 
+def test_absent_clients_have_a_full_share_and_quota_and_are_not_measured(cluster):
+    result = run_command(
+        *("bench", "--admin", cluster.admin_directory, "--clients", 1, "--absent-clients", 2),
+        *("--name-prefix", "peak-", "--duration", 1, "--warmup", 0, "--json"),
+    )
+    assert result.exit_code == 0, result.output
+    summary = json.loads(result.stdout)
+    assert (summary["clients"], summary["violations"]) == (1, 0)
+    status = json.loads(run_command("status", "--admin", cluster.admin_directory, "--json").stdout)
+    clients = [client for client in status["clients"] if client["name"].startswith("peak-")]
+    assert [client["cached_samples"] for client in clients] == [128] * 3
+    assert min(client["sample_count"] for client in clients) >= 1024
+
+
 @pytest.mark.parametrize(
     ("arguments", "message"),
     [

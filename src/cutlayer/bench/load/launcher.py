@@ -59,6 +59,7 @@ class LoadSettings:
     disturbance: str | None = None
     timeout: float | None = None
     seed: int = 0
+    absent_client_count: int = 0
 
     def get_timeout(self, row: int) -> float | None:
         """Every fifth client's timeout outlasts each fault, so it must fail over without one."""
@@ -139,7 +140,11 @@ class LoadGenerator:
 
     def _create_plans(self) -> list[LoadPlan]:
         settings, participants = self._settings, self._participants
-        invitations = self._admin.invite([participant.name for participant in participants])
+        absent = [
+            Participant(f"{participants[0].name}-absent-{row}", row, None)
+            for row in range(settings.absent_client_count)
+        ]
+        invitations = self._admin.invite([each.name for each in participants + absent])
         default_count = limit_process_count(
             len(settings.cpus or os.sched_getaffinity(0)), len(participants)
         )
@@ -149,12 +154,16 @@ class LoadGenerator:
             part = participants[
                 index * len(participants) // count : (index + 1) * len(participants) // count
             ]
+            absent_part = absent[index::count]
             directory = self._directory / f"load-{index}"
             directory.mkdir(parents=True)
             plans.append(
                 LoadPlan(
                     participants=part,
-                    invitations=[invitations[participant.name] for participant in part],
+                    absent_participants=absent_part,
+                    invitations=[invitations[each.name] for each in part + absent_part],
+                    fills_cache=bool(absent),
+                    start_at=settings.start_at,
                     admin_directory=str(self._admin.async_admin.directory.path),
                     directory=str(directory),
                     share=len(part) / len(participants),

@@ -9,6 +9,7 @@ import contextlib
 import functools
 import gc
 import logging
+import math
 import random
 import sys
 import time
@@ -37,6 +38,7 @@ from cutlayer.bench.history.events import (
     Workload,
     open_recorder,
 )
+from cutlayer.bench.load.cache_fill import fill_cache
 from cutlayer.bench.load.head_batches import HeadBatchSource
 from cutlayer.bench.load.pacer import StepPacer
 from cutlayer.bench.load.recorded_client import RecordedClient
@@ -50,7 +52,7 @@ from cutlayer.bench.load.workload import (
 )
 from cutlayer.client.async_client import AsyncClient
 from cutlayer.protocol.api import SessionReply
-from cutlayer.protocol.errors import CutlayerError
+from cutlayer.protocol.errors import ConfigurationError, CutlayerError
 from cutlayer.protocol.records import ServerAddress
 from cutlayer.protocol.tensors import WireFormat, load_kernels
 from cutlayer.system.runtime import tune_process
@@ -73,10 +75,14 @@ class LoadPlan(msgspec.Struct, frozen=True):
     """`share` is this process's part of each phase's rate. Odd rows suffer `client_faults`.
 
     With a `disturbance`, the clients do that in each phase instead of training.
+    `absent_participants` train only before `start_at`. Their `invitations` follow the others'.
     """
 
     participants: list[Participant]
+    absent_participants: list[Participant]
     invitations: list[str]
+    fills_cache: bool
+    start_at: float | None
     admin_directory: str
     directory: str
     share: float
@@ -221,10 +227,29 @@ def _create_faulty_sender(
     return _Sender(client, functools.partial(_train_batch, faulty), client.flush)
 
 
+async def _prepare_cache(
+    plan: LoadPlan, senders: Sequence[_Sender], source: BatchFactory, wire_format: WireFormat
+) -> None:
+    """The absent clients' steps are not recorded, so that no figure counts those clients."""
+    if is_counting_task(source.task):
+        raise ConfigurationError("the counting tail has no rows for --absent-clients; omit it")
+    async with contextlib.AsyncExitStack() as stack:
+        admin = AsyncAdmin(plan.admin_directory)
+        stack.push_async_callback(admin.close)
+        clients = [sender.client for sender in senders]
+        for participant in plan.absent_participants:
+            directory = Path(plan.directory, participant.name)
+            open_client = functools.partial(AsyncClient, directory, wire_format=wire_format)
+            clients.append(RecordedClient(participant, open_client, source, lambda event: None))
+            stack.push_async_callback(clients[-1].close)
+        await fill_cache(admin, clients, plan.start_at or math.inf)
+
+
 async def _run_plan(plan: LoadPlan, record: Recorder) -> None:
     asyncio.get_running_loop().set_exception_handler(_report_loop_error)
     directories = [Path(plan.directory, str(participant.row)) for participant in plan.participants]
-    await asyncio.gather(*map(_join_client, plan.invitations, directories))
+    absent_directories = [Path(plan.directory, each.name) for each in plan.absent_participants]
+    await asyncio.gather(*map(_join_client, plan.invitations, directories + absent_directories))
     async with AsyncClient(directories[0]) as first_client:
         session = await first_client.get_session()
     servers = [route.address for route in session.routes]
@@ -254,6 +279,8 @@ async def _run_plan(plan: LoadPlan, record: Recorder) -> None:
                 send = _submit_batch if _uses_pending_steps(participant, plan) else _train_batch
                 senders.append(_Sender(client, functools.partial(send, client), client.flush))
         await asyncio.gather(*(sender.client.client.get_session() for sender in senders))
+        if plan.fills_cache:
+            await _prepare_cache(plan, senders, source, wire_format)
         # Full collections would traverse torch's objects and stall every client.
         gc.freeze()
         print(msgspec.json.encode(session.task).decode(), flush=True)

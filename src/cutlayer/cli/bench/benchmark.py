@@ -60,6 +60,12 @@ _series_option = click.option("--series", is_flag=True, help="Add per-second fig
 @click.option("--admin", type=click.Path(path_type=Path), help="Use this cluster instead.")
 @click.option("--clients", "client_count", type=_COUNT, default=32)
 @click.option(
+    "--absent-clients",
+    "absent_client_count",
+    type=_COUNT,
+    help="First enrol this many more clients and fill the replay cache. They then stay away.",
+)
+@click.option(
     "--duration", type=_Number(1, 1e6), help="Seconds per rate.  [default: 20; --faults: 330]"
 )
 @click.option("--warmup", type=_Number(0, 1e6), default=5, help="Seconds before each rate.")
