@@ -63,7 +63,7 @@ class Harness:
         slot = np.full(self.layout.size, np.nan, np.float32)
         output = self.replica.train(batch, label_counts, slot)
         if replay is not None:
-            self.replica.replay_rows(replay, slot, accumulate=True)
+            self.replica.train_group([], replay, slot, accumulate=True)
         self.replica.flush_slot()
         return output, slot
 

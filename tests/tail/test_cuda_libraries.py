@@ -18,7 +18,7 @@ def train_with_error(monkeypatch, message):
         raise RuntimeError(message)
 
     harness = Harness(create_task())
-    monkeypatch.setattr(BoundModule, "forward", raise_error)
+    monkeypatch.setattr(BoundModule, "forward_group", raise_error)
     harness.train(create_batch())
 
 

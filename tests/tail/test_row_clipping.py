@@ -18,7 +18,7 @@ def compute_replay_gradient(tail, replay):
 
 def test_only_the_rows_above_their_limit_are_clipped():
     layer, inputs = nn.Linear(2, 4, bias=False), torch.tensor([[1.0, 0.0], [0.0, 100.0]])
-    with clip_row_gradients(layer, torch.tensor([3.0, 5.0])):
+    with clip_row_gradients(layer, torch.tensor([3.0, 5.0]), 2):
         outputs = layer(inputs)
     (gradient,) = torch.autograd.grad(outputs.sum(), layer.weight)
     assert gradient.norm(dim=0).tolist() == pytest.approx([2, 5])

@@ -16,6 +16,7 @@ from cutlayer.model.normalization import find_running_statistics
 from cutlayer.protocol.task import Task, TaskSettings
 from cutlayer.tail.buffers import find_buffer_updates, find_owner, restore_buffers
 from cutlayer.tail.cpu.layers import Bfloat16Layers
+from cutlayer.tail.segments import Segments
 
 
 class BoundModule:
@@ -58,9 +59,11 @@ class BoundModule:
         self.module.to(device)
         # Batch statistics cancel these. Frozen ones would divide their steps by a small deviation.
         redundant_names = find_redundant_biases(self.module, self.input_scaler.graph)
-        for name, parameter in self.module.named_parameters():
-            if name in redundant_names and parameter.requires_grad:
-                parameter.register_hook(torch.zeros_like)  # type: ignore[no-untyped-call]
+        self._redundant_biases = {
+            parameter
+            for name, parameter in self.module.named_parameters()
+            if name in redundant_names
+        }
         self._is_training: bool | None = None
         self.parameters = [self.module.get_parameter(entry.names[0]) for entry in layout.parameters]
         self._may_change_inputs = not _starts_with_matrix_layer(self.module)
@@ -79,6 +82,12 @@ class BoundModule:
         self._layers = Bfloat16Layers(self.module) if is_packed else None
         self.packed_weights = self._layers.packed_weights if self._layers else {}
         self._needs_packing = True
+        self._split_layers = [
+            layer
+            for layer in self.module.modules()
+            if not (layer._modules or "forward" in vars(layer))
+            and any(parameter.requires_grad for parameter in layer.parameters())
+        ]
         self.input_dtype, self._input_format = torch.float32, torch.contiguous_format
         if self._layers and self._layers.is_channels_last:
             self._choose_memory_format(self._layers, task.task.activation_shape)
@@ -100,6 +109,12 @@ class BoundModule:
         In training, a tuple or dict of outputs is returned as it is, for a custom loss.
         `in_float32` overrides the task's precision.
         """
+        return self.forward_group([activations], training=training, in_float32=in_float32)[0][0]
+
+    def forward_group(
+        self, batches: Sequence[Tensor], *, training: bool, in_float32: bool = False
+    ) -> tuple[list[Tensor], Segments]:
+        """Like `forward`, on all `batches` in one pass. Return the outputs of each."""
         if self._is_training != training:
             self._is_training = training
             self.module.train(training)
@@ -109,39 +124,72 @@ class BoundModule:
         if is_bfloat16 and self._layers and self._needs_packing:
             self._layers.pack_weights()
             self._needs_packing = False
-        inputs = activations.to(self.flat.device)
-        if is_bfloat16:
-            inputs = inputs.to(self.input_dtype).contiguous(memory_format=self._input_format)
-        else:
-            inputs = inputs.float().contiguous()
-        with torch.autocast(inputs.device.type, torch.bfloat16, enabled=is_bfloat16):
-            outputs: Tensor = self.module(inputs.clone() if self._may_change_inputs else inputs)
+        dtype = self.input_dtype if is_bfloat16 else torch.float32
+        memory_format = self._input_format if is_bfloat16 else torch.contiguous_format
+        parts = [
+            batch.to(self.flat.device, dtype).contiguous(memory_format=memory_format)
+            for batch in batches
+        ]
+        inputs = torch.cat(parts) if len(parts) > 1 or self._may_change_inputs else parts[0]
+        row_counts = [len(batch) for batch in batches]
+        segments = Segments(row_counts)
+        if self._layers:
+            self._layers.segments = segments
+        with (
+            torch.autocast(inputs.device.type, torch.bfloat16, enabled=is_bfloat16),
+            segments.split_layers(self._split_layers),
+        ):
+            outputs: Tensor = self.module(inputs)
         self._rebind_buffers()
         if is_bfloat16:
             outputs = tree_map_only(Tensor, lambda tensor: tensor.float().contiguous(), outputs)
-        return outputs if training else _concatenate_outputs(outputs, len(inputs))
+        if not training:
+            outputs = _concatenate_outputs(outputs, len(inputs))
+        if len(batches) == 1:
+            return [outputs], segments
+        # A custom loss may change its argument in place.
+        return [part.clone() for part in torch.split(outputs, row_counts)], segments
 
     def differentiate(
-        self, loss: Tensor, inputs: Sequence[Tensor], *, with_parameters: bool
-    ) -> list[Tensor]:
-        """Return the dense gradients of `inputs`, and then those of `parameters` if requested.
+        self, losses: Sequence[Tensor], inputs: Sequence[Tensor], segments: Segments | None = None
+    ) -> tuple[list[Tensor], list[Tensor]]:
+        """Return the dense gradients of `inputs` and, given `segments`, those of `parameters`.
 
-        A weight that was used only in its packed form gets a gradient in that form.
+        A parameter's gradient has a first axis with an entry for each segment. A weight that was
+        used only in its packed form gets a gradient in that form.
         """
-        tensors = [*inputs, *self.parameters * with_parameters]
-        packed = {
-            each: self.packed_weights[each] for each in tensors if each in self.packed_weights
-        }
-        leaves, gradients = [*tensors, *packed.values()], {}
-        if loss.requires_grad and leaves:
-            results = torch.autograd.grad(loss, leaves, allow_unused=True)
+        parameters = self.parameters if segments else []
+        segments = segments or Segments()
+        weights: list[Tensor] = [each for each in parameters if each not in self._redundant_biases]
+        weights += [self.packed_weights[each] for each in weights if each in self.packed_weights]
+        stacks = [segments.stacks[each] for each in weights if each in segments.stacks]
+        leaves, gradients = [*inputs, *weights, *stacks], {}
+        if (losses := [loss for loss in losses if loss.requires_grad]) and leaves:
+            results = torch.autograd.grad(losses, leaves, allow_unused=True)
             gradients = dict(zip(leaves, results, strict=True))
-        return [
-            _combine_gradients(
-                each, gradients.get(each), gradients.get(packed[each]) if each in packed else None
-            )
-            for each in tensors
+        if segments.count > 1 and any(gradients.get(each) is not None for each in weights):
+            raise ValueError("it uses a parameter outside of a layer without submodules")
+
+        def get_stack(tensor: Tensor | None) -> Tensor | None:
+            if tensor is None:
+                return None
+            gradient = gradients.get(segments.stacks.get(tensor, tensor))
+            if gradient is None:
+                return None
+            return gradient.to_dense().view(segments.count, *tensor.shape)
+
+        def combine_stacks(parameter: Tensor) -> Tensor:
+            shape = (segments.count, *parameter.shape)
+            plain, packed = get_stack(parameter), get_stack(self.packed_weights.get(parameter))
+            if plain is None:
+                return parameter.new_zeros(shape) if packed is None else packed
+            return plain if packed is None else plain + packed.mT.reshape(shape)
+
+        input_gradients = [
+            torch.zeros_like(each) if gradients.get(each) is None else gradients[each].to_dense()
+            for each in inputs
         ]
+        return input_gradients, list(map(combine_stacks, parameters))
 
     def preserve_buffers(self) -> AbstractContextManager[None]:
         """Undo the block's changes to buffers, also to those outside the `state_dict`."""
@@ -159,9 +207,7 @@ class BoundModule:
                 for training in (True, False):
                     leaves = tree_leaves(self.forward(activations, training=training))
                     sums = [leaf.sum() for leaf in leaves if isinstance(leaf, Tensor)]
-                    self.differentiate(
-                        torch.stack(sums).sum(), [activations], with_parameters=False
-                    )
+                    self.differentiate(sums, [activations])
         except Exception:
             self.input_dtype, self._input_format = torch.float32, torch.contiguous_format
             layers.disable_channels_last()
@@ -190,14 +236,6 @@ def _configure_cudnn(tail: nn.Module) -> None:
     # `flatten_parameters` would move their weights out of `flat`.
     if any(isinstance(layer, nn.RNNBase) for layer in tail.modules()):
         torch.backends.cudnn.enabled = False
-
-
-def _combine_gradients(tensor: Tensor, gradient: Tensor | None, packed: Tensor | None) -> Tensor:
-    if gradient is None:
-        return torch.zeros_like(tensor) if packed is None else packed
-    if packed is None:
-        return gradient.to_dense()
-    return gradient.to_dense() + packed.mT.reshape(tensor.shape)
 
 
 def _concatenate_outputs(outputs: object, row_count: int) -> Tensor:

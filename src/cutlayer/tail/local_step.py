@@ -1,4 +1,4 @@
-"""Adds a batch's gradients to a slot and to the local weights, in as few passes as possible."""
+"""Adds the gradients of a pass to a slot and to the local weights, with little memory traffic."""
 
 import math
 from abc import ABC, abstractmethod
@@ -16,11 +16,14 @@ from cutlayer.tail.cpu import kernels
 from cutlayer.tail.cpu.layers import pack_weight
 
 
-class Gradient(NamedTuple):
-    """The gradient of all parameters. Its norm is finite only below 2e19, so sums stay finite."""
+class Gradients(NamedTuple):
+    """Each of `parts` has a row for each segment of the pass.
+
+    A segment's entry in `norms` is finite only below 2e19, so sums stay finite.
+    """
 
     parts: Sequence[Tensor]
-    norm: float
+    norms: Sequence[float]
 
 
 class LocalOptimizer(ABC):
@@ -32,14 +35,14 @@ class LocalOptimizer(ABC):
         self._weights = model.flat[: model.layout.parameter_count]
 
     @abstractmethod
-    def collect_gradient(self, gradients: Sequence[Tensor]) -> Gradient:
+    def collect_gradients(self, stacks: Sequence[Tensor], segment_count: int) -> Gradients:
         """Prepare and measure the parameters' gradients from `BoundModule.differentiate`."""
 
     @abstractmethod
     def take_step(
-        self, gradient: Gradient, factor: float, slot: FlatArray, accumulate: bool
+        self, gradients: Gradients, factors: FlatArray, slot: FlatArray, accumulate: bool
     ) -> None:
-        """Descend along `factor * gradient`, and write or add that product to `slot`."""
+        """Descend along `factors @ gradients`, and write or add that product to `slot`."""
 
     @abstractmethod
     def repeat_steps(self, slot: FlatArray) -> None:
@@ -53,30 +56,33 @@ class LocalOptimizer(ABC):
 class CpuOptimizer(LocalOptimizer):
     """One pass over each gradient updates the slot, the weights and their bfloat16 copy."""
 
-    def collect_gradient(self, gradients: Sequence[Tensor]) -> Gradient:
-        parts = [gradient.contiguous() for gradient in gradients]
-        square_sum = sum(
-            kernels.sum_squares(view_as_array(part).reshape(len(part), -1))
-            if part.dtype == torch.bfloat16
-            else torch.dot(vector := part.view(-1), vector).item()
-            for part in parts
-        )
-        is_finite = square_sum <= torch.finfo(torch.float32).max
-        return Gradient(parts, math.sqrt(square_sum) if is_finite else math.inf)
+    def collect_gradients(self, stacks: Sequence[Tensor], segment_count: int) -> Gradients:
+        parts = [stack.contiguous().view(segment_count, -1) for stack in stacks]
+        square_sums = [0.0] * segment_count
+        for part, stack in zip(parts, stacks, strict=True):
+            for index, values in enumerate(view_as_array(part)):
+                square_sums[index] += (
+                    kernels.sum_squares(values.reshape(stack.shape[1], -1))
+                    if part.dtype == torch.bfloat16
+                    else torch.dot(vector := torch.from_numpy(values), vector).item()
+                )
+        limit = torch.finfo(torch.float32).max
+        norms = [math.sqrt(each) if each <= limit else math.inf for each in square_sums]
+        return Gradients(parts, norms)
 
     def take_step(
-        self, gradient: Gradient, factor: float, slot: FlatArray, accumulate: bool
+        self, gradients: Gradients, factors: FlatArray, slot: FlatArray, accumulate: bool
     ) -> None:
         model, weights = self._model, self._weights.numpy()
         for entry, parameter, part in zip(
-            model.layout.parameters, model.parameters, gradient.parts, strict=True
+            model.layout.parameters, model.parameters, gradients.parts, strict=True
         ):
-            step = factor, self.learning_rate, accumulate, slot[entry.span], weights[entry.span]
+            step = factors, self.learning_rate, accumulate, slot[entry.span], weights[entry.span]
             packed = model.packed_weights.get(parameter)
             if packed is not None and part.dtype == torch.bfloat16:
-                kernels.apply_packed_gradient(view_as_array(part), *step, view_as_array(packed))
+                kernels.apply_packed_gradients(view_as_array(part), *step, view_as_array(packed))
             else:
-                kernels.apply_gradient(part.numpy().reshape(-1), *step)
+                kernels.apply_gradients(part.numpy(), *step)
                 if packed is not None:
                     pack_weight(parameter, packed)
 
@@ -95,14 +101,15 @@ class AcceleratorOptimizer(LocalOptimizer):
         self._sum = torch.empty_like(self._weights)
         self._open_slot: FlatArray = np.empty(0, np.float32)
 
-    def collect_gradient(self, gradients: Sequence[Tensor]) -> Gradient:
-        vector = torch.cat([self._sum[:0], *(gradient.reshape(-1) for gradient in gradients)])
-        return Gradient([vector], math.sqrt(torch.dot(vector, vector).item()))
+    def collect_gradients(self, stacks: Sequence[Tensor], segment_count: int) -> Gradients:
+        parts = [stack.reshape(segment_count, -1) for stack in stacks]
+        matrix = torch.cat([self._sum.new_empty(segment_count, 0), *parts], dim=1)
+        return Gradients([matrix], torch.linalg.vecdot(matrix, matrix).sqrt().cpu().tolist())
 
     def take_step(
-        self, gradient: Gradient, factor: float, slot: FlatArray, accumulate: bool
+        self, gradients: Gradients, factors: FlatArray, slot: FlatArray, accumulate: bool
     ) -> None:
-        step = gradient.parts[0].mul_(factor)
+        step = torch.mv(gradients.parts[0].T, torch.from_numpy(factors).to(self._sum.device))
         self._weights.sub_(step, alpha=self.learning_rate)
         self._sum = self._sum.add_(step) if accumulate else step
         self._open_slot = slot[: len(step)]

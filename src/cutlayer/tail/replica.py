@@ -1,10 +1,10 @@
 """A worker's copy of the tail: forward and backward passes, and local steps."""
 
-import logging
+import itertools
 import math
 from collections.abc import Iterator, Sequence
-from contextlib import contextmanager
-from dataclasses import dataclass
+from contextlib import ExitStack, contextmanager
+from dataclasses import dataclass, replace
 from pathlib import Path
 
 import numpy as np
@@ -24,7 +24,8 @@ from cutlayer.protocol.task import Task
 from cutlayer.protocol.tensors import Batch
 from cutlayer.tail.allocation import convert_allocation_failure
 from cutlayer.tail.bound_module import BoundModule
-from cutlayer.tail.local_step import Gradient, create_local_optimizer
+from cutlayer.tail.grouping import find_group_limits
+from cutlayer.tail.local_step import create_local_optimizer
 from cutlayer.tail.merge import MAX_GRADIENT, schedule
 from cutlayer.tail.replay_loss import ReplayBatch, compute_replay_losses
 from cutlayer.tail.row_clipping import clip_row_gradients
@@ -34,20 +35,37 @@ from cutlayer.tail.row_clipping import clip_row_gradients
 MAX_MUON_GRADIENT_NORM = MAX_GRADIENT / 1e6
 MAX_DUPLICATED_BYTES = 128 << 20
 
-logger = logging.getLogger(__name__)
+
+@dataclass(frozen=True)
+class StepInput:
+    """A live batch, and its client's state before it. See InputScaler for `reference_rms`."""
+
+    batch: Batch
+    label_counts: LabelCounts = ()
+    scaling: InputScaling | None = None
+    reference_rms: float = 0.0
 
 
 @dataclass(frozen=True)
 class StepOutput:
     """`gradient` is that of the activations, never clipped, or None with `clinic.freeze_head`.
 
-    `label_counts` include the batch.
+    `label_counts` and `scaling` include the batch.
     """
 
     gradient: Tensor | None
     loss: float
     clipped: bool
     label_counts: LabelCounts
+    scaling: InputScaling | None
+
+
+@dataclass(frozen=True)
+class GroupOutput:
+    """An error is an InvalidBatchError or a torch.OutOfMemoryError. Its batch changed nothing."""
+
+    steps: Sequence[StepOutput | Exception]
+    replay_error: Exception | None = None
 
 
 class Replica:
@@ -79,6 +97,7 @@ class Replica:
         )
         self.layout = self._local.layout
         self.input_dtype = self._local.input_dtype
+        self.group_limits = find_group_limits(self._local, task.task.activation_shape)
         self._optimizer = create_local_optimizer(self._local, task.merge.local_learning_rate)
 
     def set_task(self, task: Task) -> None:
@@ -119,7 +138,40 @@ class Replica:
         with _reject_batch_on_error():
             return self._local.input_scaler.update_scaling(scaling, activations, reference_rms)
 
-    @convert_allocation_failure()
+    def train_group(
+        self,
+        steps: Sequence[StepInput],
+        replay: ReplayBatch | None,
+        slot: FlatArray,
+        accumulate: bool = False,
+    ) -> GroupOutput:
+        """Compute gradients, overwrite `slot` (see Layout) with their sum and take the local step.
+
+        With `accumulate`, add to `slot` instead. The batches share one pass if `group_limits`
+        allow it, and each is clipped by itself. If that pass fails, each gets its own, so that an
+        invalid batch fails alone. If all fail, `slot` is unchanged.
+
+        Call `flush_slot` before another process reads `slot`, or a step uses another slot.
+        """
+        size, limits = len(steps) + bool(replay), self.group_limits
+        if size == 1 or (1 < size <= limits.max_size and (limits.allows_replay or not replay)):
+            try:
+                scaled_steps = list(map(self._scale_step, steps))
+                return GroupOutput(self._run_pass(scaled_steps, replay, slot, accumulate))
+            except (InvalidBatchError, torch.OutOfMemoryError) as error:
+                if size == 1:
+                    copy = type(error)(str(error))  # Its traceback would hold the pass's tensors.
+                    return GroupOutput([], copy) if replay else GroupOutput([copy])
+        if replay:
+            replay_error = self.train_group([], replay, slot, accumulate).replay_error
+            output = self.train_group(steps, None, slot, accumulate or not replay_error)
+            return GroupOutput(output.steps, replay_error)
+        outputs: list[StepOutput | Exception] = []
+        for step in steps:
+            outputs += self.train_group([step], None, slot, accumulate).steps
+            accumulate |= isinstance(outputs[-1], StepOutput)
+        return GroupOutput(outputs)
+
     def train(
         self,
         batch: Batch,
@@ -128,51 +180,8 @@ class Replica:
         accumulate: bool = False,
         scaling: InputScaling | None = None,
     ) -> StepOutput:
-        """Compute a batch's gradients, overwrite `slot` (see Layout) and take the local step.
-
-        With `accumulate`, add to `slot` instead. Raises InvalidBatchError if the tail or the loss
-        raises, or a result is not finite. The replica and an accumulated slot are then unchanged.
-        Call `flush_slot` before another process reads `slot`, or a step uses another slot.
-        """
-        settings, layout, local = self._task.merge, self.layout, self._local
-        row_count = len(batch.activations)
-        previous_buffers = local.buffers.clone()
-        with local.preserve_buffers():
-            gradient, loss, label_counts, parameter_gradients = self._compute_gradients(
-                local, batch, label_counts, scaling
-            )
-            new_buffers, slot_suffix = self._collect_buffers(previous_buffers, row_count)
-        step = self._optimizer.collect_gradient(parameter_gradients)
-        limit = schedule.get_gradient_limit(settings, row_count)
-        clip_factor = self._get_clip_factor("the tail's gradient", step.norm, limit)
-        batch_weight = schedule.get_batch_weight(settings, row_count)
-        slot_suffix[-1] = batch_weight * self._merge_weight
-
-        self._take_step(step, batch_weight * clip_factor, slot, accumulate)
-        slot[layout.parameter_count : layout.slot_size] += slot_suffix
-        local.buffers.copy_(new_buffers)
-        return StepOutput(gradient, loss, clip_factor < 1, label_counts)
-
-    @convert_allocation_failure()
-    def replay_rows(self, replay: ReplayBatch, slot: FlatArray, accumulate: bool) -> bool:
-        """Like `train`, for cached rows. If they fail, change nothing and return False.
-
-        The pass runs in evaluation mode, as the teacher's did. Each row is clipped before their sum
-        is, so that one client's rows cannot use up the limit of the sum.
-        """
-        # Rows that weigh as much as several live batches get the norm of as many independent ones.
-        limit = self._task.merge.max_gradient_norm * math.sqrt(replay.weights.sum())
-        try:
-            with self._local.preserve_buffers(), _reject_batch_on_error():
-                loss = self._compute_replay_loss(replay)
-                gradients = self._local.differentiate(loss, [], with_parameters=True)
-            step = self._optimizer.collect_gradient(gradients)
-            clip_factor = self._get_clip_factor("the replay gradient", step.norm, limit)
-        except InvalidBatchError as error:
-            logger.warning("skipped a replay batch: %s", error)
-            return False
-        self._take_step(step, clip_factor, slot, accumulate)
-        return True
+        """Like `train_group`, for one batch with a fixed `scaling`. Raises the batch's error."""
+        return self._run_pass([StepInput(batch, label_counts, scaling)], None, slot, accumulate)[0]
 
     def flush_slot(self) -> None:
         """Complete the latest step's slot. Only a step must not run at the same time."""
@@ -187,10 +196,8 @@ class Replica:
         The batch was applied before, so `label_counts` are taken to include it already.
         """
         with self._committed.preserve_buffers():
-            gradient, loss, label_counts, _ = self._compute_gradients(
-                self._committed, batch, label_counts, scaling, is_duplicate=True
-            )
-        return StepOutput(gradient, loss, False, label_counts)
+            step = StepInput(batch, label_counts, scaling)
+            return self._compute_gradients([step], None, is_duplicate=True)[0][0]
 
     @convert_allocation_failure()
     def predict(
@@ -210,76 +217,127 @@ class Replica:
         _check_finite("the tail's output", outputs)
         return self._loss.adjust_predictions(outputs, label_counts)
 
-    def _compute_gradients(
+    def _scale_step(self, step: StepInput) -> StepInput:
+        scaling = self.update_scaling(step.scaling, step.batch.activations, step.reference_rms)
+        return replace(step, scaling=scaling)
+
+    @convert_allocation_failure()
+    def _run_pass(
         self,
-        model: BoundModule,
-        batch: Batch,
-        label_counts: LabelCounts,
-        scaling: InputScaling | None,
-        is_duplicate: bool = False,
-    ) -> tuple[Tensor | None, float, LabelCounts, Sequence[Tensor]]:
-        """Return the activations' gradient, the loss, new label counts and parameter gradients."""
-        if batch.labels is None:
-            raise InvalidBatchError("labels is missing; a training step needs labels")
-        if not (is_duplicate and label_counts):
-            label_counts = self._loss.add_label_counts(label_counts, batch.labels)
-        in_float32 = is_duplicate and self._is_auto_precision
-        activations = (batch.activations.float() if in_float32 else batch.activations).detach()
-        inputs = [] if self._task.clinic.freeze_head else [activations.requires_grad_()]
-        with _reject_batch_on_error():
-            loss = self._loss.compute(
-                model.forward(
-                    scale_activations(activations, scaling), training=True, in_float32=in_float32
-                ),
-                batch.labels.to(self._device),
-                torch.tensor(label_counts, dtype=torch.float32, device=self._device),
-            )
-            loss_value = loss.item()
-            gradients = model.differentiate(loss, inputs, with_parameters=not is_duplicate)
-        if not math.isfinite(loss_value):
-            raise _create_overflow_error("the loss")
-        gradient = gradients.pop(0) if inputs else None
-        if gradient is not None:
-            _check_finite("the activations' gradient", gradient)
-        return gradient, loss_value, label_counts, gradients
+        steps: Sequence[StepInput],
+        replay: ReplayBatch | None,
+        slot: FlatArray,
+        accumulate: bool,
+    ) -> list[StepOutput]:
+        """Raises InvalidBatchError, and changes nothing, unless all results are finite."""
+        settings, layout, local = self._task.merge, self.layout, self._local
+        if len(slot) < layout.slot_size:
+            raise ValueError(f"slot has {len(slot)} values; the tail needs {layout.slot_size}")
+        row_counts = [len(step.batch.activations) for step in steps]
+        buffers = local.buffers.clone()
+        with local.preserve_buffers():
+            outputs, stacks = self._compute_gradients(steps, replay)
+            slot_suffix = self._collect_buffers(buffers, sum(row_counts))
+        gradients = self._optimizer.collect_gradients(stacks, len(steps) + bool(replay))
+        norms, factors = list(gradients.norms), []
+        if replay:
+            # Rows that weigh as much as several batches get the norm of as many independent ones.
+            limit = settings.max_gradient_norm * math.sqrt(replay.weights.sum())
+            factors.append(self._get_clip_factor("the replay gradient", norms.pop(0), limit))
+        for index, (row_count, norm) in enumerate(zip(row_counts, norms, strict=True)):
+            limit = schedule.get_gradient_limit(settings, row_count)
+            clip_factor = self._get_clip_factor("the tail's gradient", norm, limit)
+            batch_weight = schedule.get_batch_weight(settings, row_count)
+            factors.append(batch_weight * clip_factor)
+            slot_suffix[-1] += batch_weight * self._merge_weight
+            outputs[index] = replace(outputs[index], clipped=clip_factor < 1)
 
-    def _take_step(self, step: Gradient, factor: float, slot: FlatArray, accumulate: bool) -> None:
-        if len(slot) < self.layout.slot_size:
-            raise ValueError(f"slot has {len(slot)} values; the tail needs {self.layout.slot_size}")
-        self._optimizer.take_step(step, factor, slot, accumulate)
+        self._optimizer.take_step(gradients, np.array(factors, np.float32), slot, accumulate)
         if not accumulate:
-            slot[self.layout.parameter_count :] = 0
+            slot[layout.parameter_count :] = 0
+        slot[layout.parameter_count : layout.slot_size] += slot_suffix
+        local.buffers.copy_(buffers)
+        return outputs
 
-    def _compute_replay_loss(self, replay: ReplayBatch) -> Tensor:
-        """Return the weighted sum of the rows' losses, without the rows that overflow."""
-        local, activations = self._local, replay.activations
-        if uses_batch_statistics(local.module):
+    def _compute_gradients(
+        self, steps: Sequence[StepInput], replay: ReplayBatch | None, is_duplicate: bool = False
+    ) -> tuple[list[StepOutput], list[Tensor]]:
+        """Return the steps' outputs, and the parameters' gradients for `replay` and each step."""
+        model = self._committed if is_duplicate else self._local
+        in_float32 = is_duplicate and self._is_auto_precision
+        needs_gradient = not self._task.clinic.freeze_head
+        inputs, batches, labels, label_counts = [], [], [], []
+        for step in steps:
+            activations, counts = step.batch.activations, step.label_counts
+            if step.batch.labels is None:
+                raise InvalidBatchError("labels is missing; a training step needs labels")
+            if not (is_duplicate and counts):
+                counts = self._loss.add_label_counts(counts, step.batch.labels)
+            activations = activations.float() if in_float32 else activations
+            inputs.append(activations.detach().requires_grad_(needs_gradient))
+            batches.append(scale_activations(inputs[-1], step.scaling))
+            labels.append(step.batch.labels.to(self._device))
+            label_counts.append(counts)
+        with _reject_batch_on_error(), ExitStack() as hooks:
+            if replay:
+                activations, weights = self._prepare_replay(replay)
+                batches.insert(0, activations)
+                limit = self._task.merge.max_gradient_norm * math.sqrt(REFERENCE_BATCH_SIZE)
+                row_count = sum(map(len, batches))
+                hooks.enter_context(clip_row_gradients(model.module, weights * limit, row_count))
+            # Replay alone runs in evaluation mode, as the teacher's pass did.
+            outputs, segments = model.forward_group(
+                batches, training=bool(steps), in_float32=in_float32
+            )
+            hooks.close()
+            replay_losses = []
+            if replay:
+                row_losses = compute_replay_losses(self._loss, outputs.pop(0), replay)
+                if not (is_finite := row_losses.isfinite().cpu()).all():
+                    if not is_finite.any():
+                        raise _create_overflow_error("the replay loss")
+                    return self._compute_gradients(steps, replay.select_rows(is_finite))
+                replay_losses.append(torch.dot(weights, row_losses))
+            count_tensors = [
+                torch.tensor(counts, dtype=torch.float32, device=self._device)
+                for counts in label_counts
+            ]
+            losses = list(map(self._loss.compute, outputs, labels, count_tensors))
+            gradients, stacks = model.differentiate(
+                losses + replay_losses, inputs * needs_gradient, None if is_duplicate else segments
+            )
+            loss_values = [loss.item() for loss in losses]
+        if not all(map(math.isfinite, loss_values)):
+            raise _create_overflow_error("the loss")
+        for gradient in gradients:
+            _check_finite("the activations' gradient", gradient)
+        if segments.count > 1:  # A reply to a slow client must not hold the whole group's memory.
+            gradients = [gradient.clone() for gradient in gradients]
+        columns = itertools.zip_longest(steps, gradients, loss_values, label_counts)
+        return [
+            StepOutput(gradient, loss, False, counts, step.scaling)
+            for step, gradient, loss, counts in columns
+        ], stacks
+
+    def _prepare_replay(self, replay: ReplayBatch) -> tuple[Tensor, Tensor]:
+        """Return activations and row weights with which no extreme row affects the others."""
+        activations, weights = replay.activations, replay.weights
+        if uses_batch_statistics(self._local.module):
             # The largest rows would otherwise determine the statistics of all.
             activations = functional.rms_norm(activations, list(activations.shape[1:])).nan_to_num()
-        weights = replay.weights
-        if local.input_scaler.graph.norm_names:
+        if self._local.input_scaler.graph.norm_names:
             weights = weights * ~find_extreme_rows(activations)
-        weights = weights.to(self._device)
-        row_limit = self._task.merge.max_gradient_norm * math.sqrt(REFERENCE_BATCH_SIZE)
-        with clip_row_gradients(local.module, weights * row_limit):
-            outputs = local.forward(activations, training=False)
-        losses = compute_replay_losses(self._loss, outputs, replay)
-        is_finite = losses.isfinite().cpu()
-        if is_finite.all():
-            return torch.dot(weights, losses)
-        if not is_finite.any():
-            raise _create_overflow_error("the replay loss")
-        return self._compute_replay_loss(replay.select_rows(is_finite))
+        return activations, weights.to(self._device)
 
-    def _collect_buffers(self, previous: Tensor, row_count: int) -> tuple[Tensor, FlatArray]:
-        """Return the buffers to keep, and the part of a slot that follows the parameters.
+    def _collect_buffers(self, previous: Tensor, row_count: int) -> FlatArray:
+        """Write the buffers to keep to `previous`. Return the part of a slot after the parameters.
 
         That part holds the merged buffers that differ from `previous`, weighted by `row_count`.
         """
         layout, offset = self.layout, self.layout.parameter_count
         slot_suffix = np.zeros(layout.slot_size - offset, np.float32)
         for index, entry in enumerate(layout.buffers):
-            if entry.names[0] not in self._local.merged_buffer_names:
+            if not row_count or entry.names[0] not in self._local.merged_buffer_names:
                 continue
             span = slice(entry.span.start - offset, entry.span.stop - offset)
             values = self._local.buffers[span]
@@ -289,7 +347,7 @@ class Replica:
                 previous[span] = values
                 slot_suffix[span] = values.cpu().numpy() * row_count
                 slot_suffix[layout.buffer_weight_span.start - offset + index] = row_count
-        return previous, slot_suffix
+        return slot_suffix
 
     def _get_clip_factor(self, name: str, norm: float, limit: float) -> float:
         """Return the factor that clips `gradient`. Raises if a merge could overflow even then."""

@@ -15,6 +15,7 @@ from cutlayer.model.layout import FlatArray
 from cutlayer.protocol.errors import ConfigurationError
 from cutlayer.protocol.task import Task, TaskSettings, import_function
 from cutlayer.tail.bound_module import BoundModule
+from cutlayer.tail.segments import Segments
 
 ROW_COUNT = 3
 
@@ -46,8 +47,7 @@ def validate_task(task: Task, task_directory: Path, weights: FlatArray) -> None:
         _check_logits(settings, predictions, row_count, "evaluation")
         _check_logits(settings, outputs, row_count, "training")
     with report_tail_failure(settings, "in its backward pass"):
-        total = sum((tensor.sum() for tensor in tensors), torch.zeros(()))
-        tail.differentiate(total, [activations], with_parameters=True)
+        tail.differentiate([tensor.sum() for tensor in tensors], [activations], Segments())
 
 
 @contextlib.contextmanager

@@ -37,10 +37,7 @@ class OperationChain(torch.autograd.Function):
         first, *intermediates, last = context.saved_tensors
         arrays = [_view_channels_last(first), *map(view_as_array, intermediates)]
         outputs = _view_channels_last(last)
-        if output_gradient.ndim == 4:
-            gradient = _view_channels_last(convert_to_channels_last(output_gradient))
-        else:
-            gradient = view_as_array(output_gradient.contiguous())
+        gradient = _view_channels_last(convert_to_channels_last(output_gradient))
         is_needed = context.needs_input_grad
         results: list[Tensor | None] = [None] * len(is_needed)
         start = len(is_needed)
@@ -51,7 +48,8 @@ class OperationChain(torch.autograd.Function):
                 inputs, outputs, gradient, (needs_input, *is_needed[start:stop])
             )
             results[start:stop] = (
-                each if each is None else view_as_tensor(each) for each in others
+                each if each is None else view_as_tensor(each.reshape(parameter.shape))
+                for each, parameter in zip(others, operation.parameters, strict=True)
             )
             if not needs_input:
                 return tuple(results)
@@ -60,7 +58,8 @@ class OperationChain(torch.autograd.Function):
 
 
 def convert_to_channels_last(tensor: Tensor) -> Tensor:
-    return tensor.bfloat16().contiguous(memory_format=torch.channels_last)
+    memory_format = torch.channels_last if tensor.ndim == 4 else torch.contiguous_format
+    return tensor.bfloat16().contiguous(memory_format=memory_format)
 
 
 def create_channels_last_tensor(shape: tuple[int, ...]) -> Tensor:

@@ -15,6 +15,7 @@ from cutlayer.protocol.jit import compile_kernel
 _BITS = "u2[:, :, ::1]"
 _FLOATS = "f4[:, :, ::1]"
 _VECTOR = "f4[::1]"
+_BLOCK_LENGTH = 2048
 
 
 @compile_kernel(f"void({_BITS}, i8[::1], {_BITS})")
@@ -209,45 +210,63 @@ def sum_squares(matrix: Array) -> float:
 
 @compile_kernel(f"void(Array(f4, 1, 'C', readonly=True), f4, {_VECTOR})")
 def subtract_step(step: Array, rate: float, weights: Array) -> None:
-    """Repeat a step of `apply_gradient`, with the same rounding."""
+    """Repeat a step of `apply_gradients`, with the same rounding."""
     for index in range(len(weights)):
         weights[index] -= rate * step[index]
 
 
-@compile_kernel(f"void({_VECTOR}, f4, f4, b1, {_VECTOR}, {_VECTOR})")
-def apply_gradient(
-    gradient: Array, factor: float, rate: float, accumulate: bool, sums: Array, weights: Array
+@compile_kernel(*(f"void({kind}[:, ::1], {_VECTOR}, i8, {_VECTOR})" for kind in ("f4", "u2")))
+def _sum_segments(gradients: Array, factors: Array, start: int, step: Array) -> None:
+    """Write `factors @ gradients[:, start:]` to `step`, up to its length."""
+    for segment, factor in enumerate(factors):
+        values = gradients[segment, start:]
+        for index in range(len(step)):
+            term = factor * convert_to_float(values[index])
+            step[index] = step[index] + term if segment else term
+
+
+@compile_kernel(f"void({_VECTOR}, f4, b1, {_VECTOR}, {_VECTOR})")
+def _apply_step(step: Array, rate: float, accumulate: bool, sums: Array, weights: Array) -> None:
+    for index in range(len(step)):
+        sums[index] = sums[index] + step[index] if accumulate else step[index]
+        weights[index] -= rate * step[index]
+
+
+@compile_kernel(f"void(f4[:, ::1], {_VECTOR}, f4, b1, {_VECTOR}, {_VECTOR})")
+def apply_gradients(
+    gradients: Array, factors: Array, rate: float, accumulate: bool, sums: Array, weights: Array
 ) -> None:
-    """Write or add `factor * gradient` to `sums`, and subtract `rate` times it from `weights`."""
-    for index in range(len(weights)):
-        step = factor * gradient[index]
-        sums[index] = sums[index] + step if accumulate else step
-        weights[index] -= rate * step
+    """Write or add `factors @ gradients` to `sums`, and subtract `rate` times it from `weights`."""
+    block = np.empty(_BLOCK_LENGTH, np.float32)
+    for start in range(0, len(weights), _BLOCK_LENGTH):
+        step = block[: len(weights) - start]
+        _sum_segments(gradients, factors, start, step)
+        _apply_step(step, rate, accumulate, sums[start:], weights[start:])
 
 
-@compile_kernel(f"void({_BITS}, f4, f4, b1, {_VECTOR}, {_VECTOR}, {_BITS})")
-def apply_packed_gradient(
-    gradient: Array,
-    factor: float,
+@compile_kernel(f"void(u2[:, ::1], {_VECTOR}, f4, b1, {_VECTOR}, {_VECTOR}, {_BITS})")
+def apply_packed_gradients(
+    gradients: Array,
+    factors: Array,
     rate: float,
     accumulate: bool,
     sums: Array,
     weights: Array,
     packed: Array,
 ) -> None:
-    """Run `apply_gradient` and `pack_weights` on one output at a time, within the CPU's cache."""
-    output_count, tap_count, input_count = gradient.shape
-    values = np.empty(input_count * tap_count, np.float32)
-    matrix = values.reshape(input_count, tap_count)
+    """Run `apply_gradients` and `pack_weights` on one output at a time, within the CPU's cache."""
+    output_count, tap_count, input_count = packed.shape
+    packed_step = np.empty(input_count * tap_count, np.float32)
+    step = packed_step if tap_count == 1 else np.empty_like(packed_step)
+    packed_matrix = packed_step.reshape(tap_count, input_count)
+    matrix = step.reshape(input_count, tap_count)
     for output in range(output_count):
-        if tap_count == 1:
-            for index in range(input_count):
-                values[index] = convert_to_float(gradient[output, 0, index])
-        else:
+        start, stop = output * len(step), (output + 1) * len(step)
+        _sum_segments(gradients, factors, start, packed_step)
+        if tap_count > 1:
             for tap in range(tap_count):
                 for index in range(input_count):
-                    matrix[index, tap] = convert_to_float(gradient[output, tap, index])
-        start, stop = output * len(values), (output + 1) * len(values)
-        apply_gradient(values, factor, rate, accumulate, sums[start:stop], weights[start:stop])
+                    matrix[index, tap] = packed_matrix[tap, index]
+        _apply_step(step, rate, accumulate, sums[start:], weights[start:])
         updated = weights[start:stop].reshape(1, input_count, tap_count)
         pack_weights(updated, packed[output : output + 1])

@@ -29,6 +29,7 @@ from cutlayer.tail.cpu.winograd import (
     is_winograd_candidate,
     is_winograd_faster,
 )
+from cutlayer.tail.segments import Segments
 
 
 class Bfloat16Layers:
@@ -36,10 +37,12 @@ class Bfloat16Layers:
 
     `packed_weights` maps a float32 parameter to its copy, which receives the layer's gradient.
     While `is_channels_last`, convolutions and GroupNorm return channels-last tensors.
+    `segments` are those of the next forward pass.
     """
 
     def __init__(self, module: nn.Module) -> None:
         self.packed_weights: dict[Tensor, Tensor] = {}
+        self.segments = Segments()
         self._replaced_layers: set[nn.Module] = set()
         self.is_channels_last = any(map(_is_dense_convolution, module.modules()))
         for layer in module.modules():
@@ -91,21 +94,24 @@ class Bfloat16Layers:
         packed = self.packed_weights.get(layer.weight)
         if packed is None or not self._is_supported(input):
             return nn.Linear.forward(layer, input)
-        return functional.linear(input, packed.flatten(1), layer.bias)
+        if self.segments.count > 1 and input.ndim == 2:
+            return _run_operations([LinearMap(layer, packed, self.segments)], input)
+        return self.segments.map_function(_apply_linear, input, packed, layer.bias)
 
     def _run_convolution(self, layer: nn.Conv2d, input: Tensor) -> Tensor:
         packed = self.packed_weights.get(layer.weight)
         if packed is None or not self._is_supported_image(input, packed.shape[2]):
             return nn.Conv2d.forward(layer, input)
         if is_winograd_faster(layer, input):
-            return _apply_function(WinogradConvolution, input, packed, layer.bias)
-        return _run_operations([Convolution(layer, packed)], input)
+            leaves = self.segments.get_leaves(packed, layer.bias)
+            return _apply_function(WinogradConvolution, input, *leaves, self.segments)
+        return _run_operations([Convolution(layer, packed, self.segments)], input)
 
     def _run_group_norm(self, layer: nn.GroupNorm, input: Tensor) -> Tensor:
         if input.dtype != torch.bfloat16 or not self._is_supported_image(input, layer.num_channels):
             # Both rounding and PyTorch's channels-last kernel lose a signal on a large offset.
             return nn.GroupNorm.forward(layer, input.contiguous())
-        return _run_operations([GroupNormalization(layer)], input)
+        return _run_operations([GroupNormalization(layer, self.segments)], input)
 
     def _run_sequence(self, sequence: nn.Sequential, input: Tensor) -> Tensor:
         layers = list(sequence)
@@ -151,20 +157,25 @@ class Bfloat16Layers:
         if layer not in self._replaced_layers:
             return None
         if isinstance(layer, nn.GroupNorm):
-            return GroupNormalization(layer) if layer.num_channels == channel_count else None
+            is_supported = layer.num_channels == channel_count
+            return GroupNormalization(layer, self.segments) if is_supported else None
         if not isinstance(layer, nn.Linear | nn.Conv2d):
             return None
         if (packed := self.packed_weights.get(layer.weight)) is None:
             return None
         if isinstance(layer, nn.Linear):
-            return None if is_image else LinearMap(layer, packed)
+            return None if is_image else LinearMap(layer, packed, self.segments)
         is_supported = packed.shape[2] == channel_count and not is_winograd_candidate(layer)
-        return Convolution(layer, packed) if is_supported else None
+        return Convolution(layer, packed, self.segments) if is_supported else None
 
 
 def pack_weight(parameter: Tensor, packed: Tensor) -> None:
     weights = parameter.detach().reshape(packed.mT.shape).contiguous()
     kernels.pack_weights(weights.numpy(), view_as_array(packed))
+
+
+def _apply_linear(inputs: Tensor, packed_weight: Tensor, bias: Tensor | None) -> Tensor:
+    return functional.linear(inputs, packed_weight.flatten(1), bias)
 
 
 def _run_operations(operations: Sequence[LayerOperation], inputs: Tensor) -> Tensor:

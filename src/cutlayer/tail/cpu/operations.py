@@ -17,6 +17,7 @@ from torch.nn import functional
 
 from cutlayer.protocol.bfloat16 import Array, view_as_array, view_as_tensor
 from cutlayer.tail.cpu import kernels
+from cutlayer.tail.segments import Segments
 
 # Fewer patches stay in the CPU's cache, and more share the fixed cost of a matrix product.
 PATCHES_PER_PRODUCT = 1024
@@ -45,20 +46,24 @@ class LayerOperation(ABC):
     def compute_gradients(
         self, inputs: Array, outputs: Array, gradient: Array, is_needed: Sequence[bool]
     ) -> Gradients:
-        """Return the gradients of `inputs` and `parameters`. `is_needed` has the same order."""
+        """Return the gradients of `inputs` and `parameters`. `is_needed` has the same order.
+
+        A parameter's gradient has a first axis with an entry for each segment.
+        """
 
 
 class Convolution(LayerOperation):
     """`layer` as matrix products of the input's patches with its `packed_weight`."""
 
-    def __init__(self, layer: nn.Conv2d, packed_weight: Tensor) -> None:
-        self.parameters = packed_weight, layer.bias
-        self._weight = view_as_array(packed_weight)
+    def __init__(self, layer: nn.Conv2d, packed_weight: Tensor, segments: Segments) -> None:
+        self.parameters = segments.get_leaves(packed_weight, layer.bias)
+        self._segments = segments
+        self._weight, self._bias = view_as_array(packed_weight), layer.bias
         self._geometry = layer.kernel_size, layer.dilation, layer.padding, layer.stride
 
     def compute_outputs(self, inputs: Array) -> Array:
         self._positions, height, width = _build_patch_index(inputs.shape[1:3], *self._geometry)
-        weight, bias = self._weight.reshape(len(self._weight), -1), self.parameters[1]
+        weight, bias = self._weight.reshape(len(self._weight), -1), self._bias
         outputs = _allocate_array(len(inputs), height, width, len(weight))
         for rows, patches in self._split_rows(inputs):
             kernels.gather_patches(_merge_positions(inputs[rows]), self._positions, patches)
@@ -69,21 +74,34 @@ class Convolution(LayerOperation):
         self, inputs: Array, outputs: Array, gradient: Array, is_needed: Sequence[bool]
     ) -> Gradients:
         needs_input, needs_weight, needs_bias = is_needed
-        weight = self._weight.reshape(len(self._weight), -1)
-        input_gradient = _allocate_array(*inputs.shape) if needs_input else None
-        weight_gradient = None
-        for rows, patches in self._split_rows(inputs):
-            part = gradient[rows].reshape(-1, len(weight))
-            if needs_weight:
-                kernels.gather_patches(_merge_positions(inputs[rows]), self._positions, patches)
-                addend = _allocate_array(*self._weight.shape)
-                _multiply_matrices(part.T, patches.reshape(len(part), -1), addend)
-                weight_gradient = _add_in_float32(weight_gradient, addend)
-            if input_gradient is not None:
-                _multiply_matrices(part, weight, patches)
+        ranges = self._segments.list_row_ranges(len(inputs))
+        input_gradient = weight_gradients = None
+        if needs_weight:
+            weight_gradients = _allocate_array(len(ranges), *self._weight.shape)
+            for rows, result in zip(ranges, weight_gradients, strict=True):
+                self._compute_weight_gradient(inputs[rows], gradient[rows], result)
+        if needs_input:
+            weight = self._weight.reshape(len(self._weight), -1)
+            input_gradient = _allocate_array(*inputs.shape)
+            for rows, patches in self._split_rows(inputs):
+                _multiply_matrices(gradient[rows], weight, patches)
                 sums = _merge_positions(input_gradient[rows])
                 kernels.sum_patches(patches, self._positions, sums)
-        return input_gradient, weight_gradient, _sum_channels(gradient) if needs_bias else None
+        bias_gradients = sum_channels(gradient, ranges) if needs_bias else None
+        return input_gradient, weight_gradients, bias_gradients
+
+    def _compute_weight_gradient(self, inputs: Array, gradient: Array, result: Array) -> None:
+        """Write one segment's gradient to `result`. Several products are summed in float32."""
+        chunks = list(self._split_rows(inputs))
+        total = np.zeros(result.size, np.float32) if len(chunks) > 1 else None
+        for rows, patches in chunks:
+            part = gradient[rows].reshape(-1, len(result))
+            kernels.gather_patches(_merge_positions(inputs[rows]), self._positions, patches)
+            _multiply_matrices(part.T, patches.reshape(len(part), -1), result)
+            if total is not None:
+                kernels.add_rows(result.reshape(1, -1), total)
+        if total is not None:
+            kernels.pack_weights(total.reshape(1, -1, 1), result.reshape(1, 1, -1))
 
     def _split_rows(self, inputs: Array) -> Iterator[tuple[slice, Array]]:
         """Yield the rows of each matrix product, and the same buffer for their patches."""
@@ -95,8 +113,9 @@ class Convolution(LayerOperation):
 
 
 class GroupNormalization(LayerOperation):
-    def __init__(self, layer: nn.GroupNorm) -> None:
-        self.parameters = layer.weight, layer.bias
+    def __init__(self, layer: nn.GroupNorm, segments: Segments) -> None:
+        self.parameters = segments.get_leaves(layer.weight, layer.bias)
+        self._segments = segments
         self._weight, self._bias = layer.weight.detach().numpy(), layer.bias.detach().numpy()
         self._group_size, self._epsilon = layer.num_channels // layer.num_groups, layer.eps
         self._lower_bound = -math.inf
@@ -123,20 +142,22 @@ class GroupNormalization(LayerOperation):
         self, inputs: Array, outputs: Array, gradient: Array, is_needed: Sequence[bool]
     ) -> Gradients:
         input_gradient = _allocate_array(*inputs.shape)
-        affine_gradients = np.zeros((2, len(self._weight)), np.float32)
-        kernels.differentiate_groups(
-            _merge_positions(inputs),
-            # Without a ReLU any finite array masks nothing.
-            _merge_positions(outputs if self.needs_outputs else inputs),
-            _merge_positions(gradient),
-            self._weight,
-            self._group_size,
-            self._lower_bound,
-            self._statistics,
-            _merge_positions(input_gradient),
-            affine_gradients,
-        )
-        return input_gradient, *affine_gradients
+        ranges = self._segments.list_row_ranges(len(inputs))
+        affine_gradients = np.zeros((len(ranges), 2, len(self._weight)), np.float32)
+        for rows, sums in zip(ranges, affine_gradients, strict=True):
+            kernels.differentiate_groups(
+                _merge_positions(inputs[rows]),
+                # Without a ReLU any finite array masks nothing.
+                _merge_positions((outputs if self.needs_outputs else inputs)[rows]),
+                _merge_positions(gradient[rows]),
+                self._weight,
+                self._group_size,
+                self._lower_bound,
+                self._statistics[rows],
+                _merge_positions(input_gradient[rows]),
+                sums,
+            )
+        return input_gradient, affine_gradients[:, 0], affine_gradients[:, 1]
 
 
 class Rectification(LayerOperation):
@@ -162,27 +183,31 @@ class Flattening(LayerOperation):
 
 
 class LinearMap(LayerOperation):
-    def __init__(self, layer: nn.Linear, packed_weight: Tensor) -> None:
-        self.parameters = packed_weight, layer.bias
-        self._weight = view_as_array(packed_weight)
+    def __init__(self, layer: nn.Linear, packed_weight: Tensor, segments: Segments) -> None:
+        self.parameters = segments.get_leaves(packed_weight, layer.bias)
+        self._segments = segments
+        self._weight, self._bias = view_as_array(packed_weight), layer.bias
 
     def compute_outputs(self, inputs: Array) -> Array:
         outputs = _allocate_array(len(inputs), len(self._weight))
-        _multiply_matrices(inputs, self._weight[:, 0].T, outputs, self.parameters[1])
+        _multiply_matrices(inputs, self._weight[:, 0].T, outputs, self._bias)
         return outputs
 
     def compute_gradients(
         self, inputs: Array, outputs: Array, gradient: Array, is_needed: Sequence[bool]
     ) -> Gradients:
         needs_input, needs_weight, needs_bias = is_needed
-        input_gradient = weight_gradient = None
+        ranges = self._segments.list_row_ranges(len(inputs))
+        input_gradient = weight_gradients = None
         if needs_input:
             input_gradient = _allocate_array(*inputs.shape)
             _multiply_matrices(gradient, self._weight[:, 0], input_gradient)
         if needs_weight:
-            weight_gradient = _allocate_array(*self._weight.shape)
-            _multiply_matrices(gradient.T, inputs, weight_gradient)
-        return input_gradient, weight_gradient, _sum_channels(gradient) if needs_bias else None
+            weight_gradients = _allocate_array(len(ranges), *self._weight.shape)
+            for rows, result in zip(ranges, weight_gradients, strict=True):
+                _multiply_matrices(gradient[rows].T, inputs[rows], result)
+        bias_gradients = sum_channels(gradient, ranges) if needs_bias else None
+        return input_gradient, weight_gradients, bias_gradients
 
 
 @functools.lru_cache(maxsize=256)
@@ -221,21 +246,12 @@ def _multiply_matrices(
         torch.addmm(bias.bfloat16(), *factors, out=result)
 
 
-def _sum_channels(values: Array) -> Array:
-    """Return the float32 sum over all axes but the last."""
-    sums = np.zeros(values.shape[-1], np.float32)
-    kernels.add_rows(values.reshape(-1, len(sums)), sums)
+def sum_channels(values: Array, ranges: Sequence[slice]) -> Array:
+    """Return each row range's float32 sum over all axes but the last."""
+    sums = np.zeros((len(ranges), values.shape[-1]), np.float32)
+    for rows, result in zip(ranges, sums, strict=True):
+        kernels.add_rows(values[rows].reshape(-1, len(result)), result)
     return sums
-
-
-def _add_in_float32(total: Array | None, addend: Array) -> Array:
-    """Return `total + addend`, in place if `total` is float32. A single term stays bfloat16."""
-    if total is None:
-        return addend
-    if total.dtype != np.float32:
-        total = _sum_channels(total.reshape(-1)).reshape(total.shape)
-    kernels.add_rows(addend.reshape(1, -1), total.reshape(-1))
-    return total
 
 
 def _mask_values(values: Array, inputs: Array) -> Array:

@@ -16,6 +16,8 @@ from cutlayer.tail.cpu.functions import (
     create_channels_last_tensor,
     get_position_bits,
 )
+from cutlayer.tail.cpu.operations import sum_channels
+from cutlayer.tail.segments import Segments
 
 # Below these sizes the transforms cost more than the products save (journal/bfloat16-layers.md).
 MIN_CHANNEL_COUNT = 128
@@ -64,36 +66,48 @@ class Transform:
 
 
 class WinogradConvolution(torch.autograd.Function):
-    """Takes channels-last bfloat16 inputs and a packed weight."""
+    """Takes channels-last bfloat16 inputs and the leaves of a packed weight and a bias."""
 
     @staticmethod
-    def forward(context: Any, inputs: Tensor, weight: Tensor, bias: Tensor | None) -> Tensor:
+    def forward(
+        context: Any, inputs: Tensor, weight: Tensor, bias: Tensor | None, segments: Segments
+    ) -> Tensor:
+        context.ranges, context.weight_shape = segments.list_row_ranges(len(inputs)), weight.shape
+        if segments.count > 1:
+            weight, bias = weight[0], bias if bias is None else bias[0]
         of_inputs, of_weights, of_outputs = _build_transforms(*inputs.shape[2:])
         weight_tiles = of_weights.apply_map(view_as_array(weight))
         products = torch.bmm(of_inputs.apply_map(get_position_bits(inputs)), weight_tiles.mT)
         outputs = create_channels_last_tensor((len(inputs), len(weight), *inputs.shape[2:]))
         of_outputs.apply_adjoint(products, get_position_bits(outputs))
-        context.save_for_backward(inputs, weight, weight_tiles)
+        context.save_for_backward(inputs, weight_tiles)
         return outputs if bias is None else outputs.add_(bias.bfloat16().view(-1, 1, 1))
 
     @staticmethod
     @once_differentiable
     def backward(context: Any, gradient: Tensor) -> tuple[Tensor | None, ...]:
-        inputs, weight, weight_tiles = context.saved_tensors
-        needs_input, needs_weight, needs_bias = context.needs_input_grad
+        inputs, weight_tiles = context.saved_tensors
+        needs_input, needs_weight, needs_bias, _ = context.needs_input_grad
         of_inputs, of_weights, of_outputs = _build_transforms(*inputs.shape[2:])
-        tiles = of_outputs.apply_map(get_position_bits(convert_to_channels_last(gradient)))
-        input_gradient = weight_gradient = None
+        bits = get_position_bits(convert_to_channels_last(gradient))
+        tiles = of_outputs.apply_map(bits)
+        input_gradient = weight_gradient = bias_gradient = None
         if needs_input:
             input_gradient = create_channels_last_tensor(inputs.shape)
             products = torch.bmm(tiles, weight_tiles)
             of_inputs.apply_adjoint(products, get_position_bits(input_gradient))
         if needs_weight:
-            weight_gradient = weight.new_empty(weight.shape)
-            products = torch.bmm(tiles.mT, of_inputs.apply_map(get_position_bits(inputs)))
-            of_weights.apply_adjoint(products, view_as_array(weight_gradient))
-        bias_gradient = gradient.sum((0, 2, 3)) if needs_bias else None
-        return input_gradient, weight_gradient, bias_gradient
+            weight_gradient = inputs.new_empty(context.weight_shape)
+            results = view_as_array(weight_gradient).reshape(-1, *context.weight_shape[-3:])
+            row_tiles, input_bits = tiles.view(16, -1, *bits.shape[::2]), get_position_bits(inputs)
+            for rows, result in zip(context.ranges, results, strict=True):
+                part = row_tiles[:, :, rows].flatten(1, 2)
+                products = torch.bmm(part.mT, of_inputs.apply_map(input_bits[rows]))
+                of_weights.apply_adjoint(products, result)
+        if needs_bias:
+            sums = sum_channels(bits, context.ranges)
+            bias_gradient = torch.from_numpy(sums).view(context.weight_shape[:-2])
+        return input_gradient, weight_gradient, bias_gradient, None
 
 
 def is_winograd_candidate(layer: nn.Conv2d) -> bool:

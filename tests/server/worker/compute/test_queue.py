@@ -10,15 +10,18 @@ import numpy as np
 import pytest
 import torch
 
-from cutlayer.protocol.errors import InvalidBatchError, UnavailableError
+from cutlayer.protocol.errors import InvalidBatchError, StepConflictError, UnavailableError
 from cutlayer.protocol.task import load_task
 from cutlayer.server.worker.compute import queue as compute_queue
 from cutlayer.server.worker.compute import runner as compute_runner
 from cutlayer.server.worker.compute.queue import ComputeQueue
 from cutlayer.server.worker.compute.runner import ComputeRunner
+from cutlayer.server.worker.compute.scheduler import IO_ITERATIONS_PER_COMPUTATION
+from cutlayer.server.worker.node_link import PendingRequest
 from cutlayer.system.stage_times import StageTimes
 from cutlayer.tail.bound_module import BoundModule
-from cutlayer.tail.replica import Replica
+from cutlayer.tail.grouping import GroupLimits
+from cutlayer.tail.replica import GroupOutput, Replica
 from tests.tail.harness import Harness, create_batch, create_task
 
 
@@ -40,7 +43,7 @@ async def test_a_device_error_rejects_one_batch_and_no_other(runner, make_batch,
     replica = Replica(load_task(), Path(__file__).parent)
     queue = ComputeQueue(replica, Mock(stage_times=StageTimes()), Mock(), np.empty((1, 1)), runner)
     error = torch.AcceleratorError("device-side assert triggered")
-    monkeypatch.setattr(BoundModule, "forward", Mock(side_effect=error))
+    monkeypatch.setattr(BoundModule, "forward_group", Mock(side_effect=error))
     predict = partial(Replica.predict, activations=make_batch()[0])
     with pytest.raises(InvalidBatchError, match="device-side assert"):
         await queue.run_committed(4, predict)
@@ -52,14 +55,14 @@ async def test_a_device_error_rejects_one_batch_and_no_other(runner, make_batch,
 @use_runner
 async def test_a_failed_rebase_is_repeated(runner, make_batch):
     replica = Mock(rebase=Mock(side_effect=[torch.OutOfMemoryError(), None]))
+    replica.train_group.return_value = GroupOutput([Mock()])
     weights = Mock(read=lambda reference, copy: copy(reference) or True)
     queue = ComputeQueue(replica, Mock(stage_times=StageTimes()), weights, np.empty((1, 1)), runner)
-    arguments = (Mock(), "clinic", 1, Mock(activations=make_batch()[0]), ())
+    arguments = (Mock(error=None), "clinic", 1, Mock(activations=make_batch()[0]), ())
     with pytest.raises(UnavailableError, match="out of memory"):
         await queue.train(*arguments)
     await queue.train(*arguments)
-    method_names = [call[0] for call in replica.method_calls]
-    assert method_names == ["rebase", "rebase", "update_scaling", "train"]
+    assert (replica.rebase.call_count, replica.train_group.call_count) == (2, 1)
 
 
 @use_runner
@@ -74,7 +77,9 @@ async def test_one_instance_of_a_large_tail_gives_the_results_of_two(runner, mon
         queue = ComputeQueue(harness.replica, link, weights, slots, runner)
         predict = partial(Replica.predict, activations=batch.activations)
         for _ in range(4):
-            results.append((await queue.train(Mock(), "clinic", 1, batch, ()))[0].gradient)
+            results.append(
+                (await queue.train(Mock(error=None), "clinic", 1, batch, ()))[0].gradient
+            )
             results.append((await queue.run_committed(8, predict))[0])
         return results
 
@@ -85,12 +90,16 @@ async def test_one_instance_of_a_large_tail_gives_the_results_of_two(runner, mon
 
 def start_step(queue, compute=lambda slot: None):
     batch = Mock(activations=torch.zeros(1, 1), compute=compute)
-    return asyncio.create_task(queue.train(Mock(), "clinic", 1, batch, ()))
+    return asyncio.create_task(queue.train(Mock(error=None), "clinic", 1, batch, ()))
 
 
 async def create_queue(runner):
     """Return a queue that expects short computations."""
-    replica = Mock(train=lambda batch, counts, slot, *_: Mock(result=batch.compute(slot)))
+
+    def train_group(steps, replay, slot, accumulate):
+        return GroupOutput([Mock(result=step.batch.compute(slot)) for step in steps])
+
+    replica = Mock(train_group=train_group, group_limits=GroupLimits())
     queue = ComputeQueue(replica, Mock(stage_times=StageTimes()), Mock(), np.empty((8, 1)), runner)
     await start_step(queue)
     return queue
@@ -114,23 +123,35 @@ async def test_event_loop_runs_during_a_slow_computation_or_cache_read(runner):
 class SummingWorker:
     """A queue with two slots, whose steps and replay passes add given numbers to them."""
 
-    def __init__(self, runner):
-        self.sums, slots = [], np.full((2, 1), np.nan)
-        self.link = Mock(stage_times=StageTimes())
-        self.link.send = lambda computed: self.sums.append(slots[computed.slot_index, 0])
-        replica = Mock(replay_rows=self.add_value)
-        replica.train = lambda batch, _, *rest: Mock(result=self.add_value(batch.value, *rest[:2]))
-        self.queue = ComputeQueue(replica, self.link, Mock(), slots, runner)
+    def __init__(self, runner, max_group_size=8):
+        self.sums, self.submitted_ids, self.groups = [], [], []
+        self.during_pass = lambda: None
+        self.requests, self.slots = {}, np.full((2, 1), np.nan)
+        self.link = Mock(stage_times=StageTimes(), send=self.record_slot)
+        replica = Mock(train_group=self.add_values, group_limits=GroupLimits(max_group_size))
+        self.queue = ComputeQueue(replica, self.link, Mock(), self.slots, runner)
+        self.queue.seconds_per_row = 1e-6
 
-    def add_value(self, value, slot, accumulate):
-        if value is None:
-            raise InvalidBatchError("the loss is not finite")
-        slot[0] = value + (slot[0] if accumulate else 0)
-        return True
+    def record_slot(self, computed):
+        self.sums.append(self.slots[computed.slot_index, 0])
+        self.submitted_ids.append(list(computed.steps))
 
-    async def train(self, value, errors=None):
-        request = Mock(request_id=value, raise_if_failed=Mock(side_effect=errors))
-        await self.queue.train(request, "clinic", 1, Mock(activations=[0], value=value), ())
+    def add_values(self, steps, replay, slot, accumulate):
+        self.during_pass()
+        values = [step.batch.value for step in steps]
+        if valid_values := list(filter(None, [replay, *values])):
+            self.groups.append(valid_values)
+            slot[0] = sum(valid_values) + (slot[0] if accumulate else 0)
+        error = InvalidBatchError("the loss is not finite")
+        return GroupOutput([Mock(loss=value) if value else error for value in values])
+
+    def withdraw_step(self, value):
+        self.requests[value].error = Mock(error=Mock(to_error=lambda: StepConflictError("own")))
+
+    async def train(self, value, row_count=1):
+        request = self.requests[value] = PendingRequest(value)
+        batch = Mock(activations=[0] * row_count, value=value)
+        return (await self.queue.train(request, "clinic", 1, batch, ()))[1].loss
 
     async def replay(self, value):
         await self.queue.replay_rows(1, lambda row_count: value)
@@ -176,8 +197,9 @@ async def test_replay_gradient_never_carries_a_failed_step_into_a_sum(runner):
 
     worker = SummingWorker(runner)
     await worker.replay(20)
-    with pytest.raises(UnavailableError):
-        await worker.train(300, [None, UnavailableError("withdrawn during its pass")])
+    worker.during_pass = partial(worker.withdraw_step, 300)
+    with pytest.raises(StepConflictError):
+        await worker.train(300)
     await worker.train(4000)
     await worker.train(50000)
     await worker.queue.replay_rows(1, fail_steps)
@@ -185,30 +207,89 @@ async def test_replay_gradient_never_carries_a_failed_step_into_a_sum(runner):
     assert worker.sums == [4000, 1]
 
 
+@pytest.mark.parametrize("cancelled_index", [0, 1])
 @use_runner
-async def test_step_that_is_cancelled_during_its_pass_is_listed_with_its_gradient(runner):
-    def cancel_and_add_value(*arguments):
-        runner.loop.call_soon_threadsafe(step.cancel)
-        while not step.cancelling():
+async def test_step_that_is_cancelled_during_its_pass_is_listed_with_its_gradient(
+    runner, cancelled_index
+):
+    def cancel_step():
+        runner.loop.call_soon_threadsafe(steps[cancelled_index].cancel)
+        while not steps[cancelled_index].cancelling():
             time.sleep(0.01)
-        return add_value(*arguments)
 
-    worker, submitted = SummingWorker(runner), []
+    worker = SummingWorker(runner)
     await worker.train(1)
     await worker.train(20)  # It waits in the open slot.
-    add_value, worker.add_value = worker.add_value, cancel_and_add_value
-    step = asyncio.create_task(worker.train(300))
-    await asyncio.wait([step])
-    send = worker.link.send
-    worker.link.send = lambda computed: (submitted.extend(computed.steps), send(computed))
+    worker.during_pass = cancel_step
+    steps = [asyncio.create_task(worker.train(value)) for value in (300, 4000)]
+    await asyncio.wait(steps)
     worker.link.on_step_end(1)
-    assert step.cancelled()
-    assert (submitted, worker.sums) == ([20, 300], [1, 320])
+    assert [step.cancelled() for step in steps] == [index == cancelled_index for index in (0, 1)]
+    assert (worker.submitted_ids, worker.sums) == ([[1], [20, 300, 4000]], [1, 4320])
+
+
+@pytest.mark.parametrize("cancelled_index", [0, 1])
+@pytest.mark.parametrize("iteration_count", range(IO_ITERATIONS_PER_COMPUTATION + 8))
+@use_runner
+async def test_slot_sums_exactly_its_listed_steps_whenever_one_is_cancelled(
+    runner, cancelled_index, iteration_count
+):
+    worker = SummingWorker(runner)
+    await worker.train(1)
+    worker.link.on_step_end(1)
+    steps = [asyncio.create_task(worker.train(value)) for value in (20, 300, 4000)]
+    for _ in range(iteration_count):
+        await asyncio.sleep(0)
+    is_cancelled = steps[cancelled_index].cancel()
+    await asyncio.wait(steps, timeout=10)
+    assert steps.pop(cancelled_index).cancelled() == is_cancelled
+    assert all(step.result() in worker.submitted_ids[1] for step in steps)
+    assert worker.sums == list(map(sum, worker.submitted_ids))
+
+
+@use_runner
+async def test_waiting_batches_share_passes_in_order_and_within_the_limits(runner, monkeypatch):
+    worker = SummingWorker(runner, max_group_size=3)
+    await worker.train(1)
+    computations = [*map(worker.train, range(2, 8)), worker.replay(20), worker.replay(30)]
+    assert await asyncio.gather(*computations) == [*range(2, 8), None, None]
+    monkeypatch.setattr(compute_queue, "MAX_GROUP_ROW_COUNT", 5)
+    await asyncio.gather(*(worker.train(value, row_count=2) for value in (8, 9, 10)))
+    monkeypatch.setattr(compute_queue, "MAX_GROUP_SECONDS", 0)
+    await asyncio.gather(worker.train(11), worker.train(12))
+    assert worker.groups == [[1], [20], [30, 2, 3], [4, 5, 6], [7], [8, 9], [10], [11], [12]]
+
+
+@use_runner
+async def test_invalid_or_withdrawn_step_fails_alone(runner):
+    async def withdraw_step():
+        worker.withdraw_step(20)
+
+    worker = SummingWorker(runner)
+    await worker.train(1)
+    worker.link.on_step_end(1)
+    steps = map(worker.train, (20, 300, None, 4000))
+    results = await asyncio.gather(*steps, withdraw_step(), return_exceptions=True)
+    assert list(map(type, results[:4])) == [StepConflictError, int, InvalidBatchError, int]
+    assert (worker.submitted_ids, worker.sums) == ([[1], [300, 4000]], [1, 4300])
+
+
+@use_runner
+async def test_withdrawal_during_a_shared_pass_discards_the_whole_sum(runner):
+    worker = SummingWorker(runner)
+    await worker.train(1)
+    worker.link.on_step_end(1)
+    worker.during_pass = partial(worker.withdraw_step, 300)
+    computations = worker.train(20), worker.train(300), worker.replay(50000)
+    results = await asyncio.gather(*computations, return_exceptions=True)
+    assert list(map(type, results[:2])) == [UnavailableError, StepConflictError]
+    await worker.train(4000)
+    assert worker.sums == [1, 4000]
 
 
 @use_runner
 async def test_replay_passes_the_waiting_steps(runner):
-    worker = SummingWorker(runner)
+    worker = SummingWorker(runner, max_group_size=1)
     await worker.train(4000)
     worker.link.on_step_end(4000)
     await asyncio.gather(worker.train(1), worker.replay(20))
@@ -232,7 +313,7 @@ async def test_overdue_computation_completes_and_other_requests_fail_over(runner
     await start_step(queue)
 
 
-@pytest.mark.parametrize("iteration_count", range(compute_queue.IO_ITERATIONS_PER_COMPUTATION + 3))
+@pytest.mark.parametrize("iteration_count", range(IO_ITERATIONS_PER_COMPUTATION + 3))
 @use_runner
 async def test_cancelled_waiter_does_not_block_the_queue(runner, iteration_count):
     """One of the cancellations falls between the grant of the turn and its use."""

@@ -2,14 +2,13 @@
 
 import asyncio
 import contextlib
-import heapq
-import itertools
 import logging
 import math
 import time
-from collections.abc import AsyncIterator, Callable
+from collections.abc import Callable
+from dataclasses import dataclass, field
 from functools import partial
-from typing import NamedTuple, TypeVar
+from typing import TypeVar
 
 import torch
 
@@ -25,17 +24,20 @@ from cutlayer.server.worker.compute.runner import (
     ComputeRunner,
     defer_cancellation,
 )
+from cutlayer.server.worker.compute.scheduler import ReplicaScheduler
 from cutlayer.server.worker.compute.slot_pool import SlotPool
 from cutlayer.server.worker.node_link import NodeLink, PendingRequest
 from cutlayer.state.ledger import Step
 from cutlayer.tail.allocation import convert_allocation_failure
 from cutlayer.tail.replay_loss import ReplayBatch
-from cutlayer.tail.replica import Replica, StepOutput
+from cutlayer.tail.replica import GroupOutput, Replica, StepInput, StepOutput
 
 MIN_OVERDUE_SECONDS = 1.0
 FIRST_OVERDUE_SECONDS = 10.0
 OVERDUE_FACTOR = 4
-IO_ITERATIONS_PER_COMPUTATION = 6
+MAX_GROUP_ROW_COUNT = 256
+MAX_GROUP_SECONDS = 0.5
+"""The expected duration of a shared pass, for which its first batch waits as well."""
 BACKGROUND_COST_FACTOR = 20
 """Requests pass a waiting teacher pass for this multiple of its expected duration."""
 
@@ -43,14 +45,26 @@ ResultT = TypeVar("ResultT")
 
 logger = logging.getLogger(__name__)
 
-_OVERDUE_MESSAGE = "not applied: this worker is computing an unexpectedly slow batch"
+_DEVICE_MESSAGE = "not applied: this worker's device has failed"
 
 
-class _Waiter(NamedTuple):
-    due_at: float
-    arrival_index: int
-    turn: asyncio.Future[bool]
-    is_retryable: bool
+@dataclass(eq=False)
+class _QueuedStep:
+    row_count: int
+    request: PendingRequest
+    client: str
+    step_id: int
+    inputs: StepInput
+    result: asyncio.Future[tuple[StepOutput, Step]] = field(default_factory=asyncio.Future)
+
+
+@dataclass(eq=False)
+class _QueuedReplay:
+    row_count: int
+    draw_batch: Callable[[int], ReplayBatch | None]
+
+
+_Member = _QueuedStep | _QueuedReplay
 
 
 class ComputeQueue:
@@ -58,11 +72,14 @@ class ComputeQueue:
 
     A client that is `lag_row_count` rows behind its fair share passes that many rows.
 
+    A step or replay batch that gets its turn computes the next waiting ones in the same pass. It
+    never waits for more to arrive (journal/grouped-passes.md).
+
     A computation `is_overdue` after OVERDUE_FACTOR times its expected duration. It continues, and
     other requests are refused, so that they fail over (journal/slow-batches.md).
 
-    After a device-side assertion every CUDA call of a process fails. The batch that met the error
-    is rejected, later ones are sent elsewhere, and `device_error` tells the worker to exit.
+    After a device-side assertion every CUDA call of a process fails. A batch that met the error
+    alone is rejected, others are sent elsewhere, and `device_error` tells the worker to exit.
     """
 
     def __init__(
@@ -74,7 +91,6 @@ class ComputeQueue:
         runner: ComputeRunner,
     ) -> None:
         self.busy_since: float | None = None
-        self.is_overdue = False
         self.device_error: Exception | None = None
         self.input_dtype = replica.input_dtype
         self._replica = replica
@@ -84,12 +100,14 @@ class ComputeQueue:
         self._base: NewVersion | None = None
         self._restores: tuple[Restore, ...] = ()
         self._committed: WeightsRef | None = None
-        self._waiting: list[_Waiter] = []
-        self._arrivals = itertools.count()
-        self._is_taken = False
+        self._scheduler = ReplicaScheduler[_Member]()
         self.seconds_per_row: float | None = None
         self._runner = runner
         link.on_step_end = self._release_slot
+
+    @property
+    def is_overdue(self) -> bool:
+        return self._scheduler.is_overdue
 
     async def train(
         self,
@@ -105,40 +123,13 @@ class ComputeQueue:
     ) -> tuple[StepOutput, Step]:
         """Take the local step, and hand its gradient to the node."""
         row_count = len(batch.activations)
-
-        def train(slot: FlatArray, accumulate: bool) -> StepOutput:
-            nonlocal scaling
-            scaling = self._replica.update_scaling(scaling, batch.activations, reference_rms)
-            return self._replica.train(batch, label_counts, slot, accumulate, scaling)
-
-        async with self._acquire_replica(row_count - lag_row_count, is_retryable=True):
-            await self._rebase(row_count)
-            request.raise_if_failed()
-            with self._slots.lock_open_slot() as (slot, accumulate):
-                output = None
-                try:
-                    with self._link.stage_times.measure("compute"):
-                        compute = partial(train, slot, accumulate)
-                        output = await self._run(row_count, compute, is_training=True)
-                    request.raise_if_failed()
-                except BaseException as error:
-                    self._base = None
-                    if output is not None or not isinstance(error, InvalidBatchError):
-                        self._slots.has_replay = False  # The sum may include this step.
-                    raise
-                step = Step(
-                    client=client,
-                    step_id=step_id,
-                    digest=batch.digest,
-                    row_count=row_count,
-                    label_counts=output.label_counts,
-                    loss=output.loss,
-                    clipped=output.clipped,
-                    time=time.time(),
-                    input_scaling=scaling,
-                )
-                self._slots.add_step(request.request_id, step)
-            return output, step
+        inputs = StepInput(batch, label_counts, scaling, reference_rms)
+        queued = _QueuedStep(row_count, request, client, step_id, inputs)
+        try:
+            await self._compute_member(queued, row_count - lag_row_count)
+            return await defer_cancellation(queued.result)
+        finally:
+            del queued.result  # Its exception's traceback holds `queued`.
 
     async def replay_rows(
         self, row_count: int, draw_replay_batch: Callable[[int], ReplayBatch | None]
@@ -147,21 +138,7 @@ class ComputeQueue:
 
         Replay that trails the live batches makes the tail oscillate (journal/replay-shares.md).
         """
-
-        @convert_allocation_failure()
-        def replay_rows(slot: FlatArray, accumulate: bool) -> bool:
-            replay = draw_replay_batch(row_count)
-            return replay is not None and self._replica.replay_rows(replay, slot, accumulate)
-
-        async with self._acquire_replica(-math.inf, is_retryable=False):
-            await self._rebase(row_count)
-            with self._slots.lock_open_slot() as (slot, accumulate):
-                # If the slot's steps fail during the pass, the pool resets `has_replay`.
-                self._slots.has_replay, is_written = True, False
-                try:
-                    is_written = await self._run(row_count, partial(replay_rows, slot, accumulate))
-                finally:
-                    self._slots.has_replay &= accumulate or is_written
+        await self._compute_member(_QueuedReplay(row_count, draw_replay_batch), -math.inf)
 
     def discard_replay(self) -> None:
         """Drop a replay gradient that waits for the next step, or is being computed."""
@@ -180,7 +157,8 @@ class ComputeQueue:
 
         With `is_retryable`, raises UnavailableError instead of waiting for an overdue computation.
         """
-        async with self._acquire_replica(row_count - lag_row_count, is_retryable):
+        await self._acquire_replica(row_count - lag_row_count, is_retryable)
+        try:
             while (version := self._link.version).weights != self._committed:
                 self._committed = None
                 if self._replica.has_one_instance:
@@ -191,6 +169,89 @@ class ComputeQueue:
                 else:
                     await self._link.wait_for_version_after(version)
             return await self._run(row_count, partial(compute, self._replica)), version
+        finally:
+            self._scheduler.release()
+
+    async def _compute_member(self, member: _Member, delay_row_count: float) -> None:
+        """Compute `member` and those behind it, unless an earlier caller takes it into its pass."""
+        if await self._acquire_replica(delay_row_count, isinstance(member, _QueuedStep), member):
+            try:
+                await self._rebase(member.row_count)
+                await self._compute_group(
+                    self._scheduler.take_group(member, self._is_group_allowed)
+                )
+            finally:
+                self._scheduler.release()
+
+    def _is_group_allowed(self, group: list[_Member]) -> bool:
+        """Replayed rows weigh several times as much, so a local step takes one batch of them."""
+        row_count = sum(member.row_count for member in group)
+        return (
+            len(group) <= self._replica.group_limits.max_size
+            and sum(isinstance(member, _QueuedReplay) for member in group) <= 1
+            and row_count <= MAX_GROUP_ROW_COUNT
+            and row_count * (self.seconds_per_row or math.inf) <= MAX_GROUP_SECONDS
+        )
+
+    async def _compute_group(self, group: list[_Member]) -> None:
+        """Add the group's gradients to the open slot, and set the result of each of its steps."""
+        steps = _remove_failed_steps([each for each in group if isinstance(each, _QueuedStep)])
+        replay = next((each for each in group if isinstance(each, _QueuedReplay)), None)
+        row_count = sum(each.row_count for each in (*steps, replay) if each)
+
+        @convert_allocation_failure()
+        def train_group(slot: FlatArray, accumulate: bool) -> tuple[GroupOutput, bool]:
+            rows = replay.draw_batch(replay.row_count) if replay else None
+            inputs = [step.inputs for step in steps]
+            output = self._replica.train_group(inputs, rows, slot, accumulate)
+            return output, rows is not None and not output.replay_error
+
+        with self._slots.lock_open_slot() as (slot, accumulate):
+            # If the slot's steps fail during the pass, the pool resets `has_replay`.
+            self._slots.has_replay |= replay is not None
+            started_at = time.monotonic()
+            try:
+                compute = partial(train_group, slot, accumulate)
+                output, has_replay = await self._run(row_count, compute, is_training=bool(steps))
+                if any(step.request.error for step in steps):
+                    raise UnavailableError("not applied: a step of the same pass was withdrawn")
+            except Exception as error:
+                self._base, self._slots.has_replay = None, False  # The sum may include the steps.
+                is_ambiguous = self.device_error and len(group) > 1
+                for step in _remove_failed_steps(steps):
+                    step.result.set_exception(
+                        UnavailableError(_DEVICE_MESSAGE) if is_ambiguous else error
+                    )
+                if not steps:
+                    raise
+                return
+            self._slots.has_replay &= accumulate or has_replay
+            if output.replay_error:
+                logger.warning("skipped a replay batch: %s", output.replay_error)
+            for step, outcome in zip(steps, output.steps, strict=True):
+                self._link.stage_times.seconds["compute"].append(time.monotonic() - started_at)
+                self._record_step(step, outcome)
+
+    def _record_step(self, queued: _QueuedStep, output: StepOutput | Exception) -> None:
+        if isinstance(output, torch.OutOfMemoryError):
+            output = _report_lack_of_memory(queued.row_count, output)
+        if isinstance(output, Exception):
+            self._base = None
+            queued.result.set_exception(output)
+            return
+        step = Step(
+            client=queued.client,
+            step_id=queued.step_id,
+            digest=queued.inputs.batch.digest,
+            row_count=queued.row_count,
+            label_counts=output.label_counts,
+            loss=output.loss,
+            clipped=output.clipped,
+            time=time.time(),
+            input_scaling=output.scaling,
+        )
+        self._slots.add_step(queued.request.request_id, step)
+        queued.result.set_result((output, step))
 
     def _submit_slot(self, computed: Computed) -> None:
         try:
@@ -231,16 +292,13 @@ class ComputeQueue:
         self, row_count: int, compute: Callable[[], ResultT], is_training: bool = False
     ) -> ResultT:
         if self.device_error:
-            raise UnavailableError("not applied: this worker's device has failed")
+            raise UnavailableError(_DEVICE_MESSAGE)
         started_at = self.busy_since = time.monotonic()
         estimate = self.seconds_per_row
         try:
             result = await self._watch_computation(compute, estimate and estimate * row_count)
         except torch.OutOfMemoryError as error:
-            logger.error("%d rows did not fit the device; lower --workers: %s", row_count, error)
-            raise UnavailableError(
-                "not applied: this worker's device is out of memory, or a CUDA library failed"
-            ) from None
+            raise _report_lack_of_memory(row_count, error) from None
         except torch.AcceleratorError as error:
             self.device_error = error
             raise InvalidBatchError(f"the device failed on this batch: {error!r}") from error
@@ -266,48 +324,31 @@ class ComputeQueue:
             return await defer_cancellation(self._runner.submit(compute, is_short=is_short))
         finally:
             timer.cancel()
-            self.is_overdue = False
+            self._scheduler.is_overdue = False
 
     def _refuse_waiters(self) -> None:
         logger.warning("a computation is overdue; refusing other batches until it ends")
-        self.is_overdue = True
-        for waiter in self._waiting:
-            if waiter.is_retryable and not waiter.turn.done():
-                waiter.turn.set_result(False)
+        self._scheduler.refuse_waiters()
 
-    @contextlib.asynccontextmanager
-    async def _acquire_replica(self, row_count: float, is_retryable: bool) -> AsyncIterator[None]:
-        if self.is_overdue and is_retryable:
-            raise UnavailableError(_OVERDUE_MESSAGE)
+    async def _acquire_replica(
+        self, delay_row_count: float, is_retryable: bool, member: _Member | None = None
+    ) -> bool:
+        delay_seconds = delay_row_count * self.seconds_per_row if self.seconds_per_row else 0.0
+        delay_seconds *= 1 if is_retryable else BACKGROUND_COST_FACTOR
         with self._link.stage_times.measure("queue") if is_retryable else contextlib.nullcontext():
-            if self._is_taken and not await self._wait_for_replica(row_count, is_retryable):
-                raise UnavailableError(_OVERDUE_MESSAGE)
-        self._is_taken = True
-        try:
-            yield
-        finally:
-            self._release_replica(IO_ITERATIONS_PER_COMPUTATION)
+            return await self._scheduler.acquire(delay_seconds, is_retryable, member)
 
-    async def _wait_for_replica(self, row_count: float, is_retryable: bool) -> bool:
-        """Return False if the turn is refused."""
-        turn: asyncio.Future[bool] = asyncio.get_running_loop().create_future()
-        cost = row_count * self.seconds_per_row if self.seconds_per_row else 0.0
-        due_at = time.monotonic() + cost * (1 if is_retryable else BACKGROUND_COST_FACTOR)
-        heapq.heappush(self._waiting, _Waiter(due_at, next(self._arrivals), turn, is_retryable))
-        try:
-            return await turn
-        except asyncio.CancelledError:
-            if not turn.cancelled() and turn.result():
-                self._release_replica(0)
-            raise
 
-    def _release_replica(self, iteration_count: int) -> None:
-        """Let the event loop run first: replies and uploads each need several iterations."""
-        if iteration_count:
-            asyncio.get_running_loop().call_soon(self._release_replica, iteration_count - 1)
-            return
-        while self._waiting:
-            if not (turn := heapq.heappop(self._waiting).turn).done():
-                turn.set_result(True)
-                return
-        self._is_taken = False
+def _remove_failed_steps(steps: list[_QueuedStep]) -> list[_QueuedStep]:
+    """Give each step that the node has failed its own error, and return the others."""
+    for step in steps:
+        if step.request.error:
+            step.result.set_exception(step.request.error.error.to_error())
+    return [step for step in steps if not step.request.error]
+
+
+def _report_lack_of_memory(row_count: int, error: Exception) -> UnavailableError:
+    logger.error("%d rows did not fit the device; lower --workers: %s", row_count, error)
+    return UnavailableError(
+        "not applied: this worker's device is out of memory, or a CUDA library failed"
+    )

@@ -35,19 +35,26 @@ async def defer_cancellation(future: asyncio.Future[ResultT]) -> ResultT:
 
     A computation cannot be stopped, so its caller must record what it has added to a slot.
     """
-    task = asyncio.current_task()
-    assert task
-    cancellation_count = task.cancelling()
+    is_cancelled = False
     while not future.done():
-        with contextlib.suppress(asyncio.CancelledError):
+        try:
             await asyncio.wait([future])
-    if task.cancelling() > cancellation_count:
-        task.uncancel()
-        task.cancel()
+        except asyncio.CancelledError:
+            is_cancelled = True
+    if is_cancelled:
+        repeat_cancellation()
     try:
         return future.result()
     finally:
-        del future, task  # An exception's traceback holds this frame.
+        del future  # An exception's traceback holds this frame.
+
+
+def repeat_cancellation() -> None:
+    """Raise the CancelledError that the current task has caught again at its next await."""
+    task = asyncio.current_task()
+    assert task
+    task.uncancel()
+    task.cancel()
 
 
 class ComputeRunner:

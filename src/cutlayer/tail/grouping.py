@@ -1,0 +1,86 @@
+"""Decides whether batches may share a pass through a tail (journal/grouped-passes.md)."""
+
+import logging
+import math
+from collections.abc import Callable, Sequence
+from typing import Any, NamedTuple
+
+import torch
+from torch import Tensor
+from torch.overrides import TorchFunctionMode
+
+from cutlayer.tail.bound_module import BoundModule
+
+MAX_GROUP_SIZE = 8
+MAX_GRADIENT_BYTES = 192 << 20
+"""A pass holds one gradient of the whole tail for each batch. This bounds them, as float32."""
+MAX_RELATIVE_ERROR = 0.05
+
+_VALUE_READERS = {"item", "tolist", "equal", "allclose", "is_nonzero", "__contains__"} | {
+    f"__{name}__" for name in ("bool", "int", "float", "index", "array")
+}
+
+logger = logging.getLogger(__name__)
+
+
+class GroupLimits(NamedTuple):
+    """Up to `max_size` batches may share a pass. With `allows_replay`, replay batches too."""
+
+    max_size: int = 1
+    allows_replay: bool = False
+
+
+class _ValueReadGuard(TorchFunctionMode):
+    """Rejects a tail that can branch on a tensor's values, since no probe covers all branches."""
+
+    def __torch_function__(
+        self, func: Callable[..., Any], types: Any, args: Any = (), kwargs: Any = None
+    ) -> Any:
+        if func.__name__ in _VALUE_READERS:
+            raise ValueError(f"it reads a tensor's values with {func.__name__}")
+        return func(*args, **kwargs or {})
+
+
+def find_group_limits(model: BoundModule, activation_shape: Sequence[int]) -> GroupLimits:
+    """Probe `model` with grouped passes. A tail that fails in any way gets one batch per pass."""
+    max_size = min(MAX_GROUP_SIZE, MAX_GRADIENT_BYTES // max(1, model.flat.nbytes))
+    has_hooks = any(parameter._backward_hooks for parameter in model.parameters)
+    if max_size < 2 or model.merged_buffer_names or has_hooks:
+        return GroupLimits()
+    devices = [model.flat.device] if model.flat.is_cuda else []
+    try:
+        with torch.random.fork_rng(devices):
+            return GroupLimits(max_size, _probe_tail(model, activation_shape))
+    except Exception as error:
+        logger.info("this tail computes one batch per pass: %s", error)
+        return GroupLimits()
+
+
+def _probe_tail(model: BoundModule, activation_shape: Sequence[int]) -> bool:
+    """Raise if one batch affects another's results. Return whether both modes are one function."""
+    rows, other_rows = torch.rand(1, *activation_shape), torch.rand(2, *activation_shape)
+
+    def compute_results(*batches: Tensor, training: bool = True) -> list[Tensor]:
+        """Return the outputs and gradients of `rows`, and the next random number."""
+        torch.manual_seed(0)
+        index = [each is rows for each in batches].index(True)
+        with model.preserve_buffers():
+            with _ValueReadGuard():
+                outputs, segments = model.forward_group(batches, training=training)
+            losses = [each.sum() + each.square().sum() for each in outputs]
+            input_gradients, stacks = model.differentiate(losses, [rows], segments)
+        gradients = [*input_gradients, *(stack[index] for stack in stacks)]
+        return [outputs[index].detach(), *gradients, torch.rand(1, device=model.flat.device)]
+
+    rows.requires_grad_()
+    expected = compute_results(other_rows, rows, other_rows[:1])
+    # NaN crosses zero weights, and large values cross comparisons.
+    for changed in (other_rows * math.nan, (other_rows - 0.5) * 1e12):
+        if not all(map(torch.equal, compute_results(changed, rows, changed[:1]), expected)):
+            raise ValueError("its rows interact")
+    evaluated = compute_results(other_rows, rows, other_rows[:1], training=False)
+    # Dropout draws other masks for other shapes, so this comparison uses evaluation mode.
+    error = torch.dist(compute_results(rows, training=False)[0], evaluated[0])
+    if not error <= MAX_RELATIVE_ERROR * torch.linalg.vector_norm(evaluated[0]):
+        raise ValueError("its outputs depend on the number or the order of the rows")
+    return all(map(torch.equal, evaluated, expected))
