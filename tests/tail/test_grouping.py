@@ -13,6 +13,7 @@ from cutlayer.protocol.errors import InvalidBatchError
 from cutlayer.tail.bound_module import BoundModule
 from cutlayer.tail.cpu import operations, winograd
 from cutlayer.tail.replica import StepInput
+from tests.tail.cpu.test_bfloat16_layers import HOOKED_TAILS
 from tests.tail.harness import Harness, create_batch, create_replay_batch, create_task
 from tests.tail.test_device_placement import emulated_device  # noqa: F401
 
@@ -88,7 +89,7 @@ UNGROUPED_TAILS = [
     f"{__name__}:build_shared_statistics",
     *(f"sample_tails:{name}Tail" for name in ("RunningMaximum", "Irregular")),
     *(f"{__name__}:{tail.__name__}" for tail in LinearTail.__subclasses__()),
-    "tests.tail.cpu.test_bfloat16_layers:build_with_weight_hooks",
+    HOOKED_TAILS[0],
 ]
 
 
