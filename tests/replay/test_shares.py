@@ -36,7 +36,7 @@ def test_replay_is_minimal_while_all_clients_train(client_count):
 
 def test_absent_third_gets_most_of_a_small_ratio():
     plan = Network(600).train(range(400), 20_000, 200)
-    assert MIN_RATIO < plan.ratio <= 0.25
+    assert plan.ratio <= 0.125
     assert get_drawn_fraction(plan, range(400, 600)) > 0.75
 
 
@@ -46,7 +46,7 @@ def test_joiners_get_full_replay_from_their_first_batch(client_count):
     assert network.tracker.plan.get_ratio("1000") == MAX_RATIO
     assert network.train(range(1000, 1004), 16).ratio == MAX_RATIO
     plan = network.train(range(1000, 1004), 800)
-    assert plan.ratio > 0.8
+    assert plan.ratio > 0.8 * MAX_RATIO
     assert get_drawn_fraction(plan, range(client_count)) > 0.9
 
 

@@ -14,8 +14,8 @@ FULL_SHARE_SAMPLE_COUNT = 1024
 WINDOW_ROWS_PER_CLIENT = 128
 """The time constant of the live shares is this many rows for each client."""
 MIN_RATIO = 0.125
-MAX_RATIO = 1.0
-ROW_WEIGHT = 4.0
+MAX_RATIO = 0.5
+ROW_WEIGHT = 8.0
 """The weight of a replayed row, relative to a live one, at `ReplayPlan.ratio`."""
 
 
@@ -27,8 +27,8 @@ class ReplayPlan(msgspec.Struct, frozen=True):
 
     @property
     def live_weight(self) -> float:
-        """How much a live batch counts towards a merge's step size: 1 if all clients train."""
-        return MIN_RATIO / self.ratio
+        """The weight of the live rows relative to the replayed ones, or 1 if it is larger."""
+        return min(1.0, 1 / (ROW_WEIGHT * self.ratio))
 
     def get_ratio(self, client: str) -> float:
         """A new client has no share yet, and may send many batches before its first commit."""
@@ -85,7 +85,7 @@ def _compute_ratio(excess: float) -> float:
 
     It is convex, because the live rows of many clients cancel much of each other's bias.
     """
-    return min(MAX_RATIO, max(MIN_RATIO, 3 * excess**3))
+    return min(MAX_RATIO, max(MIN_RATIO, 1.5 * excess**3))
 
 
 def _normalize_counts(counts: dict[str, int]) -> dict[str, float]:

@@ -71,11 +71,11 @@ def test_adamw_moves_each_weight_by_the_learning_rate_and_learns():
 
 @pytest.mark.parametrize(
     ("settings", "sample_count", "expected"),
-    [({}, 0, 0.125), ({}, 640_000, 0.36), ({}, 10**9, 1), ({"decay_end_samples": 10**6}, 0, 1)],
+    [({}, 0, 0.16), ({}, 640_000, 0.36), ({}, 10**9, 1), ({"decay_end_samples": 10**6}, 0, 0.36)],
 )
-def test_heavy_replay_brings_only_the_default_decay_forward(settings, sample_count, expected):
+def test_heavy_replay_lowers_the_merge_rate_down_to_a_limit(settings, sample_count, expected):
     harness = Harness(create_task(rule="muon", **settings))
-    harness.replica.live_weight = 0.125
+    harness.replica.live_weight = 0.4
     harness.replica.rebase(harness.rule.get_weights(harness.state), [], sample_count)
     assert harness.train(create_batch(32))[1][harness.layout.slot_size - 1] == pytest.approx(
         expected

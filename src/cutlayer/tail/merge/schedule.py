@@ -14,6 +14,8 @@ from cutlayer.protocol.task import MergeSettings, TaskSettings
 
 # Local steps overshoot in a tail that was trained with batch statistics (journal/normalization.md).
 TRAINED_STATISTICS_LOCAL_FACTOR = 0.1
+# Below this, joiners learn a pretrained tail too slowly (journal/replay-shares.md).
+MIN_FINE_TUNING_REPLAY_FACTOR = 0.6
 
 
 class LearningRates(NamedTuple):
@@ -97,12 +99,14 @@ def get_merge_weight(
     """Return the multiplier of a batch's weight in its round, for `ReplayPlan.live_weight`.
 
     An adaptive rule takes full steps even if mostly replay's noise drives them, and absent heads
-    cannot follow. This only brings the default decay forward; a planned schedule stays as it is.
+    cannot follow. So the merge's rate is multiplied by `live_weight`, down to a limit.
     """
-    if not settings.is_adaptive or settings.decay_end_samples:
+    if not settings.is_adaptive:
         return 1.0
-    remaining_decay = settings.min_decay_factor / get_decay_factor(settings, merged_sample_count)
-    return max(live_weight, remaining_decay**2)
+    min_factor = settings.min_decay_factor / get_decay_factor(settings, merged_sample_count)
+    if settings.decay_end_samples:
+        min_factor = max(min_factor, MIN_FINE_TUNING_REPLAY_FACTOR)
+    return max(live_weight, min_factor) ** 2
 
 
 def get_gradient_limit(settings: MergeSettings, row_count: int) -> float:
