@@ -264,6 +264,38 @@ async def test_new_cluster_waits_for_every_server_and_survives_crashes(tmp_path)
         await harness.commit()
 
 
+async def test_initial_members_start_after_the_first_one_answers(tmp_path, monkeypatch):
+    """Members that start together wait 1 s for each other, in turn."""
+
+    async def run_etcd(arguments):
+        if "--name=0" in arguments:
+            await wait_until(lambda: harness.members[2].get_report(0).state == "founding")
+        else:
+            probe = harness.gateway.probe_peer_port(0, 30)
+            probe_errors.extend(await asyncio.gather(probe, return_exceptions=True))
+        return await etcd_process.run_etcd(arguments)
+
+    probe_errors = []
+    monkeypatch.setattr(etcd_member, "run_etcd", run_etcd)
+    monkeypatch.setattr("cutlayer.etcd.cluster._FIRST_MEMBER_TIMEOUT_SECONDS", 600)
+    async with EtcdHarness(tmp_path, 3) as harness:
+        await harness.start_all()
+    assert probe_errors == [None, None]
+
+
+async def test_new_cluster_forms_if_the_first_member_never_starts(tmp_path, monkeypatch):
+    async def run_etcd(arguments):
+        if "--name=0" in arguments:
+            await asyncio.Future()
+        return await etcd_process.run_etcd(arguments)
+
+    monkeypatch.setattr(etcd_member, "run_etcd", run_etcd)
+    monkeypatch.setattr("cutlayer.etcd.cluster._FIRST_MEMBER_TIMEOUT_SECONDS", 0.2)
+    async with EtcdHarness(tmp_path, 3) as harness:
+        harness.start(0, 1, 2)
+        await wait_until(lambda: harness.members[1].is_ready and harness.members[2].is_ready)
+
+
 async def test_initial_members_killed_before_their_first_entry_start_again(tmp_path, monkeypatch):
     async def create_wal_header(arguments):
         wal_directory = disk_identity.get_wal_directory(harness.data_directories[0])

@@ -26,6 +26,8 @@ from cutlayer.protocol.records import ServerAddress
 
 _PEER_FETCH_TIMEOUT_SECONDS = 10.0
 _MAINTENANCE_TIMEOUT_SECONDS = 60.0
+_FIRST_MEMBER_TIMEOUT_SECONDS = 5.0
+_FIRST_MEMBER_POLL_SECONDS = 0.05
 
 
 class Member(msgspec.Struct, frozen=True):
@@ -56,6 +58,19 @@ class EtcdCluster:
     def join_timeout(self) -> float:
         """A joining etcd asks the peers for the member list in turn, and waits for a paused one."""
         return _PEER_FETCH_TIMEOUT_SECONDS * (self._gateway.majority - 1)
+
+    async def wait_for_first_member(self) -> None:
+        """Return once server 0's member answers its peers, or after a timeout.
+
+        A founding etcd listens at once, but answers only after it has asked its peers in turn,
+        server 0 first, whether the cluster exists. Members that start together therefore wait
+        1 s for each of the others.
+        """
+        deadline = time.monotonic() + _FIRST_MEMBER_TIMEOUT_SECONDS
+        while self._own_index and (timeout := deadline - time.monotonic()) > 0:
+            with contextlib.suppress(EtcdError):
+                return await self._gateway.probe_peer_port(0, timeout)
+            await asyncio.sleep(_FIRST_MEMBER_POLL_SECONDS)
 
     async def commit_barrier(self, index: int) -> int:
         """Commit a write through server `index`, and return its revision."""

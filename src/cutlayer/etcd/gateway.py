@@ -41,18 +41,40 @@ class EtcdGateway:
         self, index: int, method: str, request: Mapping[str, object], timeout: float = 2.0
     ) -> Reply:
         """Call `method`, such as "kv/txn", on server `index`. Raises EtcdError."""
-        if self._is_closed:
-            raise EtcdError(f"{method} on server {index}: the gateway is closed")
-        if self._session is None:
-            self._session = aiohttp.ClientSession(connector=aiohttp.TCPConnector(limit=0))
         server = self.servers[index]
         address = ServerAddress(server.host, server.etcd_client_port)
+        return await self._send_request(address, f"v3/{method}", request, timeout)
+
+    async def probe_peer_port(self, index: int, timeout: float) -> None:
+        """Raise EtcdError unless member `index` answers its peers, which needs no quorum."""
+        server = self.servers[index]
+        address = ServerAddress(server.host, server.etcd_peer_port)
+        await self._send_request(address, "version", None, timeout)
+
+    async def close(self) -> None:
+        self._is_closed = True
+        if self._session is not None:
+            await self._session.close()
+
+    async def _send_request(
+        self,
+        address: ServerAddress,
+        path: str,
+        request: Mapping[str, object] | None,
+        timeout: float,
+    ) -> Reply:
+        method = path.removeprefix("v3/")
+        if self._is_closed:
+            raise EtcdError(f"{method} at {address}: the gateway is closed")
+        if self._session is None:
+            self._session = aiohttp.ClientSession(connector=aiohttp.TCPConnector(limit=0))
         try:
             async with (
                 asyncio.timeout(timeout),
-                self._session.post(
-                    f"https://{address}/v3/{method}",
-                    data=msgspec.json.encode(request),
+                self._session.request(
+                    "GET" if request is None else "POST",
+                    f"https://{address}/{path}",
+                    data=None if request is None else msgspec.json.encode(request),
                     ssl=self._ssl_context,
                     server_hostname=SERVER_NAME,
                 ) as response,
@@ -65,11 +87,6 @@ class EtcdGateway:
             return msgspec.json.decode(body, type=Reply)
         except (aiohttp.ClientError, OSError, msgspec.DecodeError) as error:
             raise EtcdError(f"{method} at {address}: {str(error) or 'timeout'}") from error
-
-    async def close(self) -> None:
-        self._is_closed = True
-        if self._session is not None:
-            await self._session.close()
 
 
 def cancel_calls(calls: Iterable[asyncio.Task[Any]]) -> None:

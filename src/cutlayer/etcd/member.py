@@ -144,6 +144,7 @@ class EtcdMember:
                 await self._update_marker(
                     state="founding", initial_member_ids=report.initial_member_ids
                 )
+                await self._cluster.wait_for_first_member()
                 return
         if any(report.state != "empty" for report in reports.values()):
             await self._discard_member()
