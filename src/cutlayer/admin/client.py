@@ -39,9 +39,8 @@ from cutlayer.transport.router import Router
 DEFAULT_INVITATION_SECONDS = 7 * 86400.0
 MAX_INVITATION_COUNT = 10_000
 STATUS_TIMEOUT_SECONDS = 5.0
-INVITE_TIMEOUT_SECONDS = 15.0
-CONFIGURE_TIMEOUT_SECONDS = 15.0
-EXPORT_TIMEOUT_SECONDS = 60.0
+COMMAND_TIMEOUT_SECONDS = 60.0
+"""Covers the first start of a cluster, in which each server compiles its kernels."""
 
 
 class AsyncAdmin(Channel):
@@ -61,7 +60,7 @@ class AsyncAdmin(Channel):
         *,
         lifetime_seconds: float = DEFAULT_INVITATION_SECONDS,
         replaces_key: bool = False,
-        timeout: float | None = INVITE_TIMEOUT_SECONDS,
+        timeout: float | None = COMMAND_TIMEOUT_SECONDS,
     ) -> dict[str, str]:
         """Return an invitation for each name; all commit together. Servers see only digests."""
         names = [names] if isinstance(names, str) else list(names)
@@ -122,7 +121,7 @@ class AsyncAdmin(Channel):
         )
 
     async def get_settings(
-        self, *, timeout: float | None = CONFIGURE_TIMEOUT_SECONDS
+        self, *, timeout: float | None = COMMAND_TIMEOUT_SECONDS
     ) -> dict[str, object]:
         """Return the committed settings by key, such as "merge.learning_rate"."""
         reply = await self.call("GET", "/admin/settings", None, SettingsReply, timeout)
@@ -134,7 +133,7 @@ class AsyncAdmin(Channel):
         *,
         confirm: bool = False,
         allow_eviction: bool = False,
-        timeout: float | None = CONFIGURE_TIMEOUT_SECONDS,
+        timeout: float | None = COMMAND_TIMEOUT_SECONDS,
     ) -> int:
         """Commit all `changes` or none, and return a version that has them.
 
@@ -150,7 +149,7 @@ class AsyncAdmin(Channel):
         request = ConfigureRequest(texts, seen.version, allow_eviction, confirm)
         return (await self.call("POST", "/admin/settings", request, SettingsReply, timeout)).version
 
-    async def export(self, *, timeout: float | None = EXPORT_TIMEOUT_SECONDS) -> bytes:
+    async def export(self, *, timeout: float | None = COMMAND_TIMEOUT_SECONDS) -> bytes:
         """Return the latest committed tail's state_dict as safetensors."""
         return await self.download("/admin/export", timeout)
 
@@ -184,7 +183,7 @@ class Admin(BlockingWrapper[AsyncAdmin]):
         *,
         lifetime_seconds: float = DEFAULT_INVITATION_SECONDS,
         replaces_key: bool = False,
-        timeout: float | None = INVITE_TIMEOUT_SECONDS,
+        timeout: float | None = COMMAND_TIMEOUT_SECONDS,
     ) -> dict[str, str]:
         return run_blocking(
             self.async_admin.invite(
@@ -195,9 +194,7 @@ class Admin(BlockingWrapper[AsyncAdmin]):
     def get_status(self, *, timeout: float | None = STATUS_TIMEOUT_SECONDS) -> StatusReply:
         return run_blocking(self.async_admin.get_status(timeout=timeout))
 
-    def get_settings(
-        self, *, timeout: float | None = CONFIGURE_TIMEOUT_SECONDS
-    ) -> dict[str, object]:
+    def get_settings(self, *, timeout: float | None = COMMAND_TIMEOUT_SECONDS) -> dict[str, object]:
         return run_blocking(self.async_admin.get_settings(timeout=timeout))
 
     def configure(
@@ -206,7 +203,7 @@ class Admin(BlockingWrapper[AsyncAdmin]):
         *,
         confirm: bool = False,
         allow_eviction: bool = False,
-        timeout: float | None = CONFIGURE_TIMEOUT_SECONDS,
+        timeout: float | None = COMMAND_TIMEOUT_SECONDS,
     ) -> int:
         return run_blocking(
             self.async_admin.configure(
@@ -214,5 +211,5 @@ class Admin(BlockingWrapper[AsyncAdmin]):
             )
         )
 
-    def export(self, *, timeout: float | None = EXPORT_TIMEOUT_SECONDS) -> bytes:
+    def export(self, *, timeout: float | None = COMMAND_TIMEOUT_SECONDS) -> bytes:
         return run_blocking(self.async_admin.export(timeout=timeout))

@@ -4,13 +4,12 @@ import asyncio
 import time
 from typing import Literal
 
-from cutlayer.admin.client import EXPORT_TIMEOUT_SECONDS, AsyncAdmin
+from cutlayer.admin.client import COMMAND_TIMEOUT_SECONDS, AsyncAdmin
 from cutlayer.protocol import operations
 from cutlayer.protocol.errors import InvalidRequestError, UnavailableError
 from cutlayer.protocol.invitation import check_client_name
 from cutlayer.protocol.records import InvitationRecord, ServerAddress
 
-TIMEOUT_SECONDS = 15.0
 JOINED_HINT = " It has joined; use `cutlayer suspend` to refuse its batches."
 
 
@@ -20,7 +19,7 @@ async def set_client_state(
     """Return a version in which the client `name` has `state`."""
     check_client_name(name)
     request = operations.ClientStateRequest(name, state, await _read_version(admin))
-    version = await admin.call("POST", "/admin/client-state", request, int, TIMEOUT_SECONDS)
+    version = await admin.call("POST", "/admin/client-state", request, int, COMMAND_TIMEOUT_SECONDS)
     await admin.store_membership()
     return version
 
@@ -28,7 +27,7 @@ async def set_client_state(
 async def list_invitations(admin: AsyncAdmin) -> list[InvitationRecord]:
     """Return the invitations that can still be redeemed."""
     reply = await admin.call(
-        "GET", "/admin/invitations", None, operations.InvitationsReply, TIMEOUT_SECONDS
+        "GET", "/admin/invitations", None, operations.InvitationsReply, COMMAND_TIMEOUT_SECONDS
     )
     return sorted(reply.invitations, key=lambda each: (each.name, each.expires_at))
 
@@ -41,7 +40,7 @@ async def revoke_invitations(admin: AsyncAdmin, name: str) -> bool:
     check_client_name(name)
     request = operations.RevokeRequest(name, await _read_version(admin))
     is_invited = any(invitation.name == name for invitation in await list_invitations(admin))
-    has_joined = await admin.call("POST", "/admin/revoke", request, bool, TIMEOUT_SECONDS)
+    has_joined = await admin.call("POST", "/admin/revoke", request, bool, COMMAND_TIMEOUT_SECONDS)
     await admin.store_membership()
     if not is_invited:
         raise InvalidRequestError(f"{name!r} has no open invitation.{JOINED_HINT * has_joined}")
@@ -51,18 +50,18 @@ async def revoke_invitations(admin: AsyncAdmin, name: str) -> bool:
 async def set_server_address(admin: AsyncAdmin, index: int, address: ServerAddress) -> None:
     """Give the stopped server `index` a new address, and store it in the admin's directory."""
     request = operations.ServerAddressRequest(index, address, await _read_version(admin))
-    await admin.call("POST", "/admin/server-address", request, int, TIMEOUT_SECONDS)
+    await admin.call("POST", "/admin/server-address", request, int, COMMAND_TIMEOUT_SECONDS)
     await _read_version(admin)
 
 
-async def create_backup(admin: AsyncAdmin, timeout: float = EXPORT_TIMEOUT_SECONDS) -> bytes:
+async def create_backup(admin: AsyncAdmin, timeout: float = COMMAND_TIMEOUT_SECONDS) -> bytes:
     backup = await admin.download("/admin/backup", timeout)
     await admin.store_membership()
     return backup
 
 
 async def restore_backup(
-    admin: AsyncAdmin, backup: bytes, timeout: float = EXPORT_TIMEOUT_SECONDS
+    admin: AsyncAdmin, backup: bytes, timeout: float = COMMAND_TIMEOUT_SECONDS
 ) -> operations.RestoreReply:
     """Commit the tail of `backup` as a new version."""
     request = operations.RestoreRequest(backup, await _read_version(admin))
@@ -71,8 +70,8 @@ async def restore_backup(
 
 async def _read_version(admin: AsyncAdmin) -> int:
     """Return the latest committed version. Raises UnavailableError at the timeout."""
-    deadline = time.monotonic() + TIMEOUT_SECONDS
-    while not (status := await admin.get_status(timeout=TIMEOUT_SECONDS)).can_commit:
+    deadline = time.monotonic() + COMMAND_TIMEOUT_SECONDS
+    while not (status := await admin.get_status(timeout=COMMAND_TIMEOUT_SECONDS)).can_commit:
         if time.monotonic() > deadline:
             raise UnavailableError(f"the cluster cannot commit: {status.problem}")
         await asyncio.sleep(0.2)

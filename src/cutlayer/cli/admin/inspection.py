@@ -6,7 +6,7 @@ from pathlib import Path
 import click
 import msgspec
 
-from cutlayer.admin.client import EXPORT_TIMEOUT_SECONDS, Admin
+from cutlayer.admin.client import COMMAND_TIMEOUT_SECONDS, Admin
 from cutlayer.cli.options import admin_option, json_option
 from cutlayer.cli.tables import format_table
 from cutlayer.protocol.api import ServerStatus, StatusReply
@@ -92,7 +92,10 @@ def status_command(admin_directory: Path, as_json: bool) -> None:
 @click.argument("file", type=click.Path(dir_okay=False, path_type=Path))
 @admin_option
 @click.option(
-    "--timeout", default=EXPORT_TIMEOUT_SECONDS, show_default=True, help="Seconds to keep retrying."
+    "--timeout",
+    default=COMMAND_TIMEOUT_SECONDS,
+    show_default=True,
+    help="Seconds to keep retrying.",
 )
 def export_command(file: Path, admin_directory: Path, timeout: float) -> None:
     """Write the latest committed tail to FILE: its state_dict as safetensors."""

@@ -7,7 +7,7 @@ import click
 import msgspec
 
 from cutlayer.admin import operations
-from cutlayer.admin.client import EXPORT_TIMEOUT_SECONDS, Admin
+from cutlayer.admin.client import COMMAND_TIMEOUT_SECONDS, Admin
 from cutlayer.cli.admin.inspection import check_output_file
 from cutlayer.cli.options import admin_option, json_option
 from cutlayer.cli.tables import format_table
@@ -17,7 +17,10 @@ from cutlayer.transport.blocking import run_blocking
 
 _BACKUP_FILE = click.Path(exists=True, dir_okay=False, path_type=Path)
 _timeout_option = click.option(
-    "--timeout", default=EXPORT_TIMEOUT_SECONDS, show_default=True, help="Seconds to keep retrying."
+    "--timeout",
+    default=COMMAND_TIMEOUT_SECONDS,
+    show_default=True,
+    help="Seconds to keep retrying.",
 )
 
 
