@@ -17,13 +17,13 @@ import pytest
 import torch
 from PIL import Image
 from safetensors.torch import load_file, save_file
+from torch.nn import functional
 
 from cutlayer.bench.cluster.local import LocalCluster
 from cutlayer.cli.clinic import training as clinic
 from cutlayer.client.steps import encoded_batch
 from cutlayer.clinic import head_rules, offline_model, trainer
 from cutlayer.clinic.checkpoint import CheckpointStore
-from cutlayer.clinic.classifier import Classifier
 from cutlayer.clinic.models import build_head
 from cutlayer.pretrained import hub
 from cutlayer.protocol.tensors import decode_gradient
@@ -32,27 +32,22 @@ from cutlayer.reference.images import SyntheticClinic
 from tests.examples.test_released_example import run
 from tests.pretrained.plain_model import PlainHubModel, PlainReferenceModel, build_batch_norm_tail
 
-IMAGE_COUNT = 3
+IMAGE_COUNT = 8
 FINDINGS = ("edema", "mass", "nodule")
 HUB_MODELS = {
     "microsoft/resnet-18": ("encoder.stages.3", 128, "--findings"),
     "microsoft/resnet-50": ("encoder.stages.3", 224, "--classes"),
     "google/vit-base-patch16-224": ("layers.10", 224, "--findings"),
 }
-# Probabilities have absolute errors, and the others relative ones. The projection is onto the exact
-# gradient, so it shows a wrong scale or direction, and little of the rounding noise.
+# Probabilities have absolute errors, and the others relative ones. The error of a direction is one
+# minus the cosine, so a zero or unrelated gradient has the error 1.
 MAX_ERRORS = {
     "training loss": 0.02,
-    "training gradient": 0.55,
-    "training gradient projection": 0.4,
+    "training gradient direction": 0.25,
+    "training gradient norm": 0.2,
     "online probabilities": 2e-5,
     "offline probabilities": 2e-5,
     "finetune gradient": 0.1,
-}
-# Rounding to 4 bits switches many ReLUs of this tail, and three images do not average that out.
-MAX_ERRORS_BY_CASE = {
-    "microsoft/resnet-50": MAX_ERRORS
-    | {"training gradient": 1.4, "training gradient projection": 0.75}
 }
 
 
@@ -114,7 +109,7 @@ CASES = {
 def write_dataset(directory, case):
     """Return the images and their class indices."""
     pixels = SyntheticClinic(seed=1).generate_samples(range(IMAGE_COUNT))[0]
-    pixels = torch.nn.functional.interpolate(pixels, case.image_size, mode="bilinear")
+    pixels = functional.interpolate(pixels, case.image_size, mode="bilinear")
     pixels = 255 * (pixels - pixels.min()) / (pixels.max() - pixels.min())
     images = [Image.fromarray(each[0].byte().numpy()) for each in pixels]
     classes, lines = torch.arange(IMAGE_COUNT) % len(case.class_names), ["image,label"]
@@ -131,7 +126,7 @@ def record_head_gradients(module, *arguments):
     steps = []
 
     def record_step(optimizer, *step_arguments):
-        steps.append(join_tensors(each.grad for each in optimizer.param_groups[0]["params"]))
+        steps.append([each.grad.clone() for each in optimizer.param_groups[0]["params"]])
         head_rules.step_head_optimizer(optimizer, *step_arguments)
 
     with mock.patch.object(module, "step_head_optimizer", record_step):
@@ -149,8 +144,30 @@ def join_tensors(tensors):
     return torch.cat([tensor.flatten() for tensor in tensors])
 
 
-def compute_relative_error(actual, expected):
+def compare_gradients(gradients, expected_gradients):
+    """Return the cosine and the ratio of the norms, as means over the head's weight matrices.
+
+    Optimizers normalize each matrix's step, so the largest gradients must not hide the others.
+    """
+    results = [
+        (torch.cosine_similarity(each.flatten(), other.flatten(), 0), each.norm() / other.norm())
+        for each, other in zip(gradients, expected_gradients, strict=True)
+        if other.ndim > 1
+    ]
+    return torch.tensor(results).mean(dim=0).tolist()
+
+
+def compute_relative_error(gradients, expected_gradients):
+    actual, expected = join_tensors(gradients), join_tensors(expected_gradients)
     return ((actual - expected).norm() / expected.norm()).item()
+
+
+def compute_probabilities(logits, trained_labels):
+    """Add the clinic's offsets as docs/task-file.md defines them, with no code of cutlayer."""
+    if trained_labels.ndim == 1:
+        return (logits + trained_labels.bincount(minlength=logits.shape[1]).log1p()).softmax(1)
+    positives, negatives = trained_labels.sum(0), (1 - trained_labels).sum(0)
+    return (logits + ((positives + 0.01) / (negatives + 0.01)).log()).sigmoid()
 
 
 def measure_errors(case_name, directory):
@@ -190,11 +207,14 @@ def measure_errors(case_name, directory):
     labels = torch.eye(len(FINDINGS))[classes] if description.is_multilabel else classes
 
     def compute_plain_step(epoch_count):
-        counts = epoch_count * torch.tensor(checkpoint.label_counts).float()
         logits = plain_model.compute_logits(images, is_training=True)
-        loss = description.create_loss().compute(logits, labels, counts)
+        probabilities = compute_probabilities(logits, torch.cat([labels] * epoch_count))
+        if description.is_multilabel:
+            loss = functional.binary_cross_entropy(probabilities, labels)
+        else:
+            loss = functional.nll_loss(probabilities.log(), labels)
         head_gradients, tail_gradients = plain_model.compute_gradients(loss)
-        return loss.item(), join_tensors(map(head_gradients.get, parameter_names)), tail_gradients
+        return loss.item(), list(map(head_gradients.get, parameter_names)), tail_gradients
 
     initial_tail, trained_tail = load_file(initial_export), load_file(export)
     plain_model.load_weights(load_file(directory / "task/head.safetensors"), initial_tail)
@@ -206,13 +226,13 @@ def measure_errors(case_name, directory):
     plain_model.load_weights(read_head_weights(state / "training/head.safetensors"), trained_tail)
     with torch.no_grad():
         logits = plain_model.compute_logits(images)
-    identity = torch.nn.PReLU(init=1)
-    expected = Classifier(description, identity, identity, checkpoint.label_counts).predict(logits)
-    projection = (training_gradients * expected_gradients).sum() / expected_gradients.square().sum()
+    logits[:, len(case.class_names) :] = -torch.inf  # The clinic has no image of these classes.
+    expected = compute_probabilities(logits, labels)
+    cosine, norm_ratio = compare_gradients(training_gradients, expected_gradients)
     return {
         "training loss": abs(json.loads(summary)["loss"] / loss - 1),
-        "training gradient": compute_relative_error(training_gradients, expected_gradients),
-        "training gradient projection": abs(projection.item() - 1),
+        "training gradient direction": 1 - cosine,
+        "training gradient norm": abs(norm_ratio - 1),
         "online probabilities": (online - expected).abs().max().item(),
         "offline probabilities": (offline - expected).abs().max().item(),
         "finetune gradient": compute_relative_error(finetune_gradients, compute_plain_step(2)[1]),
@@ -223,8 +243,7 @@ def find_violations(case_name):
     with tempfile.TemporaryDirectory() as directory:  # pytest would keep 2 GB of ViT's files.
         errors = measure_errors(case_name, Path(directory))
     print(case_name, {name: f"{error:.2g}" for name, error in errors.items()})
-    max_errors = MAX_ERRORS_BY_CASE.get(case_name, MAX_ERRORS)
-    return {name: errors[name] for name in max_errors if not errors[name] <= max_errors[name]}
+    return {name: errors[name] for name in MAX_ERRORS if not errors[name] <= MAX_ERRORS[name]}
 
 
 @pytest.mark.parametrize("case_name", CASES)
@@ -244,8 +263,20 @@ def test_commands_compute_the_function_of_plain_pytorch(case_name):
         pytest.param(
             "scaled",
             (encoded_batch, "decode_gradient", lambda *each: 4 * decode_gradient(*each)),
-            {"training gradient", "training gradient projection"},
+            {"training gradient norm"},
             id="gradient-lacks-the-gain",
+        ),
+        pytest.param(
+            "reference",
+            (encoded_batch, "decode_gradient", lambda *each: 0 * decode_gradient(*each)),
+            {"training gradient direction", "training gradient norm"},
+            id="gradient-is-zero",
+        ),
+        pytest.param(
+            "reference",
+            (encoded_batch, "decode_gradient", lambda *each: decode_gradient(*each).roll(1, 0)),
+            {"training gradient direction"},
+            id="gradient-has-another-row-order",
         ),
         pytest.param(
             "microsoft/resnet-18",
