@@ -220,6 +220,17 @@ def test_export_of_release_0_4_0_with_a_gain_loads_everywhere(tmp_path):
     torch.testing.assert_close(tail(activations), network.replica.predict(activations))
 
 
+def test_gain_in_an_export_of_release_0_4_0_does_not_change_the_estimate():
+    network, batch = Network(build_convolutional, trained_scale=1), create_batch(64)
+    load_folded_state(
+        network.module, network.export() | {"cutlayer_input_gain": torch.tensor(64.0)}
+    )
+    description = TaskDescription(network.task.task, network.task.clinic)
+    dataset = TensorDataset(batch.activations, batch.labels)
+    finetune_head(description, nn.PReLU(init=1), network.module, dataset, epochs=0)
+    assert network.module.cutlayer_input_gain == 1
+
+
 def test_export_that_release_0_4_0_may_have_folded_is_recognized(tmp_path):
     network, path = Network(build_convolutional), tmp_path / "export"
     description, state = TaskDescription(network.task.task, network.task.clinic), network.export()

@@ -119,6 +119,7 @@ def finetune_head(
     counts = torch.tensor(label_counts, dtype=torch.float32)
     shape = description.task.activation_shape
     if input_scaling is None:
+        attach_scaling(tail, InputScaling(), 1 + len(shape))  # It may have another clinic's gain.
         with torch.no_grad():
             activations = run_head(head.eval(), next(iter(loader))[0])
         input_scaling = InputScaler(tail, shape).estimate_scaling(activations)
