@@ -127,3 +127,19 @@ user's hooks and fill retained gradients. Calling the nodes directly would miss 
 tensors. So the list of operations is gone: a gradient is masked only if the tensor is the very one that the
 ReLU saved, and neither has a hook. A head that ends in pooling gets masking back by ending in another ReLU.
 The check reads private attributes of PyTorch; its tests passed with 2.11 and 2.13.
+
+## An independent check
+
+2,500 random batches went through the wire format and the cache's rows: 13 shapes, 11 distributions, 1 to 8
+rows, and scales from 1e-41 to 1e3. Each request was then damaged in one field. No decoder raised anything but
+`InvalidBatchError`. Swin-Tiny, and a ConvNeXt with random weights and three channels near 300, passed the
+comparison with plain PyTorch on a running server.
+
+**Single rows had no bound.** One row has no differences between rows, so its spreads were its magnitudes. With an
+offset that all samples share, the error was 1.4 times the true spread on the wire, and 28 times in the cache. A
+single row is now sent without loss, and cached with 8 bits as before. With two or more rows the worst error was 0.3.
+
+**The check of ResNet-50's gradient would have passed a zero gradient.** It limited the relative error of all
+parameters as one vector to 1.4. More rows alone did not help enough: with 12, that vector had a cosine of 0.82 and
+0.79 of the exact norm. Taken matrix by matrix over 8 rows, the mean cosine is 0.86 and the mean norm 1.01.
+The test now limits those two, equally for all models, and finds a zero gradient and a wrong row order.

@@ -36,6 +36,16 @@ def test_large_features_do_not_erase_the_others(shape, indices):
     assert len(content) < errors.size
 
 
+@pytest.mark.parametrize("row_count", [1, 2])
+@pytest.mark.parametrize("shape", [(64, 256), (64, 16, 16), (16384,)])
+def test_shared_offset_does_not_erase_the_rows_of_a_small_batch(shape, row_count):
+    codec = RowCodec(TaskSettings("", shape, 4), (4,))
+    codec.compresses_rows = True
+    activations = 30 + np.random.default_rng(0).standard_normal((row_count, *shape), np.float32)
+    content = codec.serialize_rows(codec.quantize_rows(activations, np.arange(row_count)))
+    assert np.abs(decode_rows(codec, split_block(content, row_count)) - activations).mean() < 0.3
+
+
 def test_compressed_feature_map_takes_under_3_bits_and_matches_its_teacher(tmp_path):
     cache = Cache(tmp_path, (256, 14, 14))
     cache.codec.compresses_rows = True
@@ -75,7 +85,7 @@ def test_rows_of_releases_0_3_0_and_0_4_0_open_and_are_stored_again_unchanged(sh
 
 def test_new_row_is_never_mistaken_for_one_without_a_version():
     codec = RowCodec(TaskSettings("", (400,), 3), (3,))
-    rows = codec.quantize_rows(np.ones((1, 400), np.float32), np.zeros(1, int))
+    rows = codec.quantize_rows(np.ones((2, 400), np.float32), np.zeros(2, int), [0])
     rows["payload"][0] += bytes(codec.uncompressed_row_size - len(codec.serialize_rows(rows)))
     assert (decode_rows(codec, [codec.serialize_rows(rows)]) == 1).all()
     rows["payload"][0] = b"\x03"

@@ -223,7 +223,9 @@ def _list_encodings(
         )
     if wire_format == "int4":
         # The rows of a lossy batch share their scales, and a prediction must not depend on others.
-        return _INT4_STEP_ENCODINGS if is_step and activations.dim() > 1 else ("sparse",)
+        # The error bounds depend on differences between rows, which a single row does not have.
+        is_lossy = is_step and activations.dim() > 1 and len(activations) > 1
+        return _INT4_STEP_ENCODINGS if is_lossy else ("sparse",)
     return (wire_format,)
 
 

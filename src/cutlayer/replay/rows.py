@@ -68,7 +68,7 @@ class RowCodec:
         """Return the rows at `indices`, or all, without views. A custom loss keeps no labels."""
         indices = list(range(len(labels)) if indices is None else indices)
         rows, labels = np.zeros(len(indices), self._dtype), labels[indices]
-        if self.compresses_rows or not self._has_channels:
+        if len(activations) > 1 and (self.compresses_rows or not self._has_channels):
             other_indices = [index for index in range(len(activations)) if index not in indices]
             indices += other_indices[: max(0, _MIN_MEASURED_ROW_COUNT - len(indices))]
             rows["payload"] = self._payloads.compress_payloads(activations[indices], len(rows))

@@ -68,6 +68,13 @@ def test_large_values_do_not_erase_the_other_activations(layout, distortion, is_
     assert len(request) <= get_max_tensor_body_size(activations.shape)
 
 
+@pytest.mark.parametrize("layout", LAYOUTS)
+def test_single_row_is_lossless(layout):
+    """One row does not show which part of its values all samples share."""
+    activations = LAYOUTS[layout][0](draw_distorted_values("position_embedding", True))[:1]
+    assert torch.equal(run_step(activations, activations, "int4")[1].activations, activations)
+
+
 @pytest.mark.parametrize("distortion", ["large_features", "large_tokens", "large_row"])
 def test_large_values_do_not_erase_the_other_gradients_of_tokens(distortion):
     request, _, reply, decoded = run_step(*[draw_distorted_values(distortion)] * 2, "int4")
@@ -103,7 +110,7 @@ def test_gradient_of_outliers_fits_the_clients_size_limit(shape):
 def test_trained_reference_heads_keep_their_4_bit_codes():
     source = HeadBatchSource(load_task().task, 0)
     for head_index in range(HEAD_COUNT):
-        for row_count in (1, 8, 32):
+        for row_count in (2, 8, 32):
             activations = source.make_batch(head_index, 1, row_count).activations
             assert "activations_codes" in load(encode_step(activations, "int4"))
 

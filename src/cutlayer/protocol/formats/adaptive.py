@@ -64,9 +64,7 @@ def dequantize_values(quantized: QuantizedValues) -> Array:
 
 
 def encode_activations(activations: Tensor) -> dict[str, Array] | None:
-    """Return None for one row, whose spreads are unknown, and for values that do not compress."""
-    if len(activations) == 1:
-        return None
+    """Return None for values that do not compress."""
     values = _get_array(activations)
     quantized = quantize_values(values, ACTIVATION_SCALE_RATIO * spreads.measure_spreads(values))
     tensors = _write_tensors("activations", quantized)
