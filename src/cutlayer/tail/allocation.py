@@ -1,4 +1,4 @@
-"""One exception type for a lack of memory, whichever library or device meets it."""
+"""Classifies the errors of devices and libraries: a lack of memory, a bad input, or a defect."""
 
 import re
 from collections.abc import Iterator
@@ -17,6 +17,12 @@ _CUDA_RESOURCE_FAILURE = re.compile(
     r"|ARCH_MISMATCH|INSUFFICIENT_RESOURCES|SUBLIBRARY_)|CUDA (driver )?error: out of memory"
     r"|[Uu]nable to find (an engine|a valid cuDNN algorithm)"
 )
+_INPUT_FAILURE = re.compile(r"assert triggered|illegal memory access|invalid (\w+ )?argument")
+
+
+def is_caused_by_input(error: torch.AcceleratorError) -> bool:
+    """Return whether every device would fail on the same batch, unlike after an ECC error."""
+    return _INPUT_FAILURE.search(str(error)) is not None
 
 
 @contextmanager
