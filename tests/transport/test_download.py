@@ -86,6 +86,19 @@ async def test_export_and_backup_hold_one_version_while_the_tail_changes(cluster
     assert Backup.decode(backup, admin.directory.config.cluster_id).version.batch_count
 
 
+async def test_backup_from_before_a_leave_is_not_resumed(cluster):
+    (directory,) = await asyncio.to_thread(cluster.join_clients, ["leaver"])
+    link = DroppingLink(bytes_per_second=500_000)
+    async with AsyncClient(directory) as client, connect_admin(cluster, link, [0]) as admin:
+        await client.train_step(torch.rand(2, 64, 16, 16), torch.arange(2))
+        download = asyncio.create_task(create_backup(admin))
+        while link.connection_count < 3:
+            await asyncio.sleep(0.01)
+        await client.leave()
+        backup = Backup.decode(await download, admin.directory.config.cluster_id)
+    assert not backup.version.ledger["leaver"].label_counts
+
+
 async def test_timeout_counts_only_the_time_without_progress(cluster):
     size = len(await asyncio.to_thread(cluster.admin.export))
     link = Link(bytes_per_second=size / 6)

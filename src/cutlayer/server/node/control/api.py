@@ -75,6 +75,11 @@ class ControlApi:
             return ControlReply(request.request_id, "text/plain", result.encode())
         return ControlReply(request.request_id, "application/json", msgspec.json.encode(result))
 
+    def discard_retained_replies(self) -> None:
+        """Call this after a leave, since a backup holds each client's label counts."""
+        while self._retained_replies:
+            self._retained_replies.popitem()[1].expiry.cancel()
+
     def _retain_reply(
         self, request: ControlRequest, etag: str, body: Buffer, offset: int
     ) -> ControlReply:

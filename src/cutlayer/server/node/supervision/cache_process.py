@@ -227,6 +227,7 @@ class CacheSupervisor:
         for name in self._list_changed_clients(previous, version).clients:
             record = version.clients.get(name)
             if record and record.state == "left" and record != previous.clients.get(name):
+                self._node.api.discard_retained_replies()
                 self._replace_processes()
 
     def _send_changes(self) -> None:
