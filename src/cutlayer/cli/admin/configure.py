@@ -37,5 +37,6 @@ def configure_command(assignments: tuple[str, ...], confirm: bool, admin_directo
         settings = admin.get_settings()
     for key in changes:
         click.echo(f"{key} = {format_value(settings[key])}  # was {format_value(previous[key])}")
-        if key.startswith("clinic.") and key.partition(".")[2] not in REQUIRED_SESSION_NAMES:
+        is_in_session = key.startswith(("clinic.", "task.")) and key != "task.precision"
+        if is_in_session and key.partition(".")[2] not in REQUIRED_SESSION_NAMES:
             click.echo(f"Clinics need release 0.4.0 unless {key} has its default.", err=True)
