@@ -15,6 +15,7 @@ from cutlayer import Client, StepConflictError
 from cutlayer.bench.cluster.local import LocalCluster, wait_until
 from cutlayer.cli.main import main
 from cutlayer.replay.owned_files import get_owner_tag
+from tests.server.process_roles import list_processes
 
 FEATURE_COUNT = 16
 QUOTA = 40
@@ -137,6 +138,19 @@ def test_absent_client_is_replayed_unless_it_is_suspended_or_has_left(network):
     client.leave()
     wait_until(lambda: not client.leave().pending_servers)
     assert not network.is_replayed(client.feature)
+
+
+def test_suspension_ends_the_replay_while_the_cache_processes_hang(network):
+    client = network.add_absent_client()
+    wait_until(lambda: network.is_replayed(client.feature))
+    processes = [list_processes(network.cluster, "cache", index)[0] for index in range(3)]
+    for process in processes:
+        process.suspend()
+    network.run_admin_command("suspend", client.name)
+    wait_until(lambda: not network.is_replayed(client.feature))
+    for process in processes:
+        assert process.is_running(), "the replay ended only with a new cache process"
+        process.resume()
 
 
 def test_duplicate_never_enters_the_cache(network):

@@ -130,6 +130,7 @@ class NodeStatus(_WorkerMessage, frozen=True):
     """Sent ten times a second. `unavailable_reason` is empty while the node admits batches."""
 
     unavailable_reason: str
+    inactive_clients: frozenset[str]
 
 
 class RetireWorker(_WorkerMessage, frozen=True):

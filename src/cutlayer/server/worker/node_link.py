@@ -60,6 +60,7 @@ class NodeLink:
         self.stage_times = StageTimes()
         self.silence_seconds = 0.0
         self.unavailable_reason = ""
+        self.inactive_clients: frozenset[str] = frozenset()
         self._channel = channel
         self._request_ids = itertools.count(first_request_id)
         self._requests: dict[int, PendingRequest] = {}
@@ -96,6 +97,7 @@ class NodeLink:
             self.silence_seconds = 0.0
             if isinstance(message, NodeStatus):
                 self.unavailable_reason = message.unavailable_reason
+                self.inactive_clients = message.inactive_clients
             elif isinstance(message, TaskUpdate):
                 self.on_task(message.task)
             elif isinstance(message, RetireWorker):

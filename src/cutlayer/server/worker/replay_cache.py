@@ -118,7 +118,9 @@ class WorkerCache:
             logger.warning("skipped the replay of %d rows: %s", row_count, error)
 
     def _draw_replay_batch(self, row_count: int) -> ReplayBatch | None:
-        rows = self._sampler.draw_rows(row_count, self._plan.draw_weights)
+        # The plan is stale while the cache process is down or hangs.
+        draw_weights = self._plan.draw_weights | dict.fromkeys(self._link.inactive_clients, 0.0)
+        rows = self._sampler.draw_rows(row_count, draw_weights)
         if rows is None:
             return None
         owners = [self._clients[owner] or ClientCache() for owner in rows.owners]

@@ -137,8 +137,9 @@ class StepService:
     def _update_workers(self, unavailable_reason: str) -> None:
         """Prove that this node runs, and replace each worker that got a batch after a leave."""
         records = self._driver.version.clients
+        inactive = frozenset(name for name, record in records.items() if record.state != "active")
         for worker in self._pool.workers.values():
-            worker.channel.send(NodeStatus(unavailable_reason))
+            worker.channel.send(NodeStatus(unavailable_reason, inactive))
             clients, worker.unchecked_clients = worker.unchecked_clients, set()
             if any(client in records and records[client].state == "left" for client in clients):
                 self._pool.replace_workers([worker])
