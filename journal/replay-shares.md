@@ -1,0 +1,133 @@
+# How much to replay, and when
+
+## The problem
+
+Release 0.4.0 replayed a quarter of the live rows whoever trained, and raised a client's weight only after
+50 batches per client without it. On real films, four joiners took eight absent clinics from 86% to 44%
+sensitivity. [Finding offsets](finding-offsets.md) cover the other half of the fix.
+
+## Method
+
+`python -m experiments.learning film-forgetting` runs `Trainer` against a real server, one run to a VM of 8
+cores. The options were patched into a copy of the source. All tuning used seeds 11 to 14, and the scenarios
+`paediatric` and `small-joiners` were left out of it. [The manual](../docs/learning.md) reports other seeds.
+
+Cells give the absent clinics' largest mean loss at any of seven evaluations, as AUROC points / sensitivity
+points, with frozen heads unless stated. Each is one run. Sensitivity before the join ranges from 84 to 90
+between runs, and a high start counts as a loss, so differences below 3 points are not established.
+
+## The rule
+
+Each client has a fair share of the gradient. The *excess* is the fraction of the latest live rows above their
+senders' fair shares, and replay's total weight is `12 × excess³` times that of the live rows, between 1 and 4.
+Clients are drawn by how far they are below their shares, so few rows are spent on those that train.
+
+Two other signals were rejected on paper:
+
+- **The time since a client's last batch**, or the sum of the deficits. If 596 of 600 clients stop, each looks
+  present for another 600 batches, and the damage takes 100. The excess of the four who remain shows within 64.
+- **The number of distinct recent senders.** Pending steps arrive in bursts of one client, and 150 similar
+  joiners would look harmless.
+
+The ledger lags a round behind, and a frozen head sends dozens of batches in a round. So a client that the plan
+does not know yet gets the full ratio from its worker.
+
+## Each change
+
+These runs replayed up to 1 row per live row, at four times a live row's weight.
+
+| Variant | `source` | `screening` |
+|---|---|---|
+| No replay, no offsets | 13.4 / 44.9 | 16.8 / 43.5 |
+| Release 0.4.0 (seed 1) | 12.0 / 44.4 | 5.3 / 35.4 |
+| Shares | 0.3 / 12.3 | 0.7 / 15.7 |
+| Shares and offsets | 0.2 / 7.5 | 0.4 / 16.7 |
+| Shares and immediate replay | 0.5 / 10.1 | 1.4 / 11.8 |
+| **Shares, offsets and immediate replay** | **0.0 / 5.4** | **0.3 / 3.0** |
+
+"Immediate replay" includes the full ratio for unknown clients; the two were not measured apart. The offsets
+here are the first of the two kinds in [finding offsets](finding-offsets.md).
+
+### Deferred replay made the tail oscillate
+
+With shares alone, sensitivity over one run was 87, 76, 85, 89, 75, 87, 71, 72. To shorten their latency, live
+batches passed a waiting replay pass for 20 times its duration. On three saturated workers that is 60 batches:
+a merge held mostly live gradients, a later one mostly replay, and momentum amplified both. A replay pass now
+precedes every waiting batch. With offsets too, the same scenario gave 88, 86, 85, 87, 87, 87, 86, 86.
+
+Before that cause was found, these guesses failed. All have shares, offsets and one unmixed view of four.
+
+| Guess | `source` | `screening` |
+|---|---|---|
+| The tail tells mixed rows from live ones: all views unmixed | 0.2 / 22.6 | 0.4 / 16.5 |
+| Distillation is too weak: temperature 8 | 0.4 / 4.3 | 0.7 / 24.7 |
+| Clipping caps replay: twice the limit | 0.1 / 11.2 | 0.8 / 31.4, and 44 of specificity |
+| The label term is noise: none | 0.3 / 21.6 | 0.6 / 14.7 |
+| Too few rows: 512 a clinic | 0.4 / 1.6, and 6 of specificity | 0.8 / 7.0 |
+| Too large steps: 0.4 times the rate | 0.0 / 4.0 | 0.3 / 6.1 |
+
+Afterwards an unmixed view still gained nothing (0.7 / 12.1 and 1.3 / 11.2 without offsets), and twice the
+clipping limit cost the `source` joiners 8 AUROC points. Neither was kept.
+
+### Rows against weight
+
+The benchmark's few busy clients send half of its paced load, which would have meant 0.4 replayed rows per live
+row with everyone present. But the weight matters more than the number of rows: a fixed `ratio = 0.25` with the
+rule's weight lost 0.1 / 1.5 and 0.3 / -1.0. So the ratio runs from 0.125 to 0.5, at eight times a live row's weight.
+
+The minimum is set by accuracy, because replay also regularizes. `concurrency fashion-default`, seed 11:
+
+| Minimum ratio | Its total weight | Accuracy |
+|---|---|---|
+| Release 0.4.0 | 0.5 | 89.6 |
+| 0.125, no label term | 0.5 | 88.6 |
+| 0.125 | 0.5 | 89.1, 89.2 |
+| 0.0625 | 0.5 | 89.3, 89.2 |
+| **0.125** | **1** | **89.7, 89.6** |
+
+### The merge's step size
+
+**Wrong guess: enough replay makes the [smaller steps of small networks](small-networks.md) unnecessary.** It
+does for clients that stop after 400 steps, but not after 200, when the tail still learns fast.
+`forgetting small_batch_norm-synthetic-replay --scale 0.5`, mean points lost at the end:
+
+| Variant | Seeds 11, 12, 13 |
+|---|---|
+| Release 0.4.0 | -0.8, 0.2, 1.2 |
+| Shares, full steps | 1.8, 3.2, 2.2 |
+| That with twice the weight | 1.9, 3.2, 3.2 |
+| That with 16 views a row | 1.4, 0.8, 1.3 |
+| That with fresher rows (the first 4,096 all admitted) | 1.4, 1.2, 2.1 |
+| Shares, and 0.4.0's smaller steps | 0.2, 0.4, 1.2 |
+| Shares, steps divided by the root of replay's growth | 0.2, 1.7, 0.9 |
+| **Final ratios, steps divided by replay's weight** | **-0.5, -0.1, 0.0** |
+
+The step size now follows the same plan as replay, so the ledger scan and its limit of 64 clients are gone. A
+worker lowers the weight that it reports for each batch, and a merge's rate grows with the root of that weight.
+
+A planned schedule was exempt at first. On `few-positives`, seeds 11 and 12:
+
+| Rate while joiners train alone | Sensitivity lost | Joiners' AUROC |
+|---|---|---|
+| 1 | 2.5, 4.7 | 96.8, 97.0 |
+| **0.6** | **0.6, 0.0** | **96.9, 97.0** |
+| 0.35 | -0.9, -1.0 | 96.5, 96.7 |
+
+## How many rows
+
+Seed 12, before the last two changes above.
+
+| Rows a clinic | `source` | `screening` | `few-positives` |
+|---|---|---|---|
+| 8 | 0.1 / -0.9, and 3.9 of specificity | 0.5 / 3.6 | |
+| 32 | 0.0 / -1.0 | 0.2 / 1.0 | 0.1 / 5.4 |
+| 128 | 0.0 / 0.0 | 0.2 / 1.2 | 0.1 / 4.7 |
+| 128, compressed | 0.0 / 1.1 | 0.2 / 1.2 | |
+
+The eight absent clinics hold films of one population, so their rows protect each other.
+
+## Stored tasks
+
+Release 0.4.0 committed every default with the task, but also the task file's text. A stored 0.25 that the file
+does not set is read as `"auto"`. Tables that this release changes carry a format number, so that a later
+`configure replay.ratio=0.25` is kept. The same command under 0.4.0 cannot be told from the default.
