@@ -6,6 +6,7 @@ from collections import Counter
 import pytest
 
 from cutlayer.protocol.errors import UnavailableError
+from cutlayer.server.worker.compute.scheduler import ReplicaScheduler
 from cutlayer.server.worker.http.flow_control import MAX_CHARGE_SHARE, POOL_BYTES, FlowControl
 
 WINDOW_SIZE = 64
@@ -18,21 +19,21 @@ async def run_ready_tasks():
 
 
 class SimulatedWorker:
-    """Computes one batch at a time, in the order of the grants."""
+    """Computes one batch at a time, in the order of ComputeQueue. Its clock counts rows."""
 
-    def __init__(self):
-        self.flow, self.computed = FlowControl(lambda: WINDOW_SIZE), []
-        self._replica_lock = asyncio.Lock()
+    def __init__(self, window_size=WINDOW_SIZE):
+        self.flow, self.computed = FlowControl(lambda: window_size), []
+        self._scheduler, self._clock = ReplicaScheduler(), 0
 
     async def send_batch(self, client, row_count, body_size=1, transfer_seconds=0, unread_size=0):
         credit = self.flow.open_credit(client, body_size)
         try:
             await self.flow.reserve_body(credit, ROW_SIZE)
             await self.flow.reserve_rows(credit, row_count)
-            async with self._replica_lock:
-                for _ in range(3):
-                    await asyncio.sleep(0)
-                self.computed.append((client, row_count))
+            await self._scheduler.acquire(self._clock + row_count - credit.lag_row_count, True)
+            self._clock += row_count
+            self.computed.append((client, row_count))
+            self._scheduler.release(2)
             self.flow.release_rows(credit, unread_size)
             credit.transfer_seconds = transfer_seconds
             if unread_size:
@@ -59,6 +60,16 @@ async def test_clients_get_equal_rows_whatever_their_batch_sizes(row_size):
         row_counts[client] += row_count
     assert len(row_counts) == len(batch_sizes)
     assert min(row_counts.values()) > 0.8 * max(row_counts.values())
+
+
+async def test_small_batches_soon_get_their_share_when_most_clients_fit_the_window():
+    worker, row_counts = SimulatedWorker(window_size=384), Counter()
+    await asyncio.gather(
+        *(worker.send_until(250, *each) for each in enumerate([8, 16, 32, 64] * 4))
+    )
+    for client, row_count in worker.computed[:250]:
+        row_counts[client] += row_count
+    assert min(row_counts[client] for client in range(0, 16, 4)) > 0.8 * row_counts.total() / 16
 
 
 async def test_small_batch_waits_only_for_the_decoded_large_ones():

@@ -49,7 +49,7 @@ class _Pool:
 
 @dataclass(eq=False)
 class Credit:
-    """What one batch holds. `lag_row_count` is how far its client is behind its fair share.
+    """What one batch holds. `lag_row_count` is how many rows the other clients are ahead of it.
 
     `finish_tag` is an estimate until the body has arrived.
     """
@@ -79,7 +79,7 @@ class FlowControl:
         self._accounts: defaultdict[str, _Account] = defaultdict(_Account)
         self._fast_pool, self._unmeasured_pool, self._slow_pool = _Pool(), _Pool(), _Pool()
         self._compute_waiters: list[Credit] = []
-        self._row_count = 0
+        self._batch_count = self._row_count = 0
         self._virtual_time = 0
 
     def open_credit(self, client: str, body_size: int) -> Credit:
@@ -89,6 +89,7 @@ class FlowControl:
                 f"not applied: client {client!r} has {MAX_BATCHES_PER_CLIENT} batches in progress"
             )
         account.batch_count += 1
+        self._batch_count += 1
         if body_size <= account.max_fast_body_size:
             pool = self._fast_pool
         elif body_size <= MAX_UNMEASURED_BODY_BYTES and not account.is_slow:
@@ -125,6 +126,7 @@ class FlowControl:
         if not credit.is_answered:
             credit.is_answered = True
             account.batch_count -= 1
+            self._batch_count -= 1
             account.is_slow = credit.transfer_seconds > FAST_TRANSFER_SECONDS
             if account.is_slow:
                 account.max_fast_body_size = size * FAST_TRANSFER_SECONDS / credit.transfer_seconds
@@ -169,7 +171,8 @@ class FlowControl:
                 break
             self._set_charges(credit, credit.body_size, row_count)
             self._virtual_time = max(self._virtual_time, credit.start_tag)
-            credit.lag_row_count = self._get_lag(credit.start_tag)
+            # One row of virtual time is a row of every client.
+            credit.lag_row_count = self._get_lag(credit.account.finish_tag) * self._batch_count
             credit.grant.set_result("")
 
     def _set_charges(self, credit: Credit, byte_count: int, row_count: int) -> None:
