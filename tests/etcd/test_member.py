@@ -212,6 +212,24 @@ async def test_hung_member_is_restarted_when_the_quorum_needs_it(harness, monkey
     assert harness.get_disk_id(0) == disk_id
 
 
+async def test_member_that_hangs_before_its_first_commit_is_restarted(harness, monkeypatch):
+    monkeypatch.setattr(etcd_member, "_STALL_TIMEOUT_SECONDS", 0.5)
+    disk_id = harness.get_disk_id(0)
+    await harness.kill(1)
+    await harness.kill(2)
+    harness.find_process(0).kill()
+    await wait_until(lambda: "exited with code -9" in harness.members[0].problem)
+    await wait_until(lambda: "commits nothing" in harness.members[0].problem)
+    process = harness.find_process(0)
+    await asyncio.sleep(6)
+    assert process.is_running(), "a member that only waits for a quorum was restarted"
+    process.suspend()
+    harness.start(1)
+    await wait_until(lambda: not process.is_running())
+    await harness.commit()
+    assert harness.get_disk_id(0) == disk_id
+
+
 async def test_member_with_a_slow_disk_gives_up_the_leadership(harness, monkeypatch):
     write_marker = disk_identity.write_marker
 

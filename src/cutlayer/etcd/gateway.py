@@ -51,6 +51,22 @@ class EtcdGateway:
         address = ServerAddress(server.host, server.etcd_peer_port)
         await self._send_request(address, "version", None, timeout)
 
+    async def accepts_peers(self, index: int, timeout: float = 5.0) -> bool:
+        """Unlike a call, a TLS handshake on the peer port succeeds before the first commit."""
+        server = self.servers[index]
+        try:
+            async with asyncio.timeout(timeout):
+                _, writer = await asyncio.open_connection(
+                    server.host,
+                    server.etcd_peer_port,
+                    ssl=self._ssl_context,
+                    server_hostname=SERVER_NAME,
+                )
+        except OSError:
+            return False
+        writer.close()
+        return True
+
     async def close(self) -> None:
         self._is_closed = True
         if self._session is not None:

@@ -298,6 +298,8 @@ class EtcdMember:
                     # The others may lack a quorum only because this member hangs.
                     if committed_at and not await self._cluster.is_own_member_responsive():
                         return
+                    if not await self._gateway.accepts_peers(self._index):
+                        return
                     with contextlib.suppress(EtcdError):
                         await self._cluster.find_quorum_peer()
                         return
