@@ -9,13 +9,17 @@ from pathlib import Path
 import numpy as np
 import pytest
 import torch
+import zstandard
 from Crypto.Protocol.SecretSharing import Shamir
 
 from cutlayer import AuthenticationError, Client
 from cutlayer.bench.cluster.local import LocalCluster, wait_until
 from cutlayer.bench.cluster.processes import has_exited
+from cutlayer.bench.cluster.task_variant import write_task_variant
+from cutlayer.protocol.task import REFERENCE_TASK_FILE
 from cutlayer.protocol.tensors import encode_batch
 from cutlayer.replay.owned_files import get_owner_tag
+from experiments import erasure
 from tests.server.process_roles import get_process_roles, list_processes
 from tests.server.raw_http import open_connection, read_reply, send_request, start_upload
 
@@ -69,8 +73,24 @@ def get_cached_samples(cluster):
     return {client.name: client.cached_samples for client in cluster.admin.get_status().clients}
 
 
-def test_no_activation_stays_in_memory_after_a_leave(tmp_path, make_batch):
-    cluster = LocalCluster(tmp_path, command_prefixes={0: UNPRIVILEGED_GROUP})
+def recover_compressed_marker(cluster):
+    """Return the end of a compressed row of the client "leaves", if the disk yields one."""
+    disk = erasure.read_disk(cluster.get_data_directory(0))
+    plaintext = b"".join(
+        erasure.decrypt_block(key, path, content)
+        for key in erasure.generate_keys([disk])
+        for path, content in disk.items()
+        if path.parent.name == "blocks" and path.name.startswith(get_owner_tag("leaves"))
+    )
+    assert not plaintext or zstandard.FRAME_HEADER in plaintext
+    return plaintext.rstrip(b"\0")[-64:]
+
+
+@pytest.mark.parametrize("is_compressed", [False, True])
+def test_no_activation_stays_in_memory_after_a_leave(tmp_path, make_batch, is_compressed):
+    changes = {"replay": {"budget_mib": 64}} if is_compressed else {}
+    task_file = write_task_variant(REFERENCE_TASK_FILE, tmp_path / "task", changes)
+    cluster = LocalCluster(tmp_path, 1, task_file, command_prefixes={0: UNPRIVILEGED_GROUP})
     with cluster, contextlib.ExitStack() as stack:
         directories = cluster.join_clients(["leaves", "stays", "slow"])
         leaving, staying = (stack.enter_context(Client(path)) for path in directories[:2])
@@ -80,7 +100,12 @@ def test_no_activation_stays_in_memory_after_a_leave(tmp_path, make_batch):
         for _ in range(8):  # These steps replay the marked rows.
             staying.train_step(*make_batch(32))
         leaving.train_step(*create_marked_batch())
-        assert set(count_markers(cluster)) == {("worker", "int8"), ("worker", "float32")}
+        patterns = MARKER_PATTERNS
+        if is_compressed:
+            patterns = patterns | {"compressed": recover_compressed_marker(cluster)}
+        row_format = "compressed" if is_compressed else "int8"
+        expected_matches = {("worker", row_format), ("worker", "float32")}
+        assert set(count_markers(cluster, patterns)) == expected_matches
         assert not list_dumpable_processes(cluster)
 
         body = encode_batch(*make_batch(5), "float32")
@@ -105,7 +130,8 @@ def test_no_activation_stays_in_memory_after_a_leave(tmp_path, make_batch):
         assert read_reply(slow)[0] == 200
         slow.close()
         wait_until(lambda: has_exited(worker) and has_exited(cache))
-        assert not count_markers(cluster)
+        assert not count_markers(cluster, patterns)
+        assert not recover_compressed_marker(cluster)
         wait_until(lambda: get_cached_samples(cluster)["slow"] == 5)
         assert sorted(get_process_roles(cluster).values()) == ["cache", "node", "worker"]
         assert not list_dumpable_processes(cluster)
