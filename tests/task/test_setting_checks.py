@@ -14,6 +14,10 @@ from cutlayer.server.setup import initialize
 INVALID_VALUES = [
     ("merge.weight_decay", "1e4"),
     ("merge.learning_rate", "3e4"),
+    ("merge.learning_rate", "1e-44"),
+    ("merge.max_learning_rate", "1e-33"),
+    ("merge.max_gradient_norm", "1e-10"),
+    ("clinic.head_learning_rate_scale", "1e-11"),
     ("merge.local_learning_rate", "1e1"),
     ("merge.learning_rate_scales", '{"*" = 100, "*.weight" = 100}'),
     ("merge.max_write_mib_per_second", "0.001"),

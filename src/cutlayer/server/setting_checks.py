@@ -17,6 +17,8 @@ from cutlayer.tail.merge.schedule import find_scale_problem, get_parameter_scale
 
 MIN_CONFIRMED_FACTOR = 10
 MAX_MERGE_INTERVAL_SECONDS = 30
+MIN_LEARNING_RATE = 1e-9
+"""A smaller step does not change a float32 weight of 0.05."""
 _BATCH_LIMIT_KEYS = ("task.max_batch_size", "task.max_activation", "task.max_label_values")
 _RATE_KEYS = (
     "merge.local_learning_rate",
@@ -40,13 +42,16 @@ def list_invalid_values(task: Task, layout: Layout) -> Iterator[str]:
     min_write_rate = layout.parameter_count / 2**20 / MAX_MERGE_INTERVAL_SECONDS
     ranges = {
         "task.max_activation": (1, math.inf),
-        "clinic.head_learning_rate_scale": (0, 10),
+        "clinic.head_learning_rate_scale": (1e-6, 10),
+        "merge.learning_rate": (MIN_LEARNING_RATE, math.inf),
+        "merge.max_learning_rate": (MIN_LEARNING_RATE, math.inf),
+        "merge.max_gradient_norm": (1e-6, math.inf),
         "merge.max_write_mib_per_second": (float(f"{min_write_rate:.1g}"), math.inf),
         "replay.max_replication_mib_per_second": (0.01, math.inf),
     }
     if merge.is_adaptive:
         ranges |= {
-            "merge.learning_rate": (0, 0.5),
+            "merge.learning_rate": (MIN_LEARNING_RATE, 0.5),
             "merge.local_learning_rate": (0, 5),
             "merge.weight_decay": (0, 1),
         }
