@@ -177,12 +177,15 @@ class EtcdHarness:
             for task in self._tasks.values():
                 if task.done():
                     task.result()
-            return all(member.is_ready and not member.problem for member in self.members.values())
+            return all(
+                member.is_ready and not member.unavailable_reason
+                for member in self.members.values()
+            )
 
         try:
             await wait_until(is_healthy)
         except TimeoutError:
-            problems = {index: member.problem for index, member in self.members.items()}
+            problems = {index: member.unavailable_reason for index, member in self.members.items()}
             raise AssertionError(f"members are not healthy: {problems}") from None
 
     def get_database_file(self, index):

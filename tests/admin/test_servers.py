@@ -15,6 +15,7 @@ from cutlayer.client.state import StateDirectory
 from cutlayer.commit.messages import Synced
 from cutlayer.deployment.directories import AdminDirectory, ServerDirectory
 from cutlayer.protocol.records import ServerAddress
+from cutlayer.server.ipc.inbox import create_inbox
 from cutlayer.server.node.replication.peers import PeerNetwork
 from cutlayer.server.setup.initialize import create_cluster_directory
 from tests.admin.harness import (
@@ -99,14 +100,20 @@ async def test_peers_ignore_a_replaced_machine(tmp_path):
             for ports in ((own, old), (own, new))
         )
         create_cluster_directory(tmp_path, old_servers)
-        receiver, old_machine, new_machine = networks = [
-            PeerNetwork(ServerDirectory(tmp_path / f"server-{index}"), servers)
+        received = []
+        _, old_machine, new_machine = networks = [
+            PeerNetwork(
+                ServerDirectory(tmp_path / f"server-{index}"),
+                servers,
+                lambda: None,
+                lambda sender, message: received.append(message.digest),
+            )
             for index, servers in ((0, new_servers), (1, old_servers), (1, new_servers))
         ]
-        received = []
-        receiver.on_message = lambda sender, message: received.append(message.digest)
         async with asyncio.timeout(60), asyncio.TaskGroup() as tasks:
-            running = [tasks.create_task(network.run("127.0.0.1")) for network in networks]
+            running = [
+                tasks.create_task(network.run("127.0.0.1", create_inbox())) for network in networks
+            ]
             while len(received) < 50:
                 old_machine.send([0], Synced(b"old"))
                 new_machine.send([0], Synced(b"new"))

@@ -101,7 +101,7 @@ async def test_damaged_member_decides_no_swap(harness, damage, stale_record):
         assert result in (None, LATEST)
     # One member against another is no evidence of which one is damaged.
     assert [harness.get_disk_id(index) for index in (0, 1)] == disk_ids
-    assert harness.members[0].problem
+    assert harness.members[0].unavailable_reason
 
     harness.start(2)
     await wait_until(lambda: harness.get_disk_id(0) != disk_ids[0])
@@ -119,7 +119,9 @@ async def test_damage_that_a_snapshot_copied_to_a_majority_is_not_confirmed(harn
     for index in (0, 1):
         start_damaged_member(harness, damage, index)
     harness.start(2)
-    await wait_until(lambda: all("to confirm" in m.problem for m in harness.members.values()))
+    await wait_until(
+        lambda: all("to confirm" in m.unavailable_reason for m in harness.members.values())
+    )
     with pytest.raises(OutcomeUnknownError):
         await harness.log.compare_and_swap(LATEST, LATEST)
     assert harness.get_disk_id(2) == disk_id
@@ -170,7 +172,9 @@ async def test_shortened_history_is_not_copied_to_a_lagging_member(tmp_path, mon
         start_damaged_member(harness, drop_latest_revisions)
         harness.start(2)
         damaged = harness.members[0]
-        await wait_until(lambda: damaged.is_verified or "lost a commit" in damaged.problem)
+        await wait_until(
+            lambda: damaged.is_verified or "lost a commit" in damaged.unavailable_reason
+        )
         harness.start(1)
         await harness.wait_until_healthy()
         assert await swap_until_known(harness.log, LATEST, LATEST) == LATEST

@@ -9,7 +9,9 @@ from cutlayer.protocol.records import ServerAddress
 
 async def test_swaps_are_not_resent_once_all_are_slow(monkeypatch):
     record, attempt_counts = CommitRecord(0, 0, b"", -1), []
-    log = etcd_log.EtcdLog([ServerAddress("host", port) for port in range(3)], 0, None, record)
+    log = etcd_log.EtcdLog(
+        [ServerAddress("host", port) for port in range(3)], 0, None, record, lambda: False
+    )
 
     async def send_transaction(index, request):
         attempt_counts[-1] += 1

@@ -71,7 +71,7 @@ async def test_lost_disk_forms_no_quorum_with_a_stale_member(harness, tmp_path, 
     await commit_on_two_members_and_stop(harness, tmp_path / "copy")
     DISK_LOSSES[loss](tmp_path / "copy", harness.data_directories[1])
     harness.start(1, 2)
-    await wait_until(lambda: "no quorum" in harness.members[1].problem)
+    await wait_until(lambda: "no quorum" in harness.members[1].unavailable_reason)
     with monkeypatch.context() as patch, pytest.raises(OutcomeUnknownError):
         patch.setattr(etcd_log, "SWAP_TIMEOUT_SECONDS", 0.3)
         await harness.log.compare_and_swap(harness.record, harness.record)
@@ -117,7 +117,7 @@ async def test_peers_notice_a_rollback_that_keeps_the_file_identity(
     RESTORE_METHODS["cp"](copy, harness.data_directories[1])
     disk_identity.trust_disk(harness.data_directories[1])  # As a block-level snapshot would look.
     harness.start(1)
-    await wait_until(lambda: "remembers a later state" in harness.members[1].problem)
+    await wait_until(lambda: "remembers a later state" in harness.members[1].unavailable_reason)
     await wait_until_replaced(harness, 1, disk_id)
 
 
@@ -128,7 +128,7 @@ async def test_majority_restarts_after_a_move_and_after_a_trusted_copy(harness, 
     directories[0] = directories[0].rename(tmp_path / "moved")
     directories[1] = shutil.copytree(directories[1], tmp_path / "copied")
     harness.start(0, 1)
-    await wait_until(lambda: "it is a copy" in harness.members[1].problem)
+    await wait_until(lambda: "it is a copy" in harness.members[1].unavailable_reason)
     await harness.kill(1)
     disk_identity.trust_disk(directories[1])
     harness.start(1)
@@ -186,10 +186,10 @@ async def test_port_in_use_a_kill_and_a_hang_discard_nothing(harness, monkeypatc
     monkeypatch.setattr(etcd_member, "_CRASH_LIMIT", 1)
     with socket.create_server(("127.0.0.1", harness.servers[0].etcd_peer_port)):
         harness.start(0)
-        await wait_until(lambda: "address already in use" in harness.members[0].problem)
+        await wait_until(lambda: "address already in use" in harness.members[0].unavailable_reason)
     await harness.wait_until_healthy()
     harness.find_process(0).kill()
-    await wait_until(lambda: "exited with code -9" in harness.members[0].problem)
+    await wait_until(lambda: "exited with code -9" in harness.members[0].unavailable_reason)
     monkeypatch.setattr(etcd_member, "_STALL_TIMEOUT_SECONDS", 0.5)
     monkeypatch.setattr(etcd_member, "_PROBE_INTERVAL_SECONDS", 0.05)
     await harness.wait_until_healthy()
@@ -218,8 +218,8 @@ async def test_member_that_hangs_before_its_first_commit_is_restarted(harness, m
     await harness.kill(1)
     await harness.kill(2)
     harness.find_process(0).kill()
-    await wait_until(lambda: "exited with code -9" in harness.members[0].problem)
-    await wait_until(lambda: "commits nothing" in harness.members[0].problem)
+    await wait_until(lambda: "exited with code -9" in harness.members[0].unavailable_reason)
+    await wait_until(lambda: "commits nothing" in harness.members[0].unavailable_reason)
     process = harness.find_process(0)
     await asyncio.sleep(6)
     assert process.is_running(), "a member that only waits for a quorum was restarted"
@@ -270,7 +270,7 @@ async def test_new_cluster_waits_for_every_server_and_survives_crashes(tmp_path)
     generator = random.Random(0)
     async with EtcdHarness(tmp_path, 3) as harness:
         harness.start(0, 1)
-        await wait_until(lambda: str(harness.servers[2]) in harness.members[0].problem)
+        await wait_until(lambda: str(harness.servers[2]) in harness.members[0].unavailable_reason)
         assert harness.find_process(0) is None
         harness.start(2)
         for _ in range(12):
@@ -333,7 +333,9 @@ async def test_wiped_majority_forms_no_new_cluster(harness):
     harness.wipe(0)
     harness.wipe(1)
     harness.start(0, 1, 2)
-    await wait_until(lambda: all("no quorum" in harness.members[i].problem for i in (0, 1)))
+    await wait_until(
+        lambda: all("no quorum" in harness.members[i].unavailable_reason for i in (0, 1))
+    )
     assert harness.members[0].get_report(0).state == "empty"
     assert harness.find_process(0) is None
 

@@ -30,8 +30,7 @@ OTHER_RATE = replace(LOCAL, settings={"merge.learning_rate": "2.0"})
     ],
 )
 def test_handshake_compares_profiles(own, other, expected_refusal, expected_own_conflict):
-    handshake = Handshake()
-    handshake.get_profile = lambda: own
+    handshake = Handshake(lambda: own)
     is_accepted = handshake.accept_hello(Hello(1, 0, "control", ServerAddress("a", 1), other))
     assert is_accepted == (not expected_refusal and not expected_own_conflict)
     assert expected_refusal in handshake.refusals.get(1, "")
@@ -48,7 +47,7 @@ def test_protocol_ranges_must_overlap(min_offset, max_offset, is_accepted):
         min_protocol_version=PEER_PROTOCOL_VERSION + min_offset,
         protocol_version=PEER_PROTOCOL_VERSION + max_offset,
     )
-    assert Handshake().accept_hello(hello) == is_accepted
+    assert Handshake(lambda: None).accept_hello(hello) == is_accepted
 
 
 def test_digest_of_a_built_in_tail_is_the_same_in_every_release():

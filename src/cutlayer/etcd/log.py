@@ -46,7 +46,7 @@ class EtcdLog:
         own_index: int,
         ssl_context: ssl.SSLContext,
         initial: CommitRecord,
-        is_own_member_verified: Callable[[], bool] = lambda: False,
+        is_own_member_verified: Callable[[], bool],
     ) -> None:
         self._gateway = EtcdGateway(servers, ssl_context)
         self._own_index = own_index

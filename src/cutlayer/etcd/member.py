@@ -58,7 +58,7 @@ class EtcdMember:
 
     `is_verified` is true while a majority has confirmed the latest probe of the running etcd
     process. etcd builds its index from the database when it starts, so no process inherits it.
-    `problem` tells an operator what the member is waiting for, and is otherwise empty.
+    `unavailable_reason` names what the member is waiting for, and is otherwise empty.
     """
 
     def __init__(
@@ -71,7 +71,7 @@ class EtcdMember:
     ) -> None:
         self.is_ready = False
         self.is_verified = False
-        self.problem = "starting"
+        self.unavailable_reason = "starting"
         self._command = find_etcd_command()
         self._server_directory = server_directory
         self._data_directory = data_directory
@@ -115,7 +115,9 @@ class EtcdMember:
                     await self._advance()
                 except EtcdError as error:
                     reason = self._marker.fault or "it is empty"
-                    self._set_problem(f"this server's disk cannot vote, because {reason}; {error}")
+                    self._set_unavailable(
+                        f"this server's disk cannot vote, because {reason}; {error}"
+                    )
                 await asyncio.sleep(_POLL_INTERVAL_SECONDS)
         finally:
             self.is_ready = False
@@ -153,7 +155,9 @@ class EtcdMember:
             for index, address in enumerate(self._gateway.servers)
             if index != self._index and index not in reports
         ]:
-            self._set_problem(f"a new cluster needs every server; waiting for {', '.join(missing)}")
+            self._set_unavailable(
+                f"a new cluster needs every server; waiting for {', '.join(missing)}"
+            )
         # Two equal rounds of reports prove that all disks were empty at one instant.
         elif self._index == 0 and _list_disks(reports) == _list_disks(await self._query_peers()):
             disk_ids = [report.stamp.disk_id for _, report in sorted(reports.items())]
@@ -188,7 +192,7 @@ class EtcdMember:
     async def _restart_member(self) -> None:
         """Start on the existing data, once a majority has had the chance to report a rollback."""
         if not self.is_ready and not await self._reaches_majority():
-            self._set_problem("waiting for a majority of the servers")
+            self._set_unavailable("waiting for a majority of the servers")
             return
         if fault := self._marker.fault or await asyncio.to_thread(
             disk_identity.find_etcd_fault, self._data_directory, self._marker
@@ -210,7 +214,7 @@ class EtcdMember:
         )
 
     async def _run_member(self, peer_urls: Mapping[int, str]) -> None:
-        """Run etcd until it exits or the monitor gives up on it."""
+        """Run etcd until it exits or the monitor ends it."""
         is_bootstrapping = self._marker.state == "founding"
         address = self._gateway.servers[self._index]
         arguments = [
@@ -247,7 +251,7 @@ class EtcdMember:
             await self._discard_if_replaceable("its etcd member does not catch up")
 
     async def _handle_exit(self, etcd_exit: EtcdExit) -> None:
-        self._set_problem(str(etcd_exit))
+        self._set_unavailable(str(etcd_exit))
         if etcd_exit.proves_lost_state:
             await self._record_fault(f"it has lost acknowledged state ({etcd_exit})")
         elif etcd_exit.suggests_damage:
@@ -285,7 +289,7 @@ class EtcdMember:
                     await self._record_fault("its etcd database differs from the majority's")
                     return
                 if not self._marker.fault:
-                    self.is_ready, self.is_verified, self.problem = True, True, ""
+                    self.is_ready, self.is_verified, self.unavailable_reason = True, True, ""
                 if await self._reaches_majority():
                     await self._cluster.update_own_address(self._gateway.servers[self._index])
                 await asyncio.sleep(_PROBE_INTERVAL_SECONDS)
@@ -293,7 +297,7 @@ class EtcdMember:
                 self.is_verified = False
                 now = time.monotonic()
                 if now > min(deadline, (committed_at or now) + _STALL_REPORT_SECONDS):
-                    self._set_problem("this server's etcd member commits nothing")
+                    self._set_unavailable("this server's etcd member commits nothing")
                 if now > deadline:
                     # The others may lack a quorum only because this member hangs.
                     if committed_at and not await self._cluster.is_own_member_responsive():
@@ -311,7 +315,9 @@ class EtcdMember:
             return await self._cluster.has_diverged()
         except EtcdError:
             if not self.is_verified:  # One failure is normal during an election.
-                self._set_problem("waiting for a majority to confirm this server's etcd database")
+                self._set_unavailable(
+                    "waiting for a majority to confirm this server's etcd database"
+                )
             raise
 
     async def _watch_peers(self) -> None:
@@ -350,7 +356,7 @@ class EtcdMember:
 
     async def _record_fault(self, fault: str) -> None:
         self.is_ready = self.is_verified = False
-        self._set_problem(f"this server's disk cannot vote, because {fault}")
+        self._set_unavailable(f"this server's disk cannot vote, because {fault}")
         await self._update_marker(fault=fault)
 
     async def _update_marker(self, **changes: object) -> None:
@@ -376,11 +382,11 @@ class EtcdMember:
     def _build_peer_url(self, index: int, disk_id: str) -> str:
         return build_peer_url(index, disk_id, self._gateway.servers[index])
 
-    def _set_problem(self, problem: str) -> None:
-        if problem != self.problem:
+    def _set_unavailable(self, reason: str) -> None:
+        if reason != self.unavailable_reason:
             level = logging.WARNING if self._marker.state == "member" else logging.INFO
-            logger.log(level, "etcd member: %s", problem)
-        self.problem = problem
+            logger.log(level, "etcd member: %s", reason)
+        self.unavailable_reason = reason
 
 
 def _is_later(stamp: DiskStamp | None, other: DiskStamp) -> bool:

@@ -23,7 +23,7 @@ from cutlayer.protocol.task import REFERENCE_TASK_FILE, ReplaySettings
 from cutlayer.server.cache.host import ProcessHost
 from cutlayer.server.cache.peer_calls import PeerCalls
 from cutlayer.server.ipc.channel import MessageChannel, create_listener
-from cutlayer.server.ipc.inbox import PeerConnection, create_inbox, send_connection
+from cutlayer.server.ipc.inbox import create_inbox
 from cutlayer.server.ipc.peer_listener import serve_peer_port
 from cutlayer.server.ipc.supervisor_messages import (
     FromCache,
@@ -100,13 +100,10 @@ def test_a_peer_that_may_have_missed_a_leave_or_was_replaced_delivers_nothing(di
     own, peer = directories
     servers, inbox = own.config.servers, create_inbox()
 
-    def pass_connection(connection):
-        send_connection(inbox.sending_end, PeerConnection(), connection.fileno())
-
     async def call_cache(listener):
         async with run_background_tasks() as tasks:
             context = own.create_peer_server_context()
-            tasks.create_task(serve_peer_port(listener, context, pytest.fail, pass_connection))
+            tasks.create_task(serve_peer_port(listener, context, pytest.fail, inbox))
             cache = await EchoCache().start(own, inbox, tasks)
             calls = PeerCalls(peer, servers, 0)
             assert await calls.call_peer(0, b"current", 5, timeout=30) == b"current"
@@ -126,8 +123,7 @@ async def test_a_worker_gets_no_keys_from_a_version_before_its_own(directories):
     async with run_background_tasks() as tasks:
         cache = await EchoCache().start(directories[0], inbox, tasks)
         link = CacheLink(inbox.sending_end)
-        link.on_message = messages.put_nowait
-        tasks.create_task(link.run(6))
+        tasks.create_task(link.run(6, messages.put_nowait))
         await asyncio.sleep(0.1)
         cache.node.send(cache.create_update(6))
         assert await messages.get() == b"keys of version 6"
@@ -136,7 +132,7 @@ async def test_a_worker_gets_no_keys_from_a_version_before_its_own(directories):
 async def test_no_row_file_waits_in_the_inbox_where_it_would_outlive_its_worker():
     inbox = create_inbox()
     async with run_background_tasks() as tasks:
-        tasks.create_task(CacheLink(inbox.sending_end).run(5))
+        tasks.create_task(CacheLink(inbox.sending_end).run(5, lambda payload: None))
         await asyncio.sleep(0)
         _, descriptors, _, _ = socket.recv_fds(inbox.receiving_end, 256, 8)
     assert [stat.S_IFMT(os.fstat(each).st_mode) for each in descriptors] == [stat.S_IFSOCK]
@@ -156,7 +152,7 @@ def test_no_report_of_a_worker_is_lost_in_a_replacement(directories):
         async with run_background_tasks() as tasks:
             old = await EchoCache().start(directories[0], inbox, tasks)
             link = CacheLink(inbox.sending_end)
-            link_task = tasks.create_task(link.run(5))
+            link_task = tasks.create_task(link.run(5, lambda payload: None))
             tasks.create_task(send_reports(link))
             while not old.received:
                 await asyncio.sleep(0)

@@ -24,12 +24,12 @@ async def test_worker_stalls_only_once_its_large_message_does(tmp_path, monkeypa
     channel = MessageChannel(reader, Mock(), ControlReply)
     reader.feed_data(encode_frame(MESSAGE)[:100])
     receiving = asyncio.create_task(channel.receive())
-    pool = worker_pool.WorkerPool(tmp_path, tmp_path, "cpu", Mock(size=1), None)
+    stall_times = asyncio.Queue()
+    callbacks = Mock(on_stall=lambda worker: stall_times.put_nowait(time.monotonic()))
+    pool = worker_pool.WorkerPool(tmp_path, tmp_path, "cpu", Mock(size=1), None, callbacks)
     pool.workers[1] = worker_pool.WorkerHandle(
         0, 1, None, channel, None, None, last_message_at=now - 5
     )
-    stall_times = asyncio.Queue()
-    pool.on_stall = lambda worker: stall_times.put_nowait(time.monotonic())
     monkeypatch.setattr(worker_pool, "STALL_SECONDS", 0.3)
     detecting = asyncio.create_task(pool._detect_stalls())
     assert await stall_times.get() > now + worker_pool.STALL_SECONDS

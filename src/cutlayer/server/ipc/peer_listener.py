@@ -12,6 +12,7 @@ import ssl
 from collections.abc import Callable
 
 from cutlayer.server.ipc.channel import Streams, accept_tls_stream, wait_until_readable
+from cutlayer.server.ipc.inbox import Inbox, PeerConnection, send_connection
 
 CACHE_PREAMBLE = b"C"
 HANDSHAKE_TIMEOUT_SECONDS = 3.0
@@ -24,9 +25,9 @@ async def serve_peer_port(
     listener: socket.socket,
     ssl_context: ssl.SSLContext,
     on_node_connection: Callable[[Streams], object],
-    on_cache_connection: Callable[[socket.socket], object],
+    cache_inbox: Inbox,
 ) -> None:
-    """Serve until cancelled. The socket is closed after `on_cache_connection` has returned."""
+    """Serve until cancelled."""
 
     async def route_connection(connection: socket.socket) -> None:
         with contextlib.suppress(OSError), connection:
@@ -34,7 +35,7 @@ async def serve_peer_port(
                 await wait_until_readable(connection)
                 if connection.recv(1, socket.MSG_PEEK) == CACHE_PREAMBLE:
                     connection.recv(1)
-                    on_cache_connection(connection)
+                    send_connection(cache_inbox.sending_end, PeerConnection(), connection.fileno())
                 else:
                     on_node_connection(await accept_tls_stream(connection.dup(), ssl_context))
 

@@ -14,6 +14,7 @@ import safetensors.torch
 from cutlayer.commit.actions import Context
 from cutlayer.commit.log import CommitLog
 from cutlayer.commit.machine import CommitMachine
+from cutlayer.commit.messages import Message
 from cutlayer.commit.timeouts import create_timeouts
 from cutlayer.deployment.directories import ServerDirectory
 from cutlayer.etcd.log import EtcdLog
@@ -31,7 +32,7 @@ from cutlayer.server.node.replication.peers import PeerNetwork
 from cutlayer.server.node.steps.receipts import read_receipt
 from cutlayer.server.node.steps.service import StepService
 from cutlayer.server.node.steps.statistics import StepStatistics
-from cutlayer.server.node.supervision.worker_pool import WorkerHandle, WorkerPool
+from cutlayer.server.node.supervision.worker_pool import PoolCallbacks, WorkerHandle, WorkerPool
 from cutlayer.state.profile import Profile
 from cutlayer.state.task_state import SUPPORTED_FEATURE_LEVEL
 from cutlayer.state.version import Version, create_first_version
@@ -98,8 +99,7 @@ class Node:
         version = machine.chain.version
         latest = version if version.servers_revision > config.servers_revision else config
         self.servers, self._servers_revision = latest.servers, latest.servers_revision
-        self.peers = PeerNetwork(directory, self.servers)
-        self.peers.handshake.get_profile = self._get_profile
+        self.peers = PeerNetwork(directory, self.servers, self._get_profile, self._receive_message)
         self._etcd: tuple[EtcdMember, EtcdLog] | None = None
         self._log: CommitLog
         if len(self.servers) == 1:
@@ -119,15 +119,19 @@ class Node:
         self.driver.version_listeners.append(self._update_servers)
         self.driver.version_listeners.append(self._update_task)
         worker_task = TaskUpdate(task, local_task.code.digest)
-        self.pool = WorkerPool(directory.path, data_directory, device, self.layout, worker_task)
-        self.pool.prepare_code = local_task.code.write_copy
+        callbacks = PoolCallbacks(
+            prepare_code=local_task.code.write_copy,
+            on_start=lambda worker: self._steps.send_version(worker),
+            on_message=self._handle_worker_message,
+            on_stall=lambda worker: self._steps.withdraw_steps(worker),
+        )
+        self.pool = WorkerPool(
+            directory.path, data_directory, device, self.layout, worker_task, callbacks
+        )
         self.step_statistics = StepStatistics(task, self.merge_rule, self.layout)
-        self._steps = StepService(
+        self._steps: StepService = StepService(
             self.driver, self.pool, self.merge_rule, directory.receipt_key, self.step_statistics
         )
-        self.pool.on_message = self._handle_worker_message
-        self.pool.on_start = self._start_worker
-        self.pool.on_stall = self._steps.withdraw_steps
         self._apply_task()
 
     @property
@@ -143,7 +147,7 @@ class Node:
                 tasks.create_task(self.driver.run(lambda: not self._etcd or self._etcd[0].is_ready))
                 tasks.create_task(self._update_gauges())
                 if self._etcd:
-                    tasks.create_task(self.peers.run(self._listen_host))
+                    tasks.create_task(self.peers.run(self._listen_host, self.pool.cache_inbox))
                     tasks.create_task(self._etcd[0].run())
                     tasks.create_task(self._keep_etcd_leadership(*self._etcd))
                 # The pool stops first: its control requests add tasks, which a stopping group bars.
@@ -153,7 +157,7 @@ class Node:
             await self._log.close()
 
     async def drain(self) -> None:
-        """Refuse new batches, answer those in progress, and give up the coordinator's role."""
+        """Refuse new batches, answer those in progress, and release the coordinator's role."""
         self._steps.is_draining = True
         deadline = time.monotonic() + DRAIN_SECONDS
         # A worker's request count is up to one report old.
@@ -166,14 +170,12 @@ class Node:
             machine.retire()
         await asyncio.sleep(0.05)
 
-    def list_problems(self) -> list[str]:
+    def list_unavailable_reasons(self) -> list[str]:
         """Return why the commit protocol refuses requests, and what the etcd member waits for."""
-        etcd_problem = self._etcd and self._etcd[0].problem and f"etcd: {self._etcd[0].problem}"
-        return [
-            problem
-            for problem in (self.driver.get_status().unavailable_reason, etcd_problem)
-            if problem
-        ]
+        reasons = [self.driver.get_status().unavailable_reason]
+        if self._etcd and (etcd_reason := self._etcd[0].unavailable_reason):
+            reasons.append(f"etcd: {etcd_reason}")
+        return list(filter(None, reasons))
 
     def get_routing_weights(self) -> list[float]:
         """Return each server's worker count, or 0 if it takes no batches."""
@@ -205,8 +207,8 @@ class Node:
         self.driver.set_max_write_rate(self.task.merge.max_write_mib_per_second * 2**20)
         self.pool.set_task(self.task)
 
-    def _start_worker(self, worker: WorkerHandle) -> None:
-        self._steps.send_version(worker)
+    def _receive_message(self, sender: int, message: Message) -> None:
+        self.driver.receive_message(sender, message)
 
     def _handle_worker_message(self, worker: WorkerHandle, message: ToNode) -> None:
         if isinstance(message, ControlRequest):

@@ -16,7 +16,6 @@ class CacheLink:
     """Each side reads until the other has sent EOF, so only a crash loses a report."""
 
     def __init__(self, inbox: socket.socket) -> None:
-        self.on_message: Callable[[bytes], None] = lambda payload: None
         self._rows_descriptor = create_memory_file()
         self.rows = RowFile(self._rows_descriptor)
         self._inbox = inbox
@@ -33,14 +32,14 @@ class CacheLink:
         self._is_closing = True
         self._flush()
 
-    async def run(self, version_number: int) -> None:
+    async def run(self, version_number: int, on_message: Callable[[bytes], None]) -> None:
         """The worker gets no key of a client that has left in version `version_number`."""
         while self._unsent_payloads or not self._is_closing:
             with contextlib.closing(await self._connect(version_number)) as channel:
                 self._channel = channel
                 self._flush()
                 while payload := await channel.receive():
-                    self.on_message(payload)
+                    on_message(payload)
                 self._channel = None
                 await channel.flush_and_close()
 

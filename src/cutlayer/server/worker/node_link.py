@@ -54,8 +54,7 @@ class NodeLink:
 
     def __init__(self, channel: MessageChannel[ToWorker], first_request_id: int) -> None:
         self.version: NewVersion
-        self.on_step_end: Callable[[int], None] = lambda request_id: None
-        self.on_task: Callable[[Task], None] = lambda task: None
+        self.on_step_end: Callable[[int], None]
         self.is_retiring = asyncio.Event()
         self.stage_times = StageTimes()
         self.silence_seconds = 0.0
@@ -91,7 +90,7 @@ class NodeLink:
             self._version_changed.clear()
             await self._version_changed.wait()
 
-    async def run(self) -> None:
+    async def run(self, on_task: Callable[[Task], None]) -> None:
         """Dispatch the node's messages. Returns when the node has gone."""
         while message := await self._channel.receive():
             self.silence_seconds = 0.0
@@ -99,7 +98,7 @@ class NodeLink:
                 self.unavailable_reason = message.unavailable_reason
                 self.inactive_clients = message.inactive_clients
             elif isinstance(message, TaskUpdate):
-                self.on_task(message.task)
+                on_task(message.task)
             elif isinstance(message, RetireWorker):
                 self.is_retiring.set()
             elif isinstance(message, NewVersion):

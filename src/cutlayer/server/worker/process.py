@@ -83,7 +83,6 @@ class Worker:
         self._connections = socket.socket(fileno=options.connections_descriptor)
         self._descriptor_error_logged_at = -math.inf
         self._tasks = asyncio.TaskGroup()
-        self._link.on_task = self._set_task
 
     def _set_task(self, task: Task) -> None:
         self._replica.set_task(task)
@@ -93,14 +92,16 @@ class Worker:
         async with self._tasks as tasks:
             tasks.create_task(self._report_alive())
             tasks.create_task(self._start_serving())
-            await self._link.run()
+            await self._link.run(self._set_task)
             # The node has gone, and a worker holds nothing durable.
             os._exit(0)
 
     async def _start_serving(self) -> None:
         await self._link.wait_for_version_after(None)
         asyncio.get_running_loop().add_reader(self._connections, self._take_connection)
-        link_task = self._tasks.create_task(self._cache_link.run(self._link.version.number))
+        link_task = self._tasks.create_task(
+            self._cache_link.run(self._link.version.number, self._cache.handle_instruction)
+        )
         await self._cache.run(self._tasks.create_task(self._drain()).done)
         self._cache_link.close()
         await link_task
@@ -152,7 +153,7 @@ class Worker:
 
 
 def _warm_up(replica: Replica, task: TaskSettings, device: str) -> None:
-    """Pay for torch's lazy imports and first allocations before a client waits for them.
+    """Run torch's lazy imports and first allocations before a client waits for them.
 
     On a GPU this reserves the memory of the largest batch, so a worker that does not fit fails now.
     The replica is rebased before its first real step. A custom loss may refuse these labels.

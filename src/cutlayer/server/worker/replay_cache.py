@@ -80,7 +80,6 @@ class WorkerCache:
         self._replay_tasks: set[asyncio.Task[None]] = set()
         self._restores: tuple[Restore, ...] = ()
         self._stale_blocks: dict[str, list[sampling.ReadableBlock]] = {}
-        cache_link.on_message = self._handle_instruction
 
     async def run(self, is_drained: Callable[[], bool]) -> None:
         """Run until the worker is drained, and has sent the rows that the quotas lack."""
@@ -152,7 +151,7 @@ class WorkerCache:
         demand = self._get_demand(client)
         self._collector.add_step(client, step_id, selection, demand=demand, now=time.monotonic())
 
-    def _handle_instruction(self, payload: bytes) -> None:
+    def handle_instruction(self, payload: bytes) -> None:
         instruction = _INSTRUCTION_DECODER.decode(payload)
         if isinstance(instruction, CacheUpdate):
             self._quota, self._queued_byte_count = instruction.quota, instruction.queued_byte_count

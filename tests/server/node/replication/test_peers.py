@@ -13,6 +13,7 @@ from cutlayer.bench.cluster.ports import reserve_port_block
 from cutlayer.commit.messages import Proposal
 from cutlayer.deployment.directories import ServerDirectory
 from cutlayer.protocol.records import ServerAddress
+from cutlayer.server.ipc.inbox import create_inbox
 from cutlayer.server.node.replication import relay
 from cutlayer.server.node.replication.peers import MIN_RELAYED_BYTES, PeerNetwork, _Return
 from cutlayer.server.setup.initialize import create_cluster_directory
@@ -26,6 +27,10 @@ def directories(tmp_path_factory):
         addresses = [ServerAddress("127.0.0.1", port) for port in ports]
         create_cluster_directory(directory, addresses, None)
         yield [ServerDirectory(directory / f"server-{index}") for index in range(5)]
+
+
+def create_network(directory, on_message=lambda sender, message: None):
+    return PeerNetwork(directory, directory.config.servers, lambda: None, on_message)
 
 
 async def reset_during_handshake(listener, context):
@@ -49,7 +54,7 @@ def test_node_reconnects_to_a_peer_that_dies_during_the_handshake(directories):
         with socket.create_server(("127.0.0.1", servers[1].peer_port)) as listener:
             listener.setblocking(False)
             async with asyncio.TaskGroup() as tasks:
-                running = tasks.create_task(PeerNetwork(own, servers).run("127.0.0.1"))
+                running = tasks.create_task(create_network(own).run("127.0.0.1", create_inbox()))
                 for _ in range(12):
                     await reset_during_handshake(listener, peer.create_peer_server_context())
                 assert running.cancel()
@@ -58,7 +63,7 @@ def test_node_reconnects_to_a_peer_that_dies_during_the_handshake(directories):
 
 
 async def test_call_is_cancelled_even_as_its_reply_arrives(directories):
-    network = PeerNetwork(directories[0], directories[0].config.servers)
+    network = create_network(directories[0])
     call = asyncio.create_task(network.call(1, "report", b"", timeout=60))
     await asyncio.sleep(0)
     (call_id,) = network._calls
@@ -71,10 +76,11 @@ async def test_call_is_cancelled_even_as_its_reply_arrives(directories):
 async def test_only_the_first_transmission_of_a_large_proposal_is_relayed(directories, monkeypatch):
     monkeypatch.setattr(relay, "PROGRESS_INTERVAL_SECONDS", 60)
     # Server 4 is down.
-    origin, *recipients = [PeerNetwork(each, each.config.servers) for each in directories[:4]]
-    received = asyncio.Queue()
-    for network in recipients:
-        network.on_message = lambda *arguments: received.put_nowait(arguments)
+    origin, received = create_network(directories[0]), asyncio.Queue()
+    recipients = [
+        create_network(each, lambda *arguments: received.put_nowait(arguments))
+        for each in directories[1:4]
+    ]
 
     async def count_sent_copies(proposal):
         sent_bytes = origin.sent_bytes
@@ -83,7 +89,10 @@ async def test_only_the_first_transmission_of_a_large_proposal_is_relayed(direct
         return round((origin.sent_bytes - sent_bytes) / len(proposal.encoded_delta))
 
     async with asyncio.timeout(30), asyncio.TaskGroup() as tasks:
-        running = [tasks.create_task(each.run("127.0.0.1")) for each in (origin, *recipients)]
+        running = [
+            tasks.create_task(each.run("127.0.0.1", create_inbox()))
+            for each in (origin, *recipients)
+        ]
         while any(len(each._inbound) < 3 * 4 for each in (origin, *recipients)):
             await asyncio.sleep(0.02)
         large = Proposal(bytes(MIN_RELAYED_BYTES), 0.5)

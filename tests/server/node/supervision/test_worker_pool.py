@@ -5,6 +5,7 @@ import signal
 import socket
 import subprocess
 import sys
+from unittest.mock import Mock
 
 from cutlayer.bench.cluster.local import LocalCluster, wait_until
 from cutlayer.bench.cluster.processes import has_exited, list_process_tree
@@ -46,12 +47,12 @@ async def test_a_worker_that_hangs_during_start_up_is_replaced(cluster, tmp_path
     directory = ServerDirectory(cluster.get_server_directory(0))
     layout = Layout(build_tail(directory.task, directory.task_directory))
     task = TaskUpdate(directory.task, compute_code_digest(directory.task, {}))
-    pool = worker_pool.WorkerPool(directory.path, tmp_path, "cpu", layout, task)
+    started_workers = asyncio.Queue()
+    callbacks = Mock(on_start=started_workers.put_nowait)
+    pool = worker_pool.WorkerPool(directory.path, tmp_path, "cpu", layout, task, callbacks)
     node_end, worker_end = socket.socketpair(type=socket.SOCK_SEQPACKET)
     hung_child = await start_child(["sleep", "600"])
     pool.forked_processes.append(WorkerProcess(hung_child, node_end))
-    started_workers = asyncio.Queue()
-    pool.on_start = started_workers.put_nowait
     monkeypatch.setattr(worker_pool, "START_TIMEOUT_SECONDS", 0.5)
     with worker_end, socket.create_server(("127.0.0.1", 0)) as listener:
         listener.setblocking(False)

@@ -100,7 +100,7 @@ class Inspection:
     def _create_report(self) -> api.ServerReport:
         statistics = self._node.step_statistics
         return api.ServerReport(
-            problem="; ".join(self._node.list_problems()),
+            problem="; ".join(self._node.list_unavailable_reasons()),
             has_alarm=self._node.driver.get_status().has_alarm,
             certificate_expires_at=self._certificate_expires_at,
             latency_counts=tuple(statistics.latency_counts),

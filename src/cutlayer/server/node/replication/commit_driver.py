@@ -47,7 +47,7 @@ class CommitDriver:
         self._machine = machine
         self.index = machine.context.index
         self.version = machine.chain.version
-        self.on_answer: Callable[[Answer], None] = lambda answer: None
+        self.on_answer: Callable[[Answer], None]
         self.version_listeners: list[Callable[[Version, Version], None]] = []
         self.stage_times = StageTimes()
         self._proposed_at = 0.0
@@ -67,7 +67,6 @@ class CommitDriver:
         self._is_running = False
         self._is_flushing = False
         self._failure: Exception | None = None
-        peers.on_message = self._receive
 
     @property
     def timeouts(self) -> CommitTimeouts:
@@ -185,7 +184,7 @@ class CommitDriver:
         finally:
             del self._futures[request_id]
 
-    def _receive(self, sender: int, message: Message) -> None:
+    def receive_message(self, sender: int, message: Message) -> None:
         with self.update() as machine:
             machine.receive(sender, message)
 

@@ -46,8 +46,8 @@ class Handshake:
     `own_conflict` is set once a peer's committed state proves that this server must not run.
     """
 
-    def __init__(self) -> None:
-        self.get_profile: Callable[[], Profile | None] = lambda: None
+    def __init__(self, get_profile: Callable[[], Profile | None]) -> None:
+        self.get_profile = get_profile
         self.profiles: dict[int, Profile] = {}
         self.refusals: dict[int, str] = {}
         self.own_conflict = ""

@@ -9,7 +9,6 @@ import contextlib
 import itertools
 import logging
 import secrets
-import socket
 from collections import deque
 from collections.abc import Awaitable, Callable, Collection, Iterable, Sequence
 from typing import TypeVar
@@ -30,6 +29,7 @@ from cutlayer.server.ipc.channel import (
     encode_frame_parts,
     set_stall_timeout,
 )
+from cutlayer.server.ipc.inbox import Inbox
 from cutlayer.server.ipc.peer_listener import serve_peer_port
 from cutlayer.server.node.replication.handshake import Handshake, Hello, Lane
 from cutlayer.server.node.replication.relay import (
@@ -39,6 +39,7 @@ from cutlayer.server.node.replication.relay import (
     Relay,
     RelayMessage,
 )
+from cutlayer.state.profile import Profile
 from cutlayer.system.buffers import Buffer, encode_parts, split_chunks
 
 # Smaller deltas go directly to each peer, which saves a one-way trip (journal/merge-path.md).
@@ -91,11 +92,16 @@ class _Outbox:
 class PeerNetwork:
     """Carries the commit protocol's messages to `on_message`, and calls between nodes."""
 
-    def __init__(self, directory: ServerDirectory, servers: Sequence[ServerAddress]) -> None:
-        self.on_message: Callable[[int, Message], None] = lambda sender, message: None
-        self.on_cache_connection: Callable[[socket.socket], object] = lambda connection: None
+    def __init__(
+        self,
+        directory: ServerDirectory,
+        servers: Sequence[ServerAddress],
+        get_profile: Callable[[], Profile | None],
+        on_message: Callable[[int, Message], None],
+    ) -> None:
+        self.on_message = on_message
         self.sent_bytes = 0
-        self.handshake = Handshake()
+        self.handshake = Handshake(get_profile)
         self._directory = directory
         self._index = directory.config.index
         self._servers = servers
@@ -114,13 +120,13 @@ class PeerNetwork:
         self._relayed_delta: Buffer = b""
         self._tasks = asyncio.TaskGroup()
 
-    async def run(self, listen_host: str) -> None:
+    async def run(self, listen_host: str, cache_inbox: Inbox) -> None:
         context = self._directory.create_peer_server_context()
         with create_listener(listen_host, self._servers[self._index].peer_port) as listener:
             async with self._tasks:
                 for peer, lane in self._outboxes:
                     self._tasks.create_task(self._keep_connected(peer, lane))
-                await serve_peer_port(listener, context, self._accept, self.on_cache_connection)
+                await serve_peer_port(listener, context, self._accept, cache_inbox)
 
     def set_servers(self, servers: Sequence[ServerAddress]) -> None:
         for (peer, _), outbox in self._outboxes.items():

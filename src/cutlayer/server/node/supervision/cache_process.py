@@ -20,7 +20,6 @@ from cutlayer.protocol.errors import ConfigurationError, CutlayerError, ErrorRep
 from cutlayer.server.ipc.cache_host import ChangedClients, compare_versions
 from cutlayer.server.ipc.cache_messages import KEY_RETENTION_SECONDS
 from cutlayer.server.ipc.channel import MessageChannel
-from cutlayer.server.ipc.inbox import PeerConnection, send_connection
 from cutlayer.server.ipc.row_file import create_memory_file
 from cutlayer.server.ipc.supervisor_messages import (
     CacheReport,
@@ -63,10 +62,7 @@ class CacheSupervisor:
         self._confirmed_at = time.monotonic()
         self._replaced_at = -math.inf
         self._silent_seconds, self._max_silent_seconds = 0.0, START_TIMEOUT_SECONDS
-        sending_end, self._inbox = node.pool.cache_inbox
-        node.peers.on_cache_connection = lambda connection: send_connection(
-            sending_end, PeerConnection(), connection.fileno()
-        )
+        self._inbox = node.pool.cache_inbox.receiving_end
         node.driver.version_listeners.append(self._observe_version)
 
     @property

@@ -10,6 +10,7 @@ import time
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
 from pathlib import Path
+from typing import NamedTuple
 
 from cutlayer.model.layout import FlatArray, Layout
 from cutlayer.protocol.errors import ConfigurationError
@@ -70,11 +71,17 @@ def _get_startup_settings(task: Task) -> tuple[object, ...]:
     return task.task.precision, task.replay.ratio
 
 
-class WorkerPool:
-    """`on_start` is called when a worker is ready, and `on_stall` when it is stuck or dead.
+class PoolCallbacks(NamedTuple):
+    prepare_code: Callable[[], None]
+    on_start: Callable[[WorkerHandle], None]
+    on_message: Callable[[WorkerHandle, ToNode], None]
+    on_stall: Callable[[WorkerHandle], None]  # The worker hangs or has exited.
 
-    The pool uses up `forked_processes` before it spawns any. A worker with an overdue computation
-    keeps its steps, but is among the `responsive` ones only if there is no other.
+
+class WorkerPool:
+    """The pool uses up `forked_processes` before it spawns any.
+
+    A worker with an overdue computation keeps its steps, but is `responsive` only if no other is.
     """
 
     def __init__(
@@ -84,15 +91,13 @@ class WorkerPool:
         device: str,
         layout: Layout,
         task: TaskUpdate,
+        callbacks: PoolCallbacks,
     ) -> None:
         self.workers: dict[int, WorkerHandle] = {}
         self.responsive: dict[int, WorkerHandle] = {}
         self.cache_inbox = create_inbox()
         self.forked_processes: list[WorkerProcess] = []
-        self.on_message: Callable[[WorkerHandle, ToNode], None] = lambda worker, message: None
-        self.on_start: Callable[[WorkerHandle], None] = lambda worker: None
-        self.prepare_code: Callable[[], None] = lambda: None
-        self.on_stall: Callable[[WorkerHandle], None] = lambda worker: None
+        self._callbacks = callbacks
         self._paths = (str(server_directory), str(data_directory))
         self._device = device
         self._task = task
@@ -128,7 +133,7 @@ class WorkerPool:
             self.replace_workers([worker])
 
     def replace_workers(self, workers: Iterable[WorkerHandle] | None = None) -> None:
-        """Have `workers`, by default all, give way to new processes, without an interruption.
+        """Replace `workers`, by default all, with new processes, without an interruption.
 
         Only its exit erases all that a process has seen of a client (journal/erasure.md).
         """
@@ -199,7 +204,7 @@ class WorkerPool:
                 await stop_child(worker.process.child)
             if not self._has_started:
                 raise ConfigurationError(f"worker {index} failed to start; its error is above")
-            self.on_stall(worker)
+            self._callbacks.on_stall(worker)
             if worker.has_successor:
                 logger.info("worker %d was replaced, which erased its memory", index)
                 return
@@ -208,7 +213,7 @@ class WorkerPool:
 
     async def _start_worker(self, index: int) -> WorkerHandle:
         serial = next(self._serials)
-        self.prepare_code()
+        self._callbacks.prepare_code()
         process = self.forked_processes.pop() if self.forked_processes else await spawn_worker()
         channel, worker_channel = socket.socketpair()
         slot_count = shared_memory.get_slot_count(self._slot_size)
@@ -251,8 +256,8 @@ class WorkerPool:
             self._has_started = True
             self.workers[worker.serial] = worker
             self._send_task(worker)
-            self.on_start(worker)
-        self.on_message(worker, message)
+            self._callbacks.on_start(worker)
+        self._callbacks.on_message(worker, message)
 
     async def _detect_stalls(self) -> None:
         interval = STALL_SECONDS / 10
@@ -261,7 +266,7 @@ class WorkerPool:
             await asyncio.sleep(interval)
             now = time.monotonic()
             for worker in list(self.workers.values()):
-                # Time in which this process did not run is not held against the worker.
+                # Time in which this process did not run does not count as silence.
                 worker.last_message_at = min(
                     now, (worker.last_message_at or now) + now - checked_at - interval
                 )
@@ -271,7 +276,7 @@ class WorkerPool:
                     worker.is_stalled = True
                     self.responsive.pop(worker.index, None)
                     logger.warning("worker %d has stalled", worker.index)
-                    self.on_stall(worker)
+                    self._callbacks.on_stall(worker)
                 is_expired = now > min(worker.retirement_deadline, worker.erasure_deadline)
                 if is_expired or silence > (STALL_SECONDS if worker.is_retiring else KILL_SECONDS):
                     worker.channel.close()
