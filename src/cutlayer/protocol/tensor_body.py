@@ -4,6 +4,7 @@ The `safetensors` package copies every body that it writes or reads, which costs
 throughput (journal/step-cpu-time.md). The tests compare this module with that package.
 """
 
+import functools
 import math
 from collections.abc import Mapping
 from typing import Annotated, Any, NamedTuple
@@ -96,17 +97,28 @@ def parse_tensors(body: bytes | bytearray) -> dict[str, ParsedTensor]:
             f"of at most {MAX_HEADER_SIZE}"
         )
     data_start = LENGTH_SIZE + header_size
-    tensors, offset = {}, 0
-    for name, entry in _parse_header(body[LENGTH_SIZE:data_start]):
+    view = memoryview(body)
+    layout = _read_layout(bytes(view[LENGTH_SIZE:data_start]), len(body))
+    return {
+        name: ParsedTensor(entry.dtype, entry.shape, view[span], is_aligned)
+        for name, entry, span, is_aligned in layout
+    }
+
+
+@functools.lru_cache(maxsize=64)
+def _read_layout(header: bytes, body_size: int) -> list[tuple[str, _HeaderEntry, slice, bool]]:
+    """Return each tensor's name, entry, range and alignment. Most bodies are parsed twice."""
+    layout, data_start, offset = [], LENGTH_SIZE + len(header), 0
+    for name, entry in _parse_header(header):
         if (dtype := _DTYPES.get(entry.dtype)) is None:
             raise InvalidBatchError(
                 f"{name} has dtype {entry.dtype}; send float32, or int64 for labels"
             )
         start, offset = offset, offset + math.prod(entry.shape) * dtype.itemsize
-        if entry.data_offsets != (start, offset) or data_start + offset > len(body):
+        if entry.data_offsets != (start, offset) or data_start + offset > body_size:
             raise _create_format_error(
                 f"{name} of shape {entry.shape} has data_offsets {entry.data_offsets} "
-                f"in a body of {len(body)} bytes"
+                f"in a body of {body_size} bytes"
             )
         # The length of the body does not limit the other sizes of an empty tensor.
         if len(entry.shape) > MAX_RANK or math.prod(filter(None, entry.shape)) >= 1 << 48:
@@ -114,15 +126,14 @@ def parse_tensors(body: bytes | bytearray) -> dict[str, ParsedTensor]:
                 f"{name} has shape {entry.shape}; send at most {MAX_RANK} dimensions, "
                 "with fewer than 2^48 values"
             )
-        data = memoryview(body)[data_start + start : data_start + offset]
-        is_aligned = (data_start + start) % dtype.itemsize == 0
-        tensors[name] = ParsedTensor(entry.dtype, entry.shape, data, is_aligned)
-    if data_start + offset != len(body):
-        raise _create_format_error(f"it has {len(body)} bytes; expected {data_start + offset}")
-    return tensors
+        span = slice(data_start + start, data_start + offset)
+        layout.append((name, entry, span, span.start % dtype.itemsize == 0))
+    if data_start + offset != body_size:
+        raise _create_format_error(f"it has {body_size} bytes; expected {data_start + offset}")
+    return layout
 
 
-def _parse_header(header: bytes | bytearray) -> list[tuple[str, _HeaderEntry]]:
+def _parse_header(header: bytes) -> list[tuple[str, _HeaderEntry]]:
     """Return the entries in the order of their data."""
     try:
         items = msgspec.json.decode(header, type=dict[str, object])
