@@ -10,6 +10,7 @@ import zstandard
 
 from cutlayer.protocol.formats import adaptive, frames, spreads
 from cutlayer.protocol.tensor_body import Array, view_as_tensor
+from cutlayer.protocol.transposition import make_contiguous
 from cutlayer.replay import row_kernels
 
 # Each kind of activations gets about the precision that it has in the default wire format.
@@ -37,10 +38,11 @@ class PayloadCodec:
 
     def quantize_payloads(self, activations: Array) -> list[bytes]:
         """Return payloads of version 1."""
-        levels = np.empty((len(activations), *self._group_shape), np.uint8)
-        scales, minimums = np.empty((2, *levels.shape[:2]), np.float32)
-        row_kernels.quantize_groups(activations.reshape(levels.shape), levels, scales, minimums)
-        rows = zip(minimums, scales, levels, strict=True)
+        values = make_contiguous(activations.reshape(-1, *self._group_shape).mT)
+        levels = np.empty(values.shape, np.uint8)
+        scales, minimums = np.empty((2, len(values), self._group_shape[0]), np.float32)
+        row_kernels.quantize_groups(values, levels, scales, minimums)
+        rows = zip(minimums, scales, make_contiguous(levels.mT), strict=True)
         return [_UNCOMPRESSED_VERSION + b"".join(part.data for part in parts) for parts in rows]
 
     def compress_payloads(self, activations: Array, row_count: int) -> list[bytes]:

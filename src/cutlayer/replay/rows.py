@@ -11,6 +11,7 @@ from cutlayer.protocol.bfloat16 import Array
 from cutlayer.protocol.formats.layout import has_features_last
 from cutlayer.protocol.task import TaskSettings
 from cutlayer.protocol.tensors import UNKNOWN_LABEL
+from cutlayer.protocol.transposition import make_contiguous
 from cutlayer.replay import row_kernels
 from cutlayer.replay.row_payloads import PayloadCodec, check_payload_version
 
@@ -128,19 +129,15 @@ class RowCodec:
         return activations.reshape(-1, *self._task.activation_shape), targets.astype(np.float32)
 
     def _mix_activations(self, rows: Rows, partners: Rows, boxes: Array) -> Array:
-        channel_count, position_count = self._payloads.shape
-        mixed: Array = (
-            np.empty((len(rows), position_count, channel_count), np.uint16).swapaxes(1, 2)
-            if self._is_bfloat16
-            else np.empty((len(rows), channel_count, position_count), np.float32)
-        )
+        dtype = np.uint16 if self._is_bfloat16 else np.float32
+        mixed: Array = np.empty((len(rows), *self._payloads.shape), dtype)
         for index, box in enumerate(boxes.tolist()):
             mask = np.zeros(self._shape[1:], bool)
             mask[tuple(itertools.starmap(slice, box))] = True
             own = self._payloads.decode_payload(rows["payload"][index])
             partner = self._payloads.decode_payload(partners["payload"][index])
             row_kernels.mix_channels(own, partner, mask.ravel(), mixed[index])
-        return mixed
+        return make_contiguous(mixed.mT).mT if self._is_bfloat16 else mixed
 
     def _draw_boxes(self, row_count: int, generator: np.random.Generator) -> NDArray[np.int64]:
         sizes = np.array(self._shape[1:])

@@ -8,7 +8,6 @@ import math
 import numpy as np
 import torch
 from torch import Tensor
-from zstandard import ZstdCompressionParameters
 
 from cutlayer.protocol.bfloat16 import Array, view_as_array
 from cutlayer.protocol.errors import InvalidBatchError
@@ -18,6 +17,7 @@ from cutlayer.protocol.formats.codec import DecodedActivations, Shape
 from cutlayer.protocol.formats.fields import Fields, get_vector, is_masked
 from cutlayer.protocol.formats.int4_kernels import ESCAPE_CODE, MAX_CODE, MIN_SCALE
 from cutlayer.protocol.formats.layout import has_features_last
+from cutlayer.protocol.transposition import make_contiguous
 
 # The activations' scale, in standard deviations within a channel, pooled over all channels.
 ACTIVATION_SCALE_RATIO = 0.35
@@ -58,7 +58,7 @@ def encode_activations(activations: Tensor) -> dict[str, Array] | None:
         kernels.dequantize_activations(codes, scales, offsets, decoded_values)
         if _is_error_bounded(values, decoded_values):
             return {
-                "activations_codes": _compress_codes(codes.reshape(-1), frames.MATCH_CODING),
+                "activations_codes": _compress_codes(codes.reshape(-1)),
                 "activations_scale": scales,
                 "activations_offset": offsets,
             }
@@ -106,9 +106,9 @@ def encode_gradient(gradient: Tensor, mask: Array | None, seed: bytes) -> dict[s
     mask = np.ones(values.shape, np.uint8) if mask is None else mask.reshape(values.shape)
     ratio = GRADIENT_SCALE_RATIO * spreads.get_size_factor(values)
     scale = kernels.choose_gradient_scale(values, mask, ratio)
-    codes, outliers = kernels.quantize_gradient(values, mask, scale, int.from_bytes(seed[:7]))
+    data, outliers = kernels.quantize_gradient(values, mask, scale, int.from_bytes(seed[:7]))
     return {
-        "gradient_codes": _compress_codes(codes, frames.ENTROPY_CODING),
+        "gradient_codes": frames.compress_array(data, frames.ENTROPY_CODING),
         "gradient_outliers": outliers,
         "gradient_scale": np.array([scale], np.float32),
     }
@@ -125,9 +125,10 @@ def decode_gradient(reply: Fields, request: Fields, shape: Shape) -> Tensor:
     kernels.decode_levels(codes, levels)
     indices = np.flatnonzero(codes == ESCAPE_CODE)
     levels[indices] = get_vector(reply, "gradient_outliers", "I16", len(indices))
-    gradient = _create_channels_last_tensor(shape, torch.float32)
-    kernels.dequantize_gradient(levels, mask, scale, _get_channels_last_array(gradient).reshape(-1))
-    return gradient.contiguous()  # A head's backward pass may call `view`.
+    values = np.empty((shape[0], math.prod(shape[2:]), shape[1]), np.float32)
+    kernels.dequantize_gradient(levels, mask, scale, values.reshape(-1))
+    # A head's backward pass may call `view`.
+    return torch.from_numpy(make_contiguous(values.mT).reshape(shape))
 
 
 def _choose_scales(variances: Array, ranges: Array, size_factor: float) -> Array:
@@ -144,13 +145,13 @@ def _create_channels_last_tensor(shape: Shape, dtype: torch.dtype) -> Tensor:
 def _get_channels_last_array(tensor: Tensor) -> Array:
     """Return (row, position, channel) values. They share the memory of a channels-last tensor."""
     array = view_as_array(tensor)
-    return np.ascontiguousarray(array.reshape(*array.shape[:2], -1).mT)
+    return make_contiguous(array.reshape(*array.shape[:2], -1).mT)
 
 
-def _compress_codes(codes: Array, parameters: ZstdCompressionParameters) -> Array:
+def _compress_codes(codes: Array) -> Array:
     data = np.empty((len(codes) + 1) // 2, np.uint8)
     kernels.pack_codes(codes, data)
-    return frames.compress_array(data, parameters)
+    return frames.compress_array(data, frames.MATCH_CODING)
 
 
 def _decompress_codes(tensors: Fields, name: str, code_count: int) -> Array:
