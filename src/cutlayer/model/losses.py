@@ -192,7 +192,7 @@ class CustomLoss(Loss):
 
 def create_loss(task: Task, task_directory: Path) -> Loss:
     """Return the loss that the task names. Raises ConfigurationError."""
-    if ":" in task.task.loss:
+    if task.task.has_custom_loss:
         return CustomLoss(import_function("loss", task.task.loss, task_directory))
     return create_builtin_loss(task.task)
 

@@ -1,6 +1,7 @@
 """The checks of a batch's tensors, whatever their wire format. Each raises InvalidBatchError."""
 
 import math
+from typing import NamedTuple
 
 import numpy as np
 import torch
@@ -10,6 +11,24 @@ from cutlayer.protocol.errors import BatchTooLargeError, InvalidBatchError
 from cutlayer.protocol.task import TaskSettings
 
 UNKNOWN_LABEL = -1.0
+
+
+class LabelFormat(NamedTuple):
+    """A custom loss also accepts any other `row_shape`, and any finite values."""
+
+    dtypes: tuple[torch.dtype, ...]
+    row_shape: tuple[int, ...]
+    value_range: range
+    description: str
+
+
+def get_label_format(task: TaskSettings) -> LabelFormat:
+    count = task.class_count
+    if task.has_custom_loss:
+        return LabelFormat((torch.int64, torch.float32), (), range(count), "finite values")
+    if task.loss == "multilabel":
+        return LabelFormat((torch.float32,), (count,), range(-1, 2), "1, 0, or -1 for unknown")
+    return LabelFormat((torch.int64,), (), range(count), f"class indices from 0 to {count - 1}")
 
 
 def check_shape(shape: tuple[int, ...], task: TaskSettings) -> None:
@@ -50,37 +69,21 @@ def check_magnitude(activations: Tensor, task: TaskSettings) -> None:
 
 
 def check_labels(labels: Tensor, row_count: int, task: TaskSettings) -> None:
-    values = labels.numpy() if labels.dtype != torch.bfloat16 else np.empty(0)
-    if task.loss == "cross_entropy":
-        _check_label_type(labels, (torch.int64,), (row_count,))
-        invalid_values = values[(values < 0) | (values >= task.class_count)]
-        expected_values = f"class indices from 0 to {task.class_count - 1}"
-    elif task.loss == "multilabel":
-        _check_label_type(labels, (torch.float32,), (row_count, task.class_count))
-        invalid_values = values[(values != 0) & (values != 1) & (values != UNKNOWN_LABEL)]
-        expected_values = "1, 0, or -1 for unknown"
-    else:
-        _check_label_type(labels, (torch.int64, torch.float32), (row_count, *labels.shape[1:]))
-        if values[0].size > task.max_label_values:
-            raise BatchTooLargeError(
-                f"labels has {values[0].size} values per row; send at most max_label_values = "
-                f"{task.max_label_values}"
-            )
-        invalid_values = values[~np.isfinite(values)]
-        expected_values = "finite values"
-    if invalid_values.size:
-        raise InvalidBatchError(
-            f"labels contains {invalid_values[0]}; the task expects {expected_values}"
-        )
-
-
-def _check_label_type(
-    labels: Tensor, dtypes: tuple[torch.dtype, ...], shape: tuple[int, ...]
-) -> None:
+    dtypes, row_shape, value_range, description = get_label_format(task)
     if labels.dtype not in dtypes:
-        expected_dtypes = " or ".join(map(str, dtypes))
-        raise InvalidBatchError(
-            f"labels has dtype {labels.dtype}; the task expects {expected_dtypes}"
+        expected = " or ".join(map(str, dtypes))
+        raise InvalidBatchError(f"labels has dtype {labels.dtype}; the task expects {expected}")
+    values = labels.numpy()
+    shape = (row_count, *(values.shape[1:] if task.has_custom_loss else row_shape))
+    if values.shape != shape:
+        raise InvalidBatchError(f"labels has shape {values.shape}; the task expects {shape}")
+    is_valid = np.isfinite(values)
+    if not task.has_custom_loss:
+        is_valid &= values == values.round().clip(value_range[0], value_range[-1])
+    elif values[0].size > task.max_label_values:
+        raise BatchTooLargeError(
+            f"labels has {values[0].size} values per row; send at most max_label_values = "
+            f"{task.max_label_values}"
         )
-    if labels.shape != shape:
-        raise InvalidBatchError(f"labels has shape {tuple(labels.shape)}; the task expects {shape}")
+    if (invalid := values[~is_valid]).size:
+        raise InvalidBatchError(f"labels contains {invalid[0]}; the task expects {description}")

@@ -58,13 +58,13 @@ class TaskSettings(Settings, frozen=True):
     finding_offsets: Tunable[bool] = False
 
     def __post_init__(self) -> None:
-        if self.loss not in ("cross_entropy", "multilabel") and ":" not in self.loss:
+        if self.has_custom_loss and ":" not in self.loss:
             raise ValueError(
                 f'loss is {self.loss!r}; use "cross_entropy", "multilabel" or "module:function"'
             )
         if is_graph_file(self.tail) and self.initial_weights is None:
             raise ValueError(f"tail is {self.tail!r}, which holds no weights; set initial_weights")
-        if self.class_weights and ":" in self.loss:
+        if self.class_weights and self.has_custom_loss:
             raise ValueError(
                 f"class_weights is set, but loss is {self.loss!r}; apply them in that function"
             )
@@ -74,6 +74,10 @@ class TaskSettings(Settings, frozen=True):
             raise ValueError(
                 f"class_names has {len(self.class_names)} names; class_count is {self.class_count}"
             )
+
+    @property
+    def has_custom_loss(self) -> bool:
+        return self.loss not in ("cross_entropy", "multilabel")
 
 
 class ClinicSettings(Settings, frozen=True):

@@ -17,6 +17,7 @@ from cutlayer.protocol.batch_checks import (
     check_labels,
     check_magnitude,
     check_shape,
+    get_label_format,
 )
 from cutlayer.protocol.errors import InvalidBatchError
 from cutlayer.protocol.formats import dense
@@ -178,11 +179,10 @@ def compute_batch_digest(body: bytes) -> bytes:
 
 def get_max_body_size(task: TaskSettings) -> int:
     """Return the size in bytes of the largest body that can be a valid batch."""
-    label_size = {"cross_entropy": 8, "multilabel": 4 * task.class_count}.get(
-        task.loss, 8 * task.max_label_values
-    )
+    dtypes, row_shape, *_ = get_label_format(task)
+    label_count = task.max_label_values if task.has_custom_loss else math.prod(row_shape)
     shape = (task.max_batch_size, *task.activation_shape)
-    return get_max_tensor_body_size(shape) + task.max_batch_size * label_size
+    return get_max_tensor_body_size(shape) + task.max_batch_size * label_count * dtypes[0].itemsize
 
 
 def get_max_tensor_body_size(shape: tuple[int, ...]) -> int:

@@ -36,7 +36,7 @@ def validate_task(task: Task, task_directory: Path, weights: FlatArray) -> None:
     with report_tail_failure(settings, "in training mode"):
         outputs = tail.forward(activations.requires_grad_(), training=True)
     tensors = [leaf for leaf in tree_leaves(outputs) if isinstance(leaf, Tensor)]
-    if ":" in settings.loss:
+    if settings.has_custom_loss:
         _check_custom_loss(settings, task_directory, outputs, predictions, row_count)
         if task.replay.ratio and predictions.shape[:1] != (row_count,):
             logger.warning(

@@ -10,6 +10,7 @@ from torch import Tensor
 
 from cutlayer.bench.counting import tail as counting
 from cutlayer.bench.history.events import View
+from cutlayer.protocol.batch_checks import get_label_format
 from cutlayer.protocol.task import TaskSettings
 
 # The sizes average 30, so that with the busy clients' steps the mean is about 32.
@@ -62,11 +63,9 @@ class BatchSource:
                 [row, number % counting.CELL_COUNT, 0, 1]
             )
             columns[0, counting.MARKER] = counting.MARKER_VALUE
-        if task.loss == "multilabel":
-            shape = (sample_count, task.class_count)
-            labels = torch.randint(2, shape, generator=self._generator).float()
-        else:
-            labels = torch.randint(task.class_count, (sample_count,), generator=self._generator)
+        dtypes, row_shape, value_range, _ = get_label_format(task)
+        shape = (sample_count, *row_shape)
+        labels = torch.randint(value_range.stop, shape, generator=self._generator).to(dtypes[0])
         return NumberedBatch(number, columns.view(sample_count, *task.activation_shape), labels)
 
 

@@ -14,6 +14,7 @@ import numpy as np
 import torch
 
 from cutlayer.deployment.directories import ServerDirectory
+from cutlayer.protocol.batch_checks import get_label_format
 from cutlayer.protocol.errors import CutlayerError, InvalidBatchError
 from cutlayer.protocol.task import Task, TaskSettings
 from cutlayer.protocol.tensors import Batch
@@ -161,9 +162,8 @@ def _warm_up(replica: Replica, task: TaskSettings, device: str) -> None:
     row_count = task.max_batch_size
     if device == "cpu":
         row_count = min(row_count, CPU_WARM_UP_ROW_COUNT)
-    labels = torch.zeros(row_count, dtype=torch.int64)
-    if task.loss == "multilabel":
-        labels = torch.zeros(row_count, task.class_count)
+    dtypes, row_shape, *_ = get_label_format(task)
+    labels = torch.zeros(row_count, *row_shape, dtype=dtypes[0])
     batch = Batch(torch.zeros(row_count, *task.activation_shape), labels, "float32", b"")
     with contextlib.suppress(InvalidBatchError):
         replica.train(batch, (), np.empty(replica.layout.slot_size, np.float32))

@@ -264,7 +264,7 @@ class WorkerCache:
 
 def _find_output_shape(task: Task, replica: Replica) -> tuple[int, ...] | None:
     """Return the shape of a row's outputs. Under a custom loss only the tail knows it."""
-    if ":" not in task.task.loss:
+    if not task.task.has_custom_loss:
         return (task.task.class_count,)
     try:
         outputs = replica.predict(torch.rand(3, *task.task.activation_shape))
