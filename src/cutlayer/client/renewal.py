@@ -67,12 +67,12 @@ class Renewal:
         self._was_expired_after_attempt = is_expired and self._is_expired()
 
     async def _replace_rejected_certificate(self, call: Call, server_index: int) -> None:
-        problem = f"is expired or not yet valid by the clock of server {server_index}"
-        logger.warning("the certificate %s; renewing it", problem)
+        reason = f"is expired or not yet valid by the clock of server {server_index}"
+        logger.warning("the certificate %s; renewing it", reason)
         try:
             await self._renew(call, server_index)
         except (CutlayerError, OSError) as error:
-            message = f"cannot renew the certificate, which {problem}: {error}"
+            message = f"cannot renew the certificate, which {reason}: {error}"
             raise AuthenticationError(message) from error
         self._load_identity()
 

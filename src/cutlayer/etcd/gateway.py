@@ -13,6 +13,7 @@ from cutlayer.protocol.quorum import get_majority
 from cutlayer.protocol.records import ServerAddress
 
 Reply = dict[str, Any]
+_HANDSHAKE_TIMEOUT_SECONDS = 5.0
 
 
 class EtcdError(Exception):
@@ -51,11 +52,11 @@ class EtcdGateway:
         address = ServerAddress(server.host, server.etcd_peer_port)
         await self._send_request(address, "version", None, timeout)
 
-    async def accepts_peers(self, index: int, timeout: float = 5.0) -> bool:
+    async def accepts_peers(self, index: int) -> bool:
         """Unlike a call, a TLS handshake on the peer port succeeds before the first commit."""
         server = self.servers[index]
         try:
-            async with asyncio.timeout(timeout):
+            async with asyncio.timeout(_HANDSHAKE_TIMEOUT_SECONDS):
                 _, writer = await asyncio.open_connection(
                     server.host,
                     server.etcd_peer_port,

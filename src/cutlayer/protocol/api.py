@@ -170,7 +170,7 @@ class ServerReport(msgspec.Struct, frozen=True):
 
 
 class ServerStatus(msgspec.Struct, frozen=True):
-    """One server, as the answering server last heard of it.
+    """One server, as of its last heartbeat to the answering server.
 
     A `healthy` server takes batches, and holds every listed cache block and its key shares.
     """

@@ -77,9 +77,9 @@ def change_settings(tables: dict[str, Any], changes: Mapping[str, str]) -> dict[
     task = convert_task(tables)
     for key, text in changes.items():
         if key not in TUNABLE_KEYS:
-            problem = "is fixed by `cutlayer init`" if key in list_settings(task) else "is unknown"
+            reason = "is fixed by `cutlayer init`" if key in list_settings(task) else "is unknown"
             raise InvalidRequestError(
-                f"{key} {problem}; the tunable settings are {', '.join(TUNABLE_KEYS)}"
+                f"{key} {reason}; the tunable settings are {', '.join(TUNABLE_KEYS)}"
             )
         table_name, name = key.split(".")
         tables = tables | {table_name: tables.get(table_name, {}) | {name: parse_value(text)}}

@@ -55,8 +55,8 @@ def require_active_client(version: Version, identity: Identity) -> None:
     """Raise AuthenticationError unless `identity` is a client that may send batches."""
     state = authenticate_client(version, identity).state
     if state != "active":
-        problem = "has left the network" if state == "left" else "is suspended by the operator"
-        raise AuthenticationError(f"client {identity.name!r} {problem}")
+        reason = "has left the network" if state == "left" else "is suspended by the operator"
+        raise AuthenticationError(f"client {identity.name!r} {reason}")
 
 
 def is_new_step(entry: LedgerEntry, step_id: int, digest: bytes, was_acknowledged: bool) -> bool:

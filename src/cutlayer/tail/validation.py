@@ -89,9 +89,9 @@ def _check_custom_loss(
     """Check the signature, and the result for the usual labels. The loss may expect others."""
     function = import_function("loss", settings.loss, task_directory)
 
-    def create_error(problem: str) -> ConfigurationError:
+    def create_error(reason: str) -> ConfigurationError:
         return ConfigurationError(
-            f"loss is {settings.loss!r}, which {problem}; name a function that takes (outputs, "
+            f"loss is {settings.loss!r}, which {reason}; name a function that takes (outputs, "
             'labels) and returns a scalar tensor, such as "torch.nn.functional:mse_loss"'
         )
 

@@ -86,7 +86,7 @@ class Checker:
         if time.monotonic() > left_at + 60:
             for server in self._world.servers:
                 local = server.cache and server.cache._local
-                if local and (local.holdings[client].keys or local.queue.get_blocks(client)):
+                if local and (local.client_states[client].keys or local.queue.get_blocks(client)):
                     raise ViolationError(MEMORY, f"server {server.index} holds a key of {client}")
 
     def _count_copies(self, disks, block, sealed_shares):

@@ -40,7 +40,7 @@ PLANTED_BUGS = {
         LocalCache, "may_hold", "not self.has_left(client)", "True", ERASURE
     ),
     "keep-keys-without-a-majority": PlantedBug(
-        LocalCache, "drop_keys", "holding.keys.clear()", "pass", MEMORY
+        LocalCache, "drop_keys", "cached.keys.clear()", "pass", MEMORY
     ),
     "fetch-no-block": PlantedBug(Repairer, "fetch_blocks", "in previous_ids", "in ()", LIVENESS),
 }

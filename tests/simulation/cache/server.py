@@ -62,7 +62,7 @@ class SimulatedServer:
         report = NewBlock(client, step_id, row_count, 0, row_count * ROW_SIZE)
         self.cache.handle_worker_report(msgspec.msgpack.encode(report), self)
 
-    def take(self, offset, byte_count):
+    def consume_rows(self, offset, byte_count):
         return contextlib.nullcontext(memoryview(bytes(byte_count)))
 
     def catch_up(self):

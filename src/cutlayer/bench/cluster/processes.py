@@ -14,7 +14,7 @@ _spawner = ThreadPoolExecutor(1, thread_name_prefix="spawner")
 
 
 def start_process(arguments: Sequence[str], **popen_options: Any) -> subprocess.Popen[bytes]:
-    """Start `arguments` in a new process group. The kernel kills it when this process dies."""
+    """Start `arguments` in a new process group. The kernel kills it when this process exits."""
     command = ["setpriv", "--pdeathsig", "KILL", *arguments]
     return _spawner.submit(
         lambda: subprocess.Popen(command, start_new_session=True, **popen_options)

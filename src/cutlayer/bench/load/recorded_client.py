@@ -69,7 +69,7 @@ class RecordedClient:
     async def send_batch(
         self, batch: NumberedBatch, step_id: int | None = None, intent: Intent = "train"
     ) -> StepCall:
-        """StepCall `train_step` once."""
+        """Call `train_step` once."""
         create_call = self._start_call(batch, intent)
         try:
             result = await self.client.train_step(

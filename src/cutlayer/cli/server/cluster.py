@@ -32,7 +32,7 @@ _device_option = click.option(
     default=DEFAULT_FAILURE_SECONDS,
     show_default=True,
     metavar="SECONDS",
-    help="Silence after which servers and clients give up on a server.",
+    help="Silence after which servers and clients treat a server as failed.",
 )
 def init_command(
     directory: Path, servers: str, task_file: Path | None, failure_timeout: float

@@ -36,7 +36,7 @@ class HealthMonitor:
         missing = [
             (client, block)
             for client, block in local.list_incomplete_blocks()
-            if not local.holdings[client].stored_ids.issuperset((block.block_id, block.key_id))
+            if not local.client_states[client].stored_ids.issuperset((block.block_id, block.key_id))
         ]
         self._missing_since = {
             block.block_id: self._missing_since.get(block.block_id, now) for _, block in missing

@@ -43,7 +43,7 @@ class ClientCacheState:
 class LocalState:
     """What one process hands to its successor on the same machine. It contains keys."""
 
-    holdings: dict[str, ClientCacheState]
+    client_states: dict[str, ClientCacheState]
     queued_blocks: list[QueuedBlock]
     proven_at: float
     has_escrow_key: bool
@@ -67,7 +67,7 @@ class LocalCache:
         self.version = version
         self.blocks = BlockStore(directory)
         self.shares = ShareStore(directory, server_index)
-        self.holdings: defaultdict[str, ClientCacheState] = defaultdict(ClientCacheState)
+        self.client_states: defaultdict[str, ClientCacheState] = defaultdict(ClientCacheState)
         self.changed_clients: set[str] = set()
         self.queue = BlockQueue()
         self.byte_count = 0
@@ -99,7 +99,7 @@ class LocalCache:
         if self._initial_block_ids:
             for client, block in self.list_retained_blocks():
                 if block.block_id in self._initial_block_ids and block in self.get_blocks(client):
-                    self.holdings[client].stored_ids.add(block.block_id)
+                    self.client_states[client].stored_ids.add(block.block_id)
                     self.changed_clients.add(client)
                     self.unverified_clients.add(client)
             self._initial_block_ids.clear()
@@ -108,11 +108,9 @@ class LocalCache:
         """Return the state without the keys that this server may no longer hold."""
         clients = [client for client in self.version.clients if self.may_hold(client)]
         return LocalState(
-            holdings={
-                client: ClientCacheState(
-                    holding.keys if self.is_current else {}, holding.stored_ids
-                )
-                for client, holding in self.holdings.items()
+            client_states={
+                client: ClientCacheState(cached.keys if self.is_current else {}, cached.stored_ids)
+                for client, cached in self.client_states.items()
                 if not self.has_left(client)
             },
             queued_blocks=[each for client in clients for each in self.queue.get_blocks(client)],
@@ -124,9 +122,9 @@ class LocalCache:
         )
 
     def import_state(self, state: LocalState) -> None:
-        for client, holding in state.holdings.items():
+        for client, cached in state.client_states.items():
             if not self.has_left(client):
-                self.holdings[client] = holding
+                self.client_states[client] = cached
         for queued in state.queued_blocks:
             if not self.has_left(queued.client):
                 queued.is_sending = False
@@ -161,10 +159,10 @@ class LocalCache:
         return all(self.get_key(client, block.key_id) for block in self.get_blocks(client))
 
     def get_key(self, client: str, key_id: str) -> SharedKey | None:
-        return self.holdings[client].keys.get(key_id)
+        return self.client_states[client].keys.get(key_id)
 
     def is_stored(self, client: str, item_id: str) -> bool:
-        return item_id in self.holdings[client].stored_ids
+        return item_id in self.client_states[client].stored_ids
 
     def list_incomplete_blocks(self) -> list[tuple[str, BlockRef]]:
         """Return the blocks of the clients that lacked a key, share or block when last reviewed."""
@@ -175,17 +173,17 @@ class LocalCache:
         """Empty and return `changed_clients`, so that no periodic pass need scan every block."""
         clients, self.changed_clients = self.changed_clients, set()
         for client in clients:
-            holding, blocks = self.holdings[client], self.get_blocks(client)
+            cached, blocks = self.client_states[client], self.get_blocks(client)
             byte_count = sum(
-                block.byte_count for block in blocks if block.block_id in holding.stored_ids
+                block.byte_count for block in blocks if block.block_id in cached.stored_ids
             )
             previous_byte_count, previous_key_count = self._counts.get(client, (0, 0))
-            self._counts[client] = (byte_count, len(holding.keys))
+            self._counts[client] = (byte_count, len(cached.keys))
             self.byte_count += byte_count - previous_byte_count
-            self.key_count += len(holding.keys) - previous_key_count
+            self.key_count += len(cached.keys) - previous_key_count
             self._incomplete_clients.discard(client)
             for block in blocks:
-                if block.key_id not in holding.keys or not holding.stored_ids.issuperset(
+                if block.key_id not in cached.keys or not cached.stored_ids.issuperset(
                     (block.key_id, block.block_id)
                 ):
                     self._incomplete_clients.add(client)
@@ -194,35 +192,35 @@ class LocalCache:
     def add_key(self, client: str, key: SharedKey) -> None:
         """Hold a key in memory."""
         self._prepare_write(client, key.key_id)
-        self.holdings[client].keys[key.key_id] = key
+        self.client_states[client].keys[key.key_id] = key
         self.changed_clients.add(client)
 
     def drop_keys(self) -> None:
         """Forget every key, and the queued blocks, which carry theirs."""
         for client in self.version.clients:
             self.queue.remove_client(client)
-        for holding in self.holdings.values():
-            holding.keys.clear()
-        self.changed_clients.update(self.holdings)
+        for cached in self.client_states.values():
+            cached.keys.clear()
+        self.changed_clients.update(self.client_states)
 
     async def store_key(self, client: str, key: SharedKey) -> None:
         """Hold a key, and fsync this server's share of it."""
         self.add_key(client, key)
-        holding = self.holdings[client]
-        if key.key_id not in holding.stored_ids:
+        cached = self.client_states[client]
+        if key.key_id not in cached.stored_ids:
             await self._run_on_disk_thread(lambda: self.shares.write_share(client, key))
-            holding.stored_ids.add(key.key_id)
+            cached.stored_ids.add(key.key_id)
             self.changed_clients.add(client)
 
     async def store_block(self, client: str, block: BlockRef, content: bytes) -> None:
         """Fsync a block."""
         self._prepare_write(client, block.block_id)
-        holding = self.holdings[client]
-        if block.block_id not in holding.stored_ids:
+        cached = self.client_states[client]
+        if block.block_id not in cached.stored_ids:
             await self._run_on_disk_thread(
                 lambda: self.blocks.write_file(client, block.block_id, content)
             )
-            holding.stored_ids.add(block.block_id)
+            cached.stored_ids.add(block.block_id)
             self.changed_clients.add(client)
 
     async def read_block(self, client: str, block: BlockRef) -> bytes:
@@ -286,13 +284,11 @@ class LocalCache:
 
     async def verify_client(self, client: str) -> list[str]:
         """Read a client's files, mark the missing and damaged ones, and return their IDs."""
-        holding = self.holdings[client]
+        cached = self.client_states[client]
         blocks = [
-            block
-            for block in self.get_entry(client).retained_blocks
-            if block.key_id in holding.keys
+            block for block in self.get_entry(client).retained_blocks if block.key_id in cached.keys
         ]
-        keys, stored_ids = dict(holding.keys), set(holding.stored_ids)
+        keys, stored_ids = dict(cached.keys), set(cached.stored_ids)
         damaged_ids: list[str] = []
 
         def read_files() -> None:
@@ -304,7 +300,7 @@ class LocalCache:
                     damaged_ids.append(block.block_id)
 
         await self._run_on_disk_thread(read_files)
-        holding.stored_ids.difference_update(stored_ids.intersection(damaged_ids))
+        cached.stored_ids.difference_update(stored_ids.intersection(damaged_ids))
         self.changed_clients.add(client)
         return [item_id for item_id in damaged_ids if item_id in stored_ids]
 
@@ -314,7 +310,7 @@ class LocalCache:
         for previous in previous_blocks:
             block = listed.get(previous.block_id)
             if block is None:
-                self.holdings[client].stored_ids.discard(previous.block_id)
+                self.client_states[client].stored_ids.discard(previous.block_id)
                 path = Path(self.blocks.get_path(client, previous.block_id))
                 self._disk_thread.submit(self.blocks.delete_file, path)
             elif block != previous:
@@ -330,13 +326,13 @@ class LocalCache:
 
         After `revoke_replies`, no listing may commit that counts on an earlier write to this disk.
         """
-        holdings = list(self.holdings.values())
+        client_states = list(self.client_states.values())
 
         def find_unlisted_ids() -> set[str]:
             files = self.shares.list_files() + self.blocks.list_files()
             item_ids = {item_id for owner_tag, item_id, _ in files if owner_tag != _ESCROW_TAG}
-            for holding in holdings:
-                item_ids.update(holding.keys, holding.stored_ids)
+            for cached in client_states:
+                item_ids.update(cached.keys, cached.stored_ids)
             return self._select_unlisted_ids(item_ids)
 
         item_ids = await self._run_on_disk_thread(find_unlisted_ids)
@@ -350,10 +346,10 @@ class LocalCache:
             await revoke_replies()
             # Some may have been written again, or listed, in the meantime.
             expired_ids = self._select_unlisted_ids(expired_ids & self._unlisted_since.keys())
-            for client, holding in self.holdings.items():
-                holding.stored_ids = holding.stored_ids - expired_ids
-                for key_id in expired_ids.intersection(holding.keys):
-                    del holding.keys[key_id]
+            for client, cached in self.client_states.items():
+                cached.stored_ids = cached.stored_ids - expired_ids
+                for key_id in expired_ids.intersection(cached.keys):
+                    del cached.keys[key_id]
                     self.changed_clients.add(client)
             await self._delete_files(lambda _, item_id: item_id in expired_ids)
 

@@ -134,7 +134,7 @@ class CacheService:
         for client in clients:
             self._local.changed_clients.add(client)
             if self._local.has_left(client):
-                self._local.holdings.pop(client, None)
+                self._local.client_states.pop(client, None)
                 self._local.queue.remove_client(client)
                 self._eraser.pending_clients.add(client)
 
@@ -144,7 +144,7 @@ class CacheService:
     def handle_worker_report(self, payload: bytes, rows: RowSource) -> None:
         report = _REPORT_DECODER.decode(payload)
         if isinstance(report, NewBlock):
-            with rows.take(report.offset, report.byte_count) as plaintext:
+            with rows.consume_rows(report.offset, report.byte_count) as plaintext:
                 self._replicator.add_block(report, plaintext)
         else:
             self._repairer.suspect_clients |= report.clients

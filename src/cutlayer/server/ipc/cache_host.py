@@ -23,7 +23,7 @@ class ChangedClients(msgspec.Struct, frozen=True):
 class RowSource(Protocol):
     """The plaintext of a worker's new blocks. `row_file.RowFile` implements it."""
 
-    def take(self, offset: int, byte_count: int) -> AbstractContextManager[memoryview]: ...
+    def consume_rows(self, offset: int, byte_count: int) -> AbstractContextManager[memoryview]: ...
 
 
 class CacheListener(Protocol):

@@ -39,7 +39,7 @@ class RowFile:
         return offset
 
     @contextlib.contextmanager
-    def take(self, offset: int, byte_count: int) -> Iterator[memoryview]:
+    def consume_rows(self, offset: int, byte_count: int) -> Iterator[memoryview]:
         pages = mmap.mmap(self._descriptor, byte_count, offset=offset)
         try:
             yield memoryview(pages)

@@ -54,7 +54,7 @@ def run_node(
     listen_host = listen_host or _choose_listen_host(config.servers[config.index].host)
     try:
         with lock_data_directory(data_directory):
-            uvloop.run(_serve(directory, data_directory, workers, listen_host, device))
+            uvloop.run(_serve_node(directory, data_directory, workers, listen_host, device))
     except ExceptionGroup as group:
         error: Exception = group
         while isinstance(error, ExceptionGroup):
@@ -75,7 +75,7 @@ def _choose_listen_host(advertised_host: str) -> str:
     return advertised_host if address.is_loopback else str(type(address)(0))
 
 
-async def _serve(
+async def _serve_node(
     directory: ServerDirectory,
     data_directory: Path,
     workers: list[WorkerProcess],

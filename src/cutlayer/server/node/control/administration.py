@@ -115,7 +115,7 @@ class Administration:
         return version.number
 
     async def _wait_for_heartbeat_timeout(self, index: int) -> bool:
-        """A server that has just stopped counts as heard until the failure timeout."""
+        """A server that has just stopped counts as reachable until the failure timeout."""
         deadline = time.monotonic() + 2.5 * self._driver.timeouts.failure
         while time.monotonic() < deadline:
             if index not in (self._node.index, *self._driver.get_status().live_peers):

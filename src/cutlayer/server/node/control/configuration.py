@@ -28,7 +28,9 @@ class Configuration:
         self._node = node
         self._driver = node.driver
         node.api.add_route("GET", "/admin/settings", "admin", self._get_settings)
-        node.api.add_route("POST", "/admin/settings", "admin", self._configure, ConfigureRequest)
+        node.api.add_route(
+            "POST", "/admin/settings", "admin", self._change_settings, ConfigureRequest
+        )
 
     async def run(self) -> None:
         """Run until cancelled. Raises ConfigurationError if the cluster has another task."""
@@ -80,13 +82,15 @@ class Configuration:
         version, task = await self._read_task()
         return SettingsReply(version.number, list_settings(task.settings))
 
-    async def _configure(self, identity: Identity, request: ConfigureRequest) -> SettingsReply:
+    async def _change_settings(
+        self, identity: Identity, request: ConfigureRequest
+    ) -> SettingsReply:
         version, task = await self._read_task()
         previous, changed = list_settings(task.settings), _change_task(task, request.changes)
         # An invalid value that an earlier release committed must not block other changes.
-        problems = set(list_invalid_values(changed.settings, self._node.layout))
-        if problems := problems - set(list_invalid_values(task.settings, self._node.layout)):
-            raise InvalidRequestError(". ".join(sorted(problems)))
+        errors = set(list_invalid_values(changed.settings, self._node.layout))
+        if errors := errors - set(list_invalid_values(task.settings, self._node.layout)):
+            raise InvalidRequestError(". ".join(sorted(errors)))
         if task.revision <= request.seen_version:
             risks = list(list_risks(version, task.settings, changed.settings, self._node.layout))
             if not request.allow_eviction:

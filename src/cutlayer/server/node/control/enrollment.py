@@ -26,12 +26,16 @@ class Enrollment:
         node.api.add_route("POST", "/join", "anonymous", self._join, api.JoinRequest)
         node.api.add_route("POST", "/renew", "anonymous", self._renew_certificate, RenewalRequest)
         node.api.add_route("GET", "/session", "client", self._get_session)
-        node.api.add_route("POST", "/admin/invite", "admin", self._invite, api.InviteRequest)
+        node.api.add_route(
+            "POST", "/admin/invite", "admin", self._add_invitations, api.InviteRequest
+        )
 
     async def _get_ca(self, identity: Identity, body: bytes) -> bytes:
         return self._node.directory.server_ca_file.read_bytes()
 
-    async def _invite(self, identity: Identity, request: api.InviteRequest) -> api.InviteReply:
+    async def _add_invitations(
+        self, identity: Identity, request: api.InviteRequest
+    ) -> api.InviteReply:
         self._check_invited_names(await self._node.driver.read(), request)
         now = time.time()
         invitations = {

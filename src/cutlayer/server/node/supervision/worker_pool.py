@@ -114,7 +114,7 @@ class WorkerPool:
         """`choose_worker` returns a key of `responsive`."""
         async with asyncio.TaskGroup() as tasks:
             for index in range(worker_count):
-                tasks.create_task(self._supervise(index))
+                tasks.create_task(self._supervise_worker(index))
             tasks.create_task(self._detect_stalls())
             tasks.create_task(self._spawn_successors(tasks))
             await self._accept_connections(listener, choose_worker)
@@ -158,7 +158,7 @@ class WorkerPool:
         worker = self.workers.get(serial)
         if worker and not worker.has_successor:
             worker.has_successor = True
-            tasks.create_task(self._supervise(worker.index))
+            tasks.create_task(self._supervise_worker(worker.index))
             worker.retirement_deadline = time.monotonic() + RETIREMENT_TIMEOUT_SECONDS
 
     async def _accept_connections(
@@ -177,7 +177,7 @@ class WorkerPool:
                 logger.warning("dropped a connection: %s", error)
                 await asyncio.sleep(0.01)
 
-    async def _supervise(self, index: int) -> None:
+    async def _supervise_worker(self, index: int) -> None:
         """Run until the worker has ended and has a successor, which has its own supervisor."""
         start_timeout = START_TIMEOUT_SECONDS
         while True:
