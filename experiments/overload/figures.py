@@ -41,10 +41,10 @@ def measure_rate(record, start, end):
 
 
 def count_resends(record, start, end):
-    """Count the uploads in the interval that are not the first since a step began."""
-    step_starts = [started_at for started_at, _ in record["steps"]]
+    """Count the uploads in the interval that are not the first since a step ended."""
+    step_ends = [finished_at for _, finished_at in record["steps"]]
     times = record["upload_times"]
-    step_indexes = [bisect.bisect(step_starts, each) for each in times]
+    step_indexes = [bisect.bisect(step_ends, each) for each in times]
     return sum(
         step_indexes[index - 1] == step_indexes[index] and start <= times[index] < end
         for index in range(1, len(times))

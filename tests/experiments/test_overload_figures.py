@@ -22,7 +22,7 @@ def test_unused_share_goes_to_the_other_clients():
 
 def test_summary_shows_an_unfair_share_and_a_repeated_upload():
     summary = summarize_records(
-        [create_record(0, 30, [1, 5]), create_record(1, 10, [1, 2, 5])], 0, 10
+        [create_record(0, 30, [1, 5, 9.995]), create_record(1, 10, [1, 2, 5])], 0, 10
     )
     keys = ("samples_per_second", "min_share", "worst_client", "resent_count")
     assert [summary[key] for key in keys] == [8, 0.5, 1, 1]
