@@ -40,6 +40,8 @@ from cutlayer.tail.replay_loss import ReplayBatch
 from cutlayer.tail.replica import Replica
 
 _POLL_SECONDS = 0.1
+_ROW_COUNT_MULTIPLE = 8
+"""oneDNN generates code for each new row count of a pass, so replay must add few of them."""
 _RESEAL_BYTE_COUNT = 2 * REFRESH_BYTE_COUNT
 """Stale blocks fill the node's queue up to this length, so they take precedence over refreshes."""
 _INSTRUCTION_DECODER = msgspec.msgpack.Decoder(NodeInstruction)
@@ -105,8 +107,10 @@ class WorkerCache:
         ratio = self._plan.get_ratio(client) if self._ratio == "auto" else self._ratio
         self._pending_replay_row_count += ratio * live_row_count
         if self._pending_replay_row_count >= sampling.MIN_REPLAY_ROW_COUNT:
-            row_count, self._pending_replay_row_count = divmod(self._pending_replay_row_count, 1)
-            task = asyncio.create_task(self._replay_rows(int(row_count)))
+            row_count = int(self._pending_replay_row_count)
+            row_count -= row_count % _ROW_COUNT_MULTIPLE
+            self._pending_replay_row_count -= row_count
+            task = asyncio.create_task(self._replay_rows(row_count))
             self._replay_tasks.add(task)
             task.add_done_callback(self._replay_tasks.discard)
 
