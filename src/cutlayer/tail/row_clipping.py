@@ -3,6 +3,8 @@
 import math
 from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager
+from dataclasses import dataclass
+from functools import partial
 
 from torch import Tensor, nn
 from torch.nn import functional
@@ -11,9 +13,9 @@ from cutlayer.model.layout import MATRIX_LAYERS
 from cutlayer.model.normalization import compute_row_rms, scale_rows
 
 
-@contextmanager
-def clip_row_gradients(module: nn.Module, limits: Tensor, row_count: int) -> Iterator[None]:
-    """Prepare the block's forward pass, so that row i adds at most `limits[i]` to a layer.
+@dataclass(frozen=True)
+class RowClipper:
+    """A forward hook with which row i adds at most `limits[i]` to a matrix layer's gradient.
 
     The pass has `row_count` rows. Those beyond `limits` keep their exact gradients.
 
@@ -22,26 +24,35 @@ def clip_row_gradients(module: nn.Module, limits: Tensor, row_count: int) -> Ite
     gradient flows on to the earlier layers, which bounds those of other types too.
     """
 
-    def has_rows(value: object) -> bool:
-        return isinstance(value, Tensor) and value.shape[:1] == (row_count,)
+    limits: Tensor
+    row_count: int
+    fan_in: int
 
-    def add_gradient_hook(layer: nn.Module, inputs: tuple[Tensor, ...], output: Tensor) -> None:
-        if not (inputs and has_rows(inputs[0]) and has_rows(output) and output.requires_grad):
-            return
-        assert isinstance(layer, MATRIX_LAYERS)
-        fan_in, output_size = math.prod(layer.weight.shape[1:]), math.prod(output.shape[1:])
-        gains = compute_row_rms(inputs[0].detach()[: len(limits)]) * math.sqrt(fan_in * output_size)
+    def __call__(self, layer: nn.Module, inputs: tuple[Tensor, ...], output: Tensor) -> None:
+        if inputs and all(map(self._has_rows, (inputs[0], output))) and output.requires_grad:
+            hook = partial(self.clip_gradient, self.measure_inputs(inputs[0].detach()))
+            output.register_hook(hook)  # type: ignore[no-untyped-call]
 
-        def clip_gradient(gradient: Tensor) -> Tensor:
-            norms = gains * compute_row_rms(gradient[: len(limits)])
-            factors = (limits / norms).clamp(max=1).nan_to_num(0)
-            padding = (0, row_count - len(limits))
-            return scale_rows(gradient, functional.pad(factors, padding, value=1))
+    def measure_inputs(self, inputs: Tensor) -> Tensor:
+        return compute_row_rms(inputs[: len(self.limits)])
 
-        output.register_hook(clip_gradient)  # type: ignore[no-untyped-call]
+    def clip_gradient(self, input_rms: Tensor, gradient: Tensor) -> Tensor:
+        gains = input_rms * math.sqrt(self.fan_in * math.prod(gradient.shape[1:]))
+        norms = gains * compute_row_rms(gradient[: len(self.limits)])
+        factors = (self.limits / norms).clamp(max=1).nan_to_num(0)
+        padding = (0, self.row_count - len(factors))
+        return scale_rows(gradient, functional.pad(factors, padding, value=1))
 
+    def _has_rows(self, value: object) -> bool:
+        return isinstance(value, Tensor) and value.shape[:1] == (self.row_count,)
+
+
+@contextmanager
+def clip_row_gradients(module: nn.Module, limits: Tensor, row_count: int) -> Iterator[None]:
+    """Give each matrix layer a RowClipper for the block's forward pass."""
     with ExitStack() as hooks:
         for layer in module.modules():
             if isinstance(layer, MATRIX_LAYERS):
-                hooks.enter_context(layer.register_forward_hook(add_gradient_hook))
+                clipper = RowClipper(limits, row_count, math.prod(layer.weight.shape[1:]))
+                hooks.enter_context(layer.register_forward_hook(clipper))
         yield

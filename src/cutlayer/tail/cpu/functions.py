@@ -44,6 +44,9 @@ class OperationChain(torch.autograd.Function):
         for operation, inputs in zip(reversed(context.operations), reversed(arrays), strict=True):
             start, stop = start - len(operation.parameters), start
             needs_input = any(is_needed[:start])
+            if clipper := operation.row_clipper:
+                input_rms = clipper.measure_inputs(view_as_tensor(inputs))
+                gradient = view_as_array(clipper.clip_gradient(input_rms, view_as_tensor(gradient)))
             gradient, *others = operation.compute_gradients(
                 inputs, outputs, gradient, (needs_input, *is_needed[start:stop])
             )

@@ -30,6 +30,7 @@ from cutlayer.tail.cpu.winograd import (
     is_winograd_candidate,
     is_winograd_faster,
 )
+from cutlayer.tail.row_clipping import RowClipper
 from cutlayer.tail.segments import Segments
 
 
@@ -140,6 +141,9 @@ class Bfloat16Layers:
             if previous is None and not operation.parameters:
                 break  # The tail may rely on an in-place ReLU or a view of `inputs`.
             layer = layers.pop(0)
+            for hook in layer._forward_hooks.values():
+                if isinstance(hook, RowClipper) and hook.row_count == len(inputs):
+                    operation.row_clipper = hook
             if isinstance(layer, nn.Conv2d | nn.Flatten):
                 channel_count = len(layer.weight) if isinstance(layer, nn.Conv2d) else None
             if isinstance(layer, nn.ReLU) and isinstance(previous, GroupNormalization):
@@ -204,9 +208,10 @@ def _has_plain_parameter(layer: nn.Module, name: str) -> bool:
 
 
 def _has_hooks(layer: nn.Module) -> bool:
-    forward_hooks = layer._forward_hooks or layer._forward_pre_hooks
-    backward_hooks = layer._backward_hooks or layer._backward_pre_hooks
-    return bool(forward_hooks or backward_hooks)
+    """A RowClipper does not count, since a chain applies it."""
+    if not all(isinstance(hook, RowClipper) for hook in layer._forward_hooks.values()):
+        return True
+    return bool(layer._forward_pre_hooks or layer._backward_hooks or layer._backward_pre_hooks)
 
 
 def _is_dense_convolution(layer: nn.Module) -> bool:

@@ -17,6 +17,7 @@ from torch.nn import functional
 
 from cutlayer.protocol.bfloat16 import Array, view_as_array, view_as_tensor
 from cutlayer.tail.cpu import kernels
+from cutlayer.tail.row_clipping import RowClipper
 from cutlayer.tail.segments import Segments
 
 # Fewer patches stay in the CPU's cache, and more share the fixed cost of a matrix product.
@@ -38,6 +39,7 @@ class LayerOperation(ABC):
 
     parameters: tuple[Tensor | None, ...] = ()
     needs_outputs = False
+    row_clipper: RowClipper | None = None
 
     @abstractmethod
     def compute_outputs(self, inputs: Array) -> Array: ...
