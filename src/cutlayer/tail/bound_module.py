@@ -15,7 +15,7 @@ from cutlayer.model.layout import MATRIX_LAYERS, FlatArray, Layout, build_tail
 from cutlayer.model.normalization import find_running_statistics
 from cutlayer.protocol.task import Task, TaskSettings
 from cutlayer.tail.buffers import find_buffer_updates, find_owner, restore_buffers
-from cutlayer.tail.cpu.layers import Bfloat16Layers, Float32Layers
+from cutlayer.tail.cpu.layers import Bfloat16Layers
 from cutlayer.tail.segments import Segments
 
 
@@ -66,8 +66,7 @@ class BoundModule:
         }
         self._is_training: bool | None = None
         self.parameters = [self.module.get_parameter(entry.names[0]) for entry in layout.parameters]
-        first_layer = _find_first_layer(self.module)
-        self._may_change_inputs = type(first_layer) not in MATRIX_LAYERS
+        self._may_change_inputs = not _starts_with_matrix_layer(self.module)
         self._uses_bfloat16 = uses_bfloat16(task.task, device)
         self.buffers = self.flat[layout.buffer_span]
         self._buffer_views: list[tuple[nn.Module, str, Tensor]] = []
@@ -83,11 +82,6 @@ class BoundModule:
         self._layers = Bfloat16Layers(self.module) if is_packed else None
         self.packed_weights = self._layers.packed_weights if self._layers else {}
         self._needs_packing = True
-        self._float32_layers, self._float32_format = None, torch.contiguous_format
-        if device.type == "cpu" and not is_packed:
-            self._float32_layers = Float32Layers(self.module)
-            if first_layer in self._float32_layers.replaced_layers:
-                self._float32_format = torch.channels_last
         self._split_layers = [
             layer
             for layer in self.module.modules()
@@ -131,7 +125,7 @@ class BoundModule:
             self._layers.pack_weights()
             self._needs_packing = False
         dtype = self.input_dtype if is_bfloat16 else torch.float32
-        memory_format = self._input_format if is_bfloat16 else self._float32_format
+        memory_format = self._input_format if is_bfloat16 else torch.contiguous_format
         parts = [
             batch.to(self.flat.device, dtype).contiguous(memory_format=memory_format)
             for batch in batches
@@ -139,8 +133,8 @@ class BoundModule:
         inputs = torch.cat(parts) if len(parts) > 1 or self._may_change_inputs else parts[0]
         row_counts = [len(batch) for batch in batches]
         segments = Segments(row_counts)
-        if layers := self._layers or self._float32_layers:
-            layers.segments = segments
+        if self._layers:
+            self._layers.segments = segments
         with (
             torch.autocast(inputs.device.type, torch.bfloat16, enabled=is_bfloat16),
             segments.split_layers(self._split_layers),
@@ -205,7 +199,7 @@ class BoundModule:
         """Use channels-last tensors, unless the tail fails on them, as a call of `view` does."""
         if len(shape) == 3:
             self._input_format = torch.channels_last
-            if not self._may_change_inputs:  # Autocast rounds a matrix layer's input anyway.
+            if _starts_with_matrix_layer(self.module):
                 self.input_dtype = torch.bfloat16
         activations = torch.zeros(2, *shape, requires_grad=True)
         try:
@@ -261,7 +255,8 @@ def _concatenate_outputs(outputs: object, row_count: int) -> Tensor:
     return torch.cat(columns, dim=1)
 
 
-def _find_first_layer(module: nn.Module) -> nn.Module:
+def _starts_with_matrix_layer(module: nn.Module) -> bool:
+    """Such a layer leaves its input unchanged, and autocast rounds that input anyway."""
     while type(module) is nn.Sequential and len(module):
         module = module[0]
-    return module
+    return type(module) in MATRIX_LAYERS

@@ -1,6 +1,9 @@
 """The bfloat16 layers against PyTorch's float32, and the local step on their packed weights."""
 
 import copy
+import os
+import subprocess
+import sys
 
 import numpy as np
 import pytest
@@ -13,7 +16,7 @@ from cutlayer.protocol.errors import InvalidBatchError
 from cutlayer.protocol.task import load_task
 from cutlayer.reference.model import ACTIVATION_SHAPE, build_tail
 from cutlayer.tail.bound_module import uses_bfloat16
-from cutlayer.tail.cpu import operations, winograd
+from cutlayer.tail.cpu import direct_kernels, operations, winograd
 from cutlayer.tail.cpu.layers import Bfloat16Layers
 from tests.tail.harness import Harness, create_batch, create_replay_batch, create_task
 
@@ -210,6 +213,12 @@ def test_auto_precision_predicts_and_recomputes_in_float32(tail, monkeypatch):
     assert torch.equal(replica.recompute(batch, ()).gradient, exact.recompute(batch, ()).gradient)
     teacher_outputs = replica.predict(batch.activations, is_teacher=True)
     assert 0 < (teacher_outputs - expected).norm() < 0.02 * expected.norm()
+
+
+def test_direct_kernels_load_on_a_cpu_without_their_instruction():
+    source = f"import {direct_kernels.__name__} as kernels; assert not kernels.IS_SUPPORTED"
+    environment = os.environ | {"NUMBA_CPU_NAME": "generic"}
+    subprocess.run([sys.executable, "-c", source], env=environment, check=True)
 
 
 def test_leading_normalization_gets_unrounded_activations():

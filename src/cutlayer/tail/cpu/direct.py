@@ -1,11 +1,11 @@
 """Small convolutions without patches or padding (journal/direct-convolution.md)."""
 
 import functools
-import math
 from typing import NamedTuple
 
 import numpy as np
-from torch import Tensor, nn
+import torch
+from torch import Tensor
 
 from cutlayer.protocol.bfloat16 import Array
 from cutlayer.tail.cpu import direct_kernels
@@ -16,7 +16,7 @@ from cutlayer.tail.cpu.operations import (
     merge_positions,
 )
 
-MAX_WEIGHT_COUNT = 1 << 18
+MAX_WEIGHT_BYTES = 512 << 10
 """Larger layers gain nothing: their matrix products already outweigh the cost of patches."""
 
 
@@ -35,28 +35,28 @@ class DirectConvolution(Convolution):
         index, self._input_index, self._weight_index = _build_term_indexes(
             inputs.shape[1:3], *self._geometry
         )
-        weight = _view_words(self._weight).transpose(1, 2, 0)
-        right = allocate_array(*weight.shape, dtype=weight.dtype)
-        np.copyto(right, weight)
-        outputs = allocate_array(len(inputs), height, width, weight.shape[2], dtype=inputs.dtype)
-        left = _view_words(merge_positions(inputs))
-        _sum_products(left, right, index, merge_positions(outputs), self._bias)
+        output_count, tap_count, _ = self._weight.shape
+        pairs = _allocate_pairs(tap_count, inputs.shape[3] // 2, output_count)
+        np.copyto(pairs, self._weight.view(np.uint32).transpose(1, 2, 0))
+        outputs = allocate_array(len(inputs), height, width, output_count)
+        left = merge_positions(inputs).view(np.uint32)
+        _multiply_pairs(left, pairs, index, merge_positions(outputs), self._bias)
         return outputs
 
     def _compute_input_gradient(self, gradient: Array, result: Array) -> None:
-        left, right = _view_words(merge_positions(gradient)), _pack_rows(self._weight)
-        _sum_products(left, right.swapaxes(0, 1), self._input_index, merge_positions(result))
+        left, right = merge_positions(gradient).view(np.uint32), _pair_rows(self._weight)
+        _multiply_pairs(left, right.swapaxes(0, 1), self._input_index, merge_positions(result))
 
     def _compute_weight_gradient(self, inputs: Array, gradient: Array, result: Array) -> None:
-        left, right = (_pack_rows(merge_positions(each)) for each in (gradient, inputs))
-        _sum_products(left.T, right.swapaxes(0, 1), self._weight_index, result)
+        left, right = (_pair_rows(merge_positions(each)) for each in (gradient, inputs))
+        _multiply_pairs(left.T, right.swapaxes(0, 1), self._weight_index, result)
 
 
-def is_direct_faster(layer: nn.Conv2d, in_float32: bool) -> bool:
+def is_direct_faster(packed_weight: Tensor) -> bool:
     return (
-        (direct_kernels.SUPPORTS_FLOAT32 if in_float32 else direct_kernels.SUPPORTS_BFLOAT16)
-        and layer.weight.numel() <= MAX_WEIGHT_COUNT
-        and not any(count % direct_kernels.TILE_WIDTH for count in layer.weight.shape[:2])
+        direct_kernels.IS_SUPPORTED
+        and packed_weight.nbytes <= MAX_WEIGHT_BYTES
+        and not any(count % direct_kernels.TILE_WIDTH for count in packed_weight.shape[::2])
     )
 
 
@@ -82,25 +82,19 @@ def _build_term_indexes(
     )
 
 
-def _view_words(values: Array) -> Array:
-    """Return an operand that is summed over its last axis."""
-    return values.view(np.uint32) if values.dtype == np.uint16 else values
+def _allocate_pairs(*shape: int) -> Array:
+    return torch.empty(shape, dtype=torch.uint32).numpy()
 
 
-def _pack_rows(values: Array) -> Array:
-    """Return an operand that is summed over its rows. Gaps between them avoid cache conflicts."""
+def _pair_rows(values: Array) -> Array:
+    """Combine each two entries of the first axis. The gap between them avoids cache conflicts."""
     matrix = values.reshape(len(values), -1)
-    row_count, length = math.ceil(len(matrix) * matrix.itemsize / 4), matrix.shape[1]
-    dtype = _view_words(values).dtype
-    words = allocate_array(row_count, length + direct_kernels.TILE_WIDTH, dtype=dtype)
-    if dtype == np.float32:
-        words[:, :length] = matrix
-    else:
-        direct_kernels.pair_rows(matrix, words)
-    return words[:, :length].reshape(-1, *values.shape[1:])
+    pairs = _allocate_pairs((len(matrix) + 1) // 2, matrix.shape[1] + direct_kernels.TILE_WIDTH)
+    direct_kernels.pair_rows(matrix, pairs)
+    return pairs[:, : matrix.shape[1]].reshape(-1, *values.shape[1:])
 
 
-def _sum_products(
+def _multiply_pairs(
     left: Array, right: Array, index: TermIndex, result: Array, bias: Tensor | None = None
 ) -> None:
     initial = np.zeros(result.shape[2], np.float32)

@@ -1,7 +1,7 @@
-"""The compiled loops of convolutions without patches (journal/direct-convolution.md).
+"""Convolutions without patches, by AVX-512's bfloat16 dot product (journal/direct-convolution.md).
 
-The operands are float32, or uint32 with two bfloat16 values of the summed axis in each word, as
-AVX-512's dot product takes them. Numba keeps no array in registers, so one function writes LLVM IR.
+That instruction multiplies pairs of values, so the operands are uint32 arrays in which each word
+has two consecutive values of the summed axis. Numba cannot emit it, so one function writes LLVM IR.
 """
 
 from typing import Any
@@ -16,14 +16,12 @@ from numba.extending import intrinsic
 from cutlayer.protocol.bfloat16 import Array, convert_to_bfloat16
 from cutlayer.protocol.jit import compile_kernel
 
-_CPU_FEATURES = cpu_target.target_context.codegen().magic_tuple()[2].split(",")
-SUPPORTS_FLOAT32 = "+avx2" in _CPU_FEATURES and "+fma" in _CPU_FEATURES
-SUPPORTS_BFLOAT16 = "+avx512bf16" in _CPU_FEATURES and "+amx-bf16" not in _CPU_FEATURES
-"""With AMX, oneDNN's matrix products have several times the peak rate of the dot product."""
+# A tile's sums take 24 of the 32 vector registers.
+TILE_HEIGHT, TILE_WIDTH, _LANE_COUNT = 6, 64, 16
 
-# A tile's sums take three quarters of the vector registers.
-TILE_HEIGHT = 6
-TILE_WIDTH, _LANE_COUNT = (64, 16) if "+avx512f" in _CPU_FEATURES else (16, 8)
+_CPU_FEATURES = cpu_target.target_context.codegen().magic_tuple()[2].split(",")
+IS_SUPPORTED = "+avx512bf16" in _CPU_FEATURES and "+amx-bf16" not in _CPU_FEATURES
+"""With AMX, oneDNN's matrix products have several times the peak rate of this instruction."""
 
 
 @intrinsic
@@ -31,7 +29,10 @@ def _add_product(typing_context: Any, left: Any, right: Any, sums: Any) -> Any:
     """Add `left @ right` to the tile `sums`. If `left` has fewer rows, its last one is repeated."""
 
     def generate_code(context: Any, builder: Any, signature: Any, arguments: Any) -> None:
-        is_float = signature.args[0].dtype == numba.float32
+        if not IS_SUPPORTED:
+            context.call_conv.return_user_exc(builder, NotImplementedError)
+            builder.position_at_end(builder.append_basic_block())
+            return
         binding.initialize_native_asmparser()
         left, right, sums = (
             context.make_array(kind)(context, builder, value)
@@ -39,14 +40,6 @@ def _add_product(typing_context: Any, left: Any, right: Any, sums: Any) -> Any:
         )
         index, word = ir.IntType(64), ir.IntType(32)
         floats, words = (ir.VectorType(kind, _LANE_COUNT) for kind in (ir.FloatType(), word))
-
-        def multiply_and_add(total: Any, *factors: Any) -> Any:
-            if is_float:
-                first, second = (builder.bitcast(each, floats) for each in factors)
-                product = builder.fmul(first, second, flags=["contract"])
-                return builder.fadd(total, product, flags=["contract"])
-            kind = ir.FunctionType(floats, [floats, words, words])
-            return builder.asm(kind, "vdpbf16ps $3, $2, $0", "=v,0,v,v", [total, *factors], False)
 
         def get_pointer(base: Any, position: Any, stride: Any, kind: Any) -> Any:
             start = builder.bitcast(base, cgutils.voidptr_t)
@@ -66,6 +59,7 @@ def _add_product(typing_context: Any, left: Any, right: Any, sums: Any) -> Any:
             for each in range(TILE_HEIGHT * vector_count)
         ]
         totals = [cgutils.alloca_once_value(builder, builder.load(t, align=4)) for t in targets]
+        function_type = ir.FunctionType(floats, [floats, words, words])
         with cgutils.for_range(builder, depth) as loop:
             start = get_pointer(right.data, loop.index, right_stride, word)
             vectors = [
@@ -73,28 +67,24 @@ def _add_product(typing_context: Any, left: Any, right: Any, sums: Any) -> Any:
                 for each in range(vector_count)
             ]
             for row_index, row in enumerate(rows):
-                factor = builder.load(get_pointer(row, loop.index, left_stride, word))
-                factors = builder.insert_element(words(None), factor, word(0))
-                factors = builder.shuffle_vector(factors, factors, words(None))
+                pair = builder.load(get_pointer(row, loop.index, left_stride, word))
+                pairs = builder.insert_element(words(None), pair, word(0))
+                pairs = builder.shuffle_vector(pairs, pairs, words(None))
                 for vector, total in zip(vectors, totals[row_index * vector_count :], strict=False):
-                    builder.store(multiply_and_add(builder.load(total), factors, vector), total)
+                    operands = [builder.load(total), pairs, vector]
+                    instruction = "vdpbf16ps $3, $2, $0", "=v,0,v,v"
+                    builder.store(builder.asm(function_type, *instruction, operands, False), total)
         for target, total in zip(targets, totals, strict=True):
             builder.store(builder.load(total), target, align=4)
 
     return numba.void(left, right, sums), generate_code
 
 
-_SIGNATURE = "void({0}[:, :, :], {0}[:, :, :], i8[::1], i8[:, ::1], f4[::1], {1}[:, :, ::1])"
-
-
-@compile_kernel(_SIGNATURE.format("f4", "f4"), *[_SIGNATURE.format("u4", "u2")] * SUPPORTS_BFLOAT16)
+@compile_kernel("void(u4[:, :, :], u4[:, :, :], i8[::1], i8[:, ::1], f4[::1], u2[:, :, ::1])")
 def multiply_sparsely(
     left: Array, right: Array, offsets: Array, terms: Array, bias: Array, outputs: Array
 ) -> None:
-    """Set `outputs[:, p]` to `bias` plus `left[:, i] @ right[j]` for each term (i, j) of p.
-
-    The last axis of `right` is contiguous, and its length is a multiple of TILE_WIDTH.
-    """
+    """Set `outputs[:, p]` to `bias` plus `left[:, i] @ right[j]` for each term (i, j) of p."""
     row_count, position_count, channel_count = outputs.shape
     sums = np.empty((TILE_HEIGHT, TILE_WIDTH), np.float32)
     for start in range(0, channel_count, TILE_WIDTH):
@@ -110,10 +100,7 @@ def multiply_sparsely(
                 for row in range(len(rows)):
                     results = outputs[first_row + row, position, start:]
                     for channel in range(TILE_WIDTH):
-                        if isinstance(results[0], np.uint16):
-                            results[channel] = convert_to_bfloat16(sums[row, channel])
-                        else:
-                            results[channel] = sums[row, channel]
+                        results[channel] = convert_to_bfloat16(sums[row, channel])
 
 
 @compile_kernel("void(u2[:, ::1], u4[:, ::1])")

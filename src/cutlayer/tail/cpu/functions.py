@@ -12,7 +12,7 @@ from cutlayer.tail.cpu.operations import LayerOperation
 
 
 class OperationChain(torch.autograd.Function):
-    """`inputs` are channels-last. The operations' `parameters` follow, in their order."""
+    """`inputs` are channels-last bfloat16. The operations' `parameters` follow, in their order."""
 
     @staticmethod
     def forward(
@@ -37,7 +37,7 @@ class OperationChain(torch.autograd.Function):
         first, *intermediates, last = context.saved_tensors
         arrays = [_view_channels_last(first), *map(view_as_array, intermediates)]
         outputs = _view_channels_last(last)
-        gradient = _view_channels_last(convert_to_channels_last(output_gradient, first.dtype))
+        gradient = _view_channels_last(convert_to_channels_last(output_gradient))
         is_needed = context.needs_input_grad
         results: list[Tensor | None] = [None] * len(is_needed)
         start = len(is_needed)
@@ -60,9 +60,9 @@ class OperationChain(torch.autograd.Function):
         return _view_channels_first(gradient), *results[1:]
 
 
-def convert_to_channels_last(tensor: Tensor, dtype: torch.dtype = torch.bfloat16) -> Tensor:
+def convert_to_channels_last(tensor: Tensor) -> Tensor:
     memory_format = torch.channels_last if tensor.ndim == 4 else torch.contiguous_format
-    return tensor.to(dtype).contiguous(memory_format=memory_format)
+    return tensor.bfloat16().contiguous(memory_format=memory_format)
 
 
 def create_channels_last_tensor(shape: tuple[int, ...]) -> Tensor:

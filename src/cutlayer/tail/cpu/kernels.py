@@ -69,7 +69,7 @@ def combine_positions(
                 sums[channel] = 0
 
 
-@compile_kernel(f"void(u2[:, ::1], {_VECTOR})", f"void(f4[:, ::1], {_VECTOR})")
+@compile_kernel(f"void(u2[:, ::1], {_VECTOR})")
 def add_rows(matrix: Array, sums: Array) -> None:
     for row in range(len(matrix)):
         for column in range(len(sums)):

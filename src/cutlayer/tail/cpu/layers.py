@@ -7,7 +7,7 @@ tail, and any input that a kernel does not support, takes PyTorch's own path.
 import math
 from collections.abc import Callable, Sequence
 from functools import partial
-from typing import Any, TypeGuard
+from typing import Any
 
 import torch
 from torch import Tensor, nn
@@ -88,7 +88,7 @@ class Bfloat16Layers:
         )
 
     def _is_supported_image(self, inputs: Tensor, channel_count: int) -> bool:
-        is_image = _is_image(inputs, channel_count)
+        is_image = inputs.ndim == 4 and inputs.shape[1] == channel_count and inputs.numel() > 0
         return self.is_channels_last and is_image and self._is_supported(inputs)
 
     # The argument is named `input` as in PyTorch, since a tail may pass it by keyword.
@@ -110,8 +110,8 @@ class Bfloat16Layers:
         return _run_operations([self._create_convolution(layer, packed)], input)
 
     def _create_convolution(self, layer: nn.Conv2d, packed: Tensor) -> Convolution:
-        is_direct = is_direct_faster(layer, in_float32=False)
-        return (DirectConvolution if is_direct else Convolution)(layer, packed, self.segments)
+        operation_type = DirectConvolution if is_direct_faster(packed) else Convolution
+        return operation_type(layer, packed, self.segments)
 
     def _run_group_norm(self, layer: nn.GroupNorm, input: Tensor) -> Tensor:
         if input.dtype != torch.bfloat16 or not self._is_supported_image(input, layer.num_channels):
@@ -178,28 +178,6 @@ class Bfloat16Layers:
         return self._create_convolution(layer, packed) if is_supported else None
 
 
-class Float32Layers:
-    """Replaces the `forward` of small convolutions. They return contiguous tensors."""
-
-    def __init__(self, module: nn.Module) -> None:
-        self.segments = Segments()
-        self.replaced_layers: set[nn.Module] = set()
-        for layer in filter(_is_dense_convolution, module.modules()):
-            if "forward" not in vars(layer) and is_direct_faster(layer, in_float32=True):
-                vars(layer)["forward"] = partial(self._run_convolution, layer)
-                self.replaced_layers.add(layer)
-
-    def _run_convolution(self, layer: nn.Conv2d, input: Tensor) -> Tensor:
-        is_float32 = input.dtype == torch.float32 and not torch.is_autocast_enabled("cpu")
-        if not (is_float32 and _is_image(input, layer.weight.shape[1])):
-            return nn.Conv2d.forward(layer, input)
-        packed = layer.weight.detach().flatten(2).mT.contiguous()
-        weight = self.segments.get_leaf(layer.weight).flatten(-2).mT
-        operation = DirectConvolution(layer, packed, self.segments)
-        operation.parameters = weight, operation.parameters[1]
-        return _run_operations([operation], input, torch.float32).contiguous()
-
-
 def pack_weight(parameter: Tensor, packed: Tensor) -> None:
     weights = parameter.detach().reshape(packed.mT.shape).contiguous()
     kernels.pack_weights(weights.numpy(), view_as_array(packed))
@@ -209,23 +187,14 @@ def _apply_linear(inputs: Tensor, packed_weight: Tensor, bias: Tensor | None) ->
     return functional.linear(inputs, packed_weight.flatten(1), bias)
 
 
-def _run_operations(
-    operations: Sequence[LayerOperation], inputs: Tensor, dtype: torch.dtype = torch.bfloat16
-) -> Tensor:
+def _run_operations(operations: Sequence[LayerOperation], inputs: Tensor) -> Tensor:
     parameters = [parameter for operation in operations for parameter in operation.parameters]
-    return _apply_function(OperationChain, inputs, operations, *parameters, dtype=dtype)
+    return _apply_function(OperationChain, inputs, operations, *parameters)
 
 
-def _apply_function(
-    function: Any, inputs: Tensor, *arguments: object, dtype: torch.dtype = torch.bfloat16
-) -> Tensor:
-    outputs: Tensor = function.apply(convert_to_channels_last(inputs, dtype), *arguments)
+def _apply_function(function: Any, inputs: Tensor, *arguments: object) -> Tensor:
+    outputs: Tensor = function.apply(convert_to_channels_last(inputs), *arguments)
     return outputs
-
-
-def _is_image(inputs: Tensor, channel_count: int) -> bool:
-    has_shape = inputs.ndim == 4 and inputs.shape[1] == channel_count and inputs.numel() > 0
-    return has_shape and inputs.layout == torch.strided
 
 
 def _has_plain_parameter(layer: nn.Module, name: str) -> bool:
@@ -245,7 +214,7 @@ def _has_hooks(layer: nn.Module) -> bool:
     return bool(layer._forward_pre_hooks or layer._backward_hooks or layer._backward_pre_hooks)
 
 
-def _is_dense_convolution(layer: nn.Module) -> TypeGuard[nn.Conv2d]:
+def _is_dense_convolution(layer: nn.Module) -> bool:
     return (
         type(layer) is nn.Conv2d
         and (layer.groups, layer.padding_mode) == (1, "zeros")

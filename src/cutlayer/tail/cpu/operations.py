@@ -12,7 +12,6 @@ from typing import NamedTuple
 
 import numpy as np
 import torch
-from numpy.typing import DTypeLike
 from torch import Tensor, nn
 from torch.nn import functional
 
@@ -80,11 +79,11 @@ class Convolution(LayerOperation):
         ranges = self._segments.list_row_ranges(len(inputs))
         input_gradient = weight_gradients = None
         if needs_weight:
-            weight_gradients = allocate_array(len(ranges), *self._weight.shape, dtype=inputs.dtype)
+            weight_gradients = allocate_array(len(ranges), *self._weight.shape)
             for rows, result in zip(ranges, weight_gradients, strict=True):
                 self._compute_weight_gradient(inputs[rows], gradient[rows], result)
         if needs_input:
-            input_gradient = allocate_array(*inputs.shape, dtype=inputs.dtype)
+            input_gradient = allocate_array(*inputs.shape)
             self._compute_input_gradient(gradient, input_gradient)
         bias_gradients = sum_channels(gradient, ranges) if needs_bias else None
         return input_gradient, weight_gradients, bias_gradients
@@ -230,10 +229,9 @@ def build_patch_index(
     return PatchIndex(patches.t().flatten().long().numpy() - 1, height, width)
 
 
-def allocate_array(*shape: int, dtype: DTypeLike = np.uint16) -> Array:
+def allocate_array(*shape: int) -> Array:
     """Unlike NumPy, PyTorch aligns its memory with the cache lines."""
-    word = torch.uint16 if dtype == np.uint16 else torch.uint32
-    return torch.empty(shape, dtype=word).numpy().view(dtype)
+    return torch.empty(shape, dtype=torch.uint16).numpy()
 
 
 def merge_positions(images: Array) -> Array:
