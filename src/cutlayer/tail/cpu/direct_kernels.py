@@ -30,9 +30,7 @@ def _add_product(typing_context: Any, left: Any, right: Any, sums: Any) -> Any:
 
     def generate_code(context: Any, builder: Any, signature: Any, arguments: Any) -> None:
         if not IS_SUPPORTED:
-            context.call_conv.return_user_exc(builder, NotImplementedError)
-            builder.position_at_end(builder.append_basic_block())
-            return
+            return  # The assembler would abort the process. No caller then runs this kernel.
         binding.initialize_native_asmparser()
         left, right, sums = (
             context.make_array(kind)(context, builder, value)
@@ -84,7 +82,10 @@ def _add_product(typing_context: Any, left: Any, right: Any, sums: Any) -> Any:
 def multiply_sparsely(
     left: Array, right: Array, offsets: Array, terms: Array, bias: Array, outputs: Array
 ) -> None:
-    """Set `outputs[:, p]` to `bias` plus `left[:, i] @ right[j]` for each term (i, j) of p."""
+    """Set `outputs[:, p]` to `bias` plus `left[:, i] @ right[j]` for each term (i, j) of p.
+
+    The last axis of `right` is contiguous, and its length is a multiple of TILE_WIDTH.
+    """
     row_count, position_count, channel_count = outputs.shape
     sums = np.empty((TILE_HEIGHT, TILE_WIDTH), np.float32)
     for start in range(0, channel_count, TILE_WIDTH):
@@ -96,7 +97,8 @@ def multiply_sparsely(
                     for channel in range(TILE_WIDTH):
                         sums[row, channel] = initial[channel]
                 for term in range(offsets[position], offsets[position + 1]):
-                    _add_product(rows[:, terms[term, 0]], right[terms[term, 1], :, start:], sums)
+                    first, second = rows[:, terms[term, 0]], right[terms[term, 1], :, start:]
+                    _add_product(first, second, sums)  # type: ignore[call-arg]
                 for row in range(len(rows)):
                     results = outputs[first_row + row, position, start:]
                     for channel in range(TILE_WIDTH):

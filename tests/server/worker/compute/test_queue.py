@@ -261,6 +261,15 @@ async def test_waiting_batches_share_passes_in_order_and_within_the_limits(runne
 
 
 @use_runner
+async def test_live_rows_of_a_pass_are_limited_so_that_replay_keeps_up(runner):
+    worker = SummingWorker(runner)
+    worker.queue.max_live_row_count = 2
+    await worker.train(1)
+    await asyncio.gather(*map(worker.train, (2, 3, 4)), worker.replay(20))
+    assert worker.groups == [[1], [20, 2, 3], [4]]
+
+
+@use_runner
 async def test_invalid_or_withdrawn_step_fails_alone(runner):
     async def withdraw_step():
         worker.withdraw_step(20)

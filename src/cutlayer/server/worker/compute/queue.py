@@ -28,7 +28,7 @@ from cutlayer.server.worker.compute.scheduler import ReplicaScheduler
 from cutlayer.server.worker.compute.slot_pool import SlotPool
 from cutlayer.server.worker.node_link import NodeLink, PendingRequest
 from cutlayer.state.ledger import Step
-from cutlayer.tail.allocation import convert_allocation_failure
+from cutlayer.tail.allocation import convert_allocation_failure, is_caused_by_input
 from cutlayer.tail.replay_loss import ReplayBatch
 from cutlayer.tail.replica import GroupOutput, Replica, StepInput, StepOutput
 
@@ -73,7 +73,8 @@ class ComputeQueue:
     A client that is `lag_row_count` rows behind its fair share passes that many rows.
 
     A step or replay batch that gets its turn computes the next waiting ones in the same pass. It
-    never waits for more to arrive (journal/grouped-passes.md).
+    never waits for more to arrive (journal/grouped-passes.md). Replay follows a pass, so
+    `max_live_row_count` bounds how far it trails.
 
     A computation `is_overdue` after OVERDUE_FACTOR times its expected duration. It continues, and
     other requests are refused, so that they fail over (journal/slow-batches.md).
@@ -92,6 +93,7 @@ class ComputeQueue:
     ) -> None:
         self.busy_since: float | None = None
         self.device_error: Exception | None = None
+        self.max_live_row_count = math.inf
         self.input_dtype = replica.input_dtype
         self._replica = replica
         self._link = link
@@ -186,9 +188,11 @@ class ComputeQueue:
     def _is_group_allowed(self, group: list[_Member]) -> bool:
         """Replayed rows weigh several times as much, so a local step takes one batch of them."""
         row_count = sum(member.row_count for member in group)
+        replays = [member for member in group if isinstance(member, _QueuedReplay)]
         return (
             len(group) <= self._replica.group_limits.max_size
-            and sum(isinstance(member, _QueuedReplay) for member in group) <= 1
+            and len(replays) <= 1
+            and row_count - sum(replay.row_count for replay in replays) <= self.max_live_row_count
             and row_count <= MAX_GROUP_ROW_COUNT
             and row_count * (self.seconds_per_row or math.inf) <= MAX_GROUP_SECONDS
         )
@@ -301,6 +305,8 @@ class ComputeQueue:
             raise _report_lack_of_memory(row_count, error) from None
         except torch.AcceleratorError as error:
             self.device_error = error
+            if not is_caused_by_input(error):
+                raise UnavailableError(_DEVICE_MESSAGE) from error
             raise InvalidBatchError(f"the device failed on this batch: {error!r}") from error
         finally:
             self.busy_since = None
