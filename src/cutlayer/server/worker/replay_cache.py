@@ -105,6 +105,8 @@ class WorkerCache:
     def schedule_replay(self, client: str, live_row_count: int) -> None:
         """Count the rows of a live batch, and queue a replay pass if one is due."""
         ratio = self._plan.get_ratio(client) if self._ratio == "auto" else self._ratio
+        if ratio:
+            self._queue.max_live_row_count = sampling.MIN_REPLAY_ROW_COUNT / ratio
         self._pending_replay_row_count += ratio * live_row_count
         if self._pending_replay_row_count >= sampling.MIN_REPLAY_ROW_COUNT:
             row_count = int(self._pending_replay_row_count)

@@ -270,6 +270,18 @@ async def test_live_rows_of_a_pass_are_limited_so_that_replay_keeps_up(runner):
 
 
 @use_runner
+async def test_steps_of_one_pass_share_its_duration_by_rows(runner):
+    worker = SummingWorker(runner)
+    await worker.train(1)
+    await asyncio.gather(worker.train(2, row_count=1), worker.train(3, row_count=3))
+    assert worker.groups == [[1], [2, 3]]
+    stage_seconds = worker.link.stage_times.take_all()
+    _, small_seconds, large_seconds = stage_seconds["compute"]
+    assert large_seconds == pytest.approx(3 * small_seconds)
+    assert stage_seconds["queue"][1] > large_seconds
+
+
+@use_runner
 async def test_invalid_or_withdrawn_step_fails_alone(runner):
     async def withdraw_step():
         worker.withdraw_step(20)

@@ -1,7 +1,6 @@
 """Gives a worker's batches their turns on its replica, and keeps the replica up to date."""
 
 import asyncio
-import contextlib
 import logging
 import math
 import time
@@ -56,6 +55,7 @@ class _QueuedStep:
     step_id: int
     inputs: StepInput
     result: asyncio.Future[tuple[StepOutput, Step]] = field(default_factory=asyncio.Future)
+    queued_at: float = field(default_factory=time.monotonic)
 
 
 @dataclass(eq=False)
@@ -159,7 +159,10 @@ class ComputeQueue:
 
         With `is_retryable`, raises UnavailableError instead of waiting for an overdue computation.
         """
+        queued_at = time.monotonic()
         await self._acquire_replica(row_count - lag_row_count, is_retryable)
+        if is_retryable:
+            self._link.stage_times.seconds["queue"].append(time.monotonic() - queued_at)
         try:
             while (version := self._link.version).weights != self._committed:
                 self._committed = None
@@ -232,9 +235,21 @@ class ComputeQueue:
             self._slots.has_replay &= accumulate or has_replay
             if output.replay_error:
                 logger.warning("skipped a replay batch: %s", output.replay_error)
+            self._record_stages(steps, started_at)
             for step, outcome in zip(steps, output.steps, strict=True):
-                self._link.stage_times.seconds["compute"].append(time.monotonic() - started_at)
                 self._record_step(step, outcome)
+
+    def _record_stages(self, steps: list[_QueuedStep], started_at: float) -> None:
+        """A step's computation is its rows' share of the pass, and the rest is a wait.
+
+        Otherwise a busy server, whose passes are larger, would appear to have slower cores.
+        """
+        stage_seconds, now = self._link.stage_times.seconds, time.monotonic()
+        row_count = sum(step.row_count for step in steps)
+        for step in steps:
+            compute_seconds = (now - started_at) * step.row_count / row_count
+            stage_seconds["compute"].append(compute_seconds)
+            stage_seconds["queue"].append(now - step.queued_at - compute_seconds)
 
     def _record_step(self, queued: _QueuedStep, output: StepOutput | Exception) -> None:
         if isinstance(output, torch.OutOfMemoryError):
@@ -341,8 +356,7 @@ class ComputeQueue:
     ) -> bool:
         delay_seconds = delay_row_count * self.seconds_per_row if self.seconds_per_row else 0.0
         delay_seconds *= 1 if is_retryable else BACKGROUND_COST_FACTOR
-        with self._link.stage_times.measure("queue") if is_retryable else contextlib.nullcontext():
-            return await self._scheduler.acquire(delay_seconds, is_retryable, member)
+        return await self._scheduler.acquire(delay_seconds, is_retryable, member)
 
 
 def _remove_failed_steps(steps: list[_QueuedStep]) -> list[_QueuedStep]:
