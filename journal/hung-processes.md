@@ -31,8 +31,9 @@ These were found by reading each supervisor for the new faults. Each has a test.
   down, one hung member stopped the cluster for good. It is now also restarted if it has committed
   before and no longer answers a status call, which needs no quorum. Restarting every member that
   commits nothing would be simpler, but would restart healthy members throughout a partition. A member
-  that hangs before its first commit, while the quorum needs it, is still not restarted: etcd answers
-  no call until then, so it looks like one that waits.
+  that hangs before its first commit, while the quorum needs it, was at first not restarted: etcd
+  answers no call until then, so it looks like one that waits. A waiting member does complete a TLS
+  handshake on its peer port, in etcd 3.4, 3.6 and 3.7, and that now tells the two apart.
 - A server with a hung cache process was healthy for 20 s, and one with a hung etcd member throughout.
   The manual tells operators to stop the next server once all are healthy.
 - The cache process of a hung node kept its heap past any leave ([cache process](cache-process.md)).

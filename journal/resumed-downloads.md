@@ -27,5 +27,7 @@ starting again therefore still ends.
 ## Limits
 
 The node cannot know that a reply has arrived, so it holds it for as long as 2 Mbit/s would need, plus
-2 minutes. Two admins who download from one server at once replace each other's reply. A partial
+2 minutes. A fixed 2 minutes would fail the very downloads that need resuming, whose link can drop in
+the last minute of an hour. A backup holds label counts, so a leave discards it.
+Two admins who download from one server at once replace each other's reply. A partial
 download does not outlast its process, and the upload of a restore is not resumed.
