@@ -50,7 +50,7 @@ class RowCodec:
         # It saves two thirds of the bytes, and costs 80 µs for each replayed reference row. Workers
         # turn it on if `is_budget_binding` (journal/compact-cache-rows.md).
         self.compresses_rows = False
-        target_count = task.class_count if task.loss in ("cross_entropy", "multilabel") else 0
+        target_count = 0 if task.has_custom_loss else task.class_count
         self._header_dtype = np.dtype(
             [
                 ("targets", "<f4", (target_count,)),
