@@ -1,7 +1,7 @@
 import pytest
 
 from cutlayer.commit.actions import ApplyDelta, Publish, WriteSnapshot
-from cutlayer.commit.messages import Synced
+from cutlayer.commit.messages import Proposal
 from cutlayer.state.registry import SetClientState
 from tests.commit.scripted_cluster import ScriptedCluster
 
@@ -32,12 +32,15 @@ def test_catching_up_applies_every_delta_outside_the_machine():
     assert sum(isinstance(action, ApplyDelta) for _, action in cluster.performed_actions) == 40
 
 
-def test_steps_computed_until_a_swap_starts_share_the_next_round():
+def test_steps_computed_until_a_proposal_arrives_share_one_contribution():
     cluster = ScriptedCluster()
-    cluster.should_hold = lambda sender, recipient, message: isinstance(message, Synced)
-    request_ids = [cluster.train_step(cluster.followers[0], client, 1) for client in "abc"]
+    follower = cluster.followers[0]
+    cluster.should_hold = lambda sender, recipient, message: isinstance(message, Proposal)
+    request_ids = [cluster.train_step(follower, client, 1) for client in "abc"]
     cluster.should_hold = lambda *_: False
-    assert [cluster.wait_for_answer(each).version.number for each in request_ids] == [1, 2, 2]
+    versions = [cluster.wait_for_answer(each).version for each in request_ids]
+    assert [version.number for version in versions] == [1, 2, 2]
+    assert versions[-1].cursors[follower].sequence == 2
 
 
 def test_leave_replaces_the_snapshot_on_every_disk():

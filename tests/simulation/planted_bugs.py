@@ -123,6 +123,13 @@ PLANTED_BUGS = {
         '""',
         "no gradient without a majority",
     ),
+    "flush-only-after-a-proposal": PlantedBug(
+        Contributor,
+        "take_merged",
+        "self._proposed_sequence = max(self._proposed_sequence, cursor.sequence)",
+        "pass",
+        "training resumes",
+    ),
     "never-resend-a-proposal": PlantedBug(
         Coordinator,
         "advance",

@@ -8,14 +8,15 @@ from tests.simulation.world import World
 
 # The search for a rare planted bug starts at a seed that has shown it.
 FIRST_SEEDS = {
-    "keep-a-window-after-a-reset": 44,
-    "no-epoch-raise-after-disk-loss": 104,
-    "no-deadline-for-a-contribution": 261,
-    "admit-steps-without-a-majority": 274,
+    "no-epoch-raise-after-disk-loss": 98,
+    "no-deadline-for-a-contribution": 153,
+    "admit-steps-without-a-majority": 734,
 }
+# The unmodified code runs those seeds too, in blocks of 100.
+SEED_BLOCKS = sorted({0, 100, 200, *(seed // 100 * 100 for seed in FIRST_SEEDS.values())})
 
 
-@pytest.mark.parametrize("first_seed", range(0, 300, 100))
+@pytest.mark.parametrize("first_seed", SEED_BLOCKS)
 def test_schedules_keep_every_promise(first_seed):
     commit_count = 0
     for seed in range(first_seed, first_seed + 100):

@@ -45,7 +45,6 @@ class Contributor:
         self._resend_at = 0.0
         self._flush_at = 0.0
         self._has_new_proposal = False
-        self._requested_number = 0
         self._progress_at = 0.0
 
     @property
@@ -81,20 +80,11 @@ class Contributor:
         self._open.commands.append(command)
 
     def observe_proposal(self, delta: Delta, flush_delay: float) -> None:
-        if delta.number > self._requested_number:
-            self._flush_at = self._context.now + flush_delay
-            self._has_new_proposal = True
+        self._flush_at = self._context.now + flush_delay
+        self._has_new_proposal = True
         cursor = delta.cursors.get(self._context.index)
         if cursor and cursor.incarnation == self.incarnation:
             self._proposed_sequence = max(self._proposed_sequence, cursor.sequence)
-
-    def accept_flush_request(self, number: int) -> None:
-        """The request can arrive before the proposal of version `number`."""
-        if not self._context.is_state_small:
-            return  # The contribution is in transit, and a second would double the link's load.
-        self._requested_number = number
-        self._flush_at = self._context.now
-        self._has_new_proposal = True
 
     def take_merged(self, version: Version) -> list[int]:
         """Return the requests that `version` includes and that were not returned before."""

@@ -16,16 +16,12 @@ from cutlayer.commit.messages import (
     ClaimRequest,
     Committed,
     Contribution,
-    FlushRequest,
     Proposal,
     Rejection,
     has_urgent_command,
 )
 from cutlayer.commit.round import merge_round
-from cutlayer.commit.schedule import (
-    RoundSchedule,
-    schedule_round,
-)
+from cutlayer.commit.schedule import RoundSchedule, schedule_round
 from cutlayer.state.ledger import EMPTY_ENTRY
 from cutlayer.state.version import Candidate, Cursor
 
@@ -227,9 +223,6 @@ class Coordinator:
 
         if current.first_swap_at is None:
             current.first_swap_at = self._context.now
-            if schedule := self._schedule.request_flush(self._context.now):
-                self._schedule = schedule
-                self._context.send(FlushRequest(candidate.delta.number), *self._context.peers)
         current.next_swap_at = None
         record = self._chain.record
         assert record.epoch == self.epoch and record.digest == candidate.delta.parent

@@ -102,8 +102,6 @@ class CommitMachine:
                     partial(Candidate.decode, message.encoded_delta),
                     partial(self._accept_proposal, sender, message),
                 )
-            case messages.FlushRequest():
-                self._contributor.accept_flush_request(message.number)
             case messages.Committed():
                 self.chain.learn_record(message.record)
             case messages.Fetch():

@@ -76,12 +76,6 @@ class Proposal(_Message, frozen=True):
     flush_delay: float
 
 
-class FlushRequest(_Message, frozen=True):
-    """Version `number` is about to commit, so the next contribution is due now."""
-
-    number: int
-
-
 class FlushNotice(_Message, frozen=True):
     """The sender has begun to encode its large contribution `sequence`."""
 
@@ -146,7 +140,6 @@ Message = (
     BulkMessage
     | Heartbeat
     | Rejection
-    | FlushRequest
     | FlushNotice
     | Synced
     | Committed

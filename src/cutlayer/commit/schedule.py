@@ -5,9 +5,6 @@ from dataclasses import dataclass, field, replace
 
 WRITE_BURST_SECONDS = 1.0
 GATHER_TO_MERGE_RATIO = 2.0
-MAX_FLUSH_REQUEST_WAIT_SECONDS = 0.05
-MAX_TRANSIT_SECONDS = 0.015
-"""How long a round waits for small contributions after they were requested."""
 MAX_SUBMITTED_COUNT = 4
 """A resend must fit a connection's queue, which would drop the one that has to merge first."""
 
@@ -49,16 +46,7 @@ class RoundSchedule:
 
     def get_flush_delay(self, now: float) -> float:
         """Half of the time until the start is left for the contributions' transit."""
-        return max(MAX_FLUSH_REQUEST_WAIT_SECONDS, (self.start_at - now) / 2)
-
-    def request_flush(self, now: float) -> "RoundSchedule | None":
-        """Return the schedule if the nodes flush as the swap starts, or None if that is too early.
-
-        Their contributions then travel during the swap, and hold the latest possible steps.
-        """
-        if self.start_at > now + MAX_TRANSIT_SECONDS:
-            return None
-        return replace(self, gather_until=max(self.gather_until, now + MAX_TRANSIT_SECONDS))
+        return max(0.0, (self.start_at - now) / 2)
 
 
 def schedule_round(
