@@ -34,13 +34,13 @@ def main() -> None:
     tune_process()
 
 
-def measure_compute(server_directory: Path, seconds: float) -> float:
+def measure_compute(server_directory: Path, row_count: int, seconds: float) -> float:
     directory = ServerDirectory(server_directory)
-    take_step = create_replica_step(directory.task, directory.task_directory, "cpu", BATCH_SIZE)
+    take_step = create_replica_step(directory.task, directory.task_directory, "cpu", row_count)
     started_at, sample_count = time.monotonic(), 0
     while time.monotonic() < started_at + seconds:
         take_step()
-        sample_count += BATCH_SIZE
+        sample_count += row_count
     return sample_count / (time.monotonic() - started_at)
 
 
@@ -48,10 +48,13 @@ def measure_compute(server_directory: Path, seconds: float) -> float:
 @click.argument("server_directory", type=Path)
 @click.option("--data-dir", "data_directory", type=Path, help="The disk to measure.")
 @click.option("--seconds", default=5.0)
-def measure_machine(server_directory: Path, data_directory: Path | None, seconds: float) -> None:
+@click.option("--rows", "row_count", default=BATCH_SIZE, help="The rows of each pass.")
+def measure_machine(
+    server_directory: Path, data_directory: Path | None, seconds: float, row_count: int
+) -> None:
     """Train on every core in the task's precision, and time synced writes of 1 MiB."""
     with multiprocessing.Pool(CORE_COUNT) as pool:
-        rates = pool.starmap(measure_compute, [(server_directory, seconds)] * CORE_COUNT)
+        rates = pool.starmap(measure_compute, [(server_directory, row_count, seconds)] * CORE_COUNT)
     durations = []
     with tempfile.TemporaryDirectory(dir=data_directory or server_directory) as scratch:
         content = os.urandom(1 << 20)

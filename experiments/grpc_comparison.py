@@ -1,4 +1,4 @@
-"""Measure both ratios of target T3, on loopback and with replay off.
+"""Compare a server's throughput and CPU time with a gRPC peer's, on loopback and with replay off.
 
     python -m experiments.grpc_comparison [--server-cpus 0-7] [--duration 15] [--repeats 3]
 
@@ -6,7 +6,7 @@ Both servers are pinned to the same cores, and their clients to the others. Ever
 peer at each thread count and then cutlayer, so that drift affects both alike.
 
 A CPU-second does less work while other cores are busy, as they share caches and hyperthreads.
-So besides the target's ratio, two compare like with like: both servers on one core, and cutlayer
+So two more ratios compare like with like: both servers on one core, and cutlayer
 against one independent peer on each core. Those peers share no tail, so they are no competitor
 for throughput.
 """
@@ -134,9 +134,9 @@ def print_report(results: dict[str, list[Measurement]]) -> None:
     best_rate = max(m.samples_per_second for name, m in medians.items() if "threads" in name)
     for product, load in (("cutlayer", "dense"), ("cutlayer, default load", "default")):
         ratio = medians[product].samples_per_second / best_rate
-        print(f"throughput ratio {ratio:.2f} ({load} load, target 4)")
+        print(f"throughput ratio {ratio:.2f} ({load} load)")
     for product, peer, note in (
-        ("cutlayer", "gRPC, one core", "target 1.25"),
+        ("cutlayer", "gRPC, one core", "all cores against one"),
         ("cutlayer", "gRPC, one on each core", "equally busy cores"),
         ("cutlayer, one core", "gRPC, one core", "one core each"),
     ):
