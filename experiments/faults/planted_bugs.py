@@ -33,6 +33,7 @@ class Bug(NamedTuple):
     edits: list[Edit]
     seconds: int = 10
     expected_text: str | None = ""
+    options: tuple[str, ...] = ()
 
 
 SKIP_MERGE_CHECK = Edit(
@@ -180,6 +181,8 @@ WINDOW_BUGS = {
         ],
         60,
         "a gradient was returned during",
+        # Unpaced clients fill their windows before the 3 s in which a server must refuse them.
+        ("--rate=600",),
     ),
 }
 
@@ -199,6 +202,7 @@ def list_violations(bug: Bug, max_pending_steps: int) -> list[Violation]:
             *("--workers", "1", "--clients", "12", "--processes", "1", "--warmup", "0"),
             *(f"--max-pending-steps={max_pending_steps}", f"--history={history_file}"),
             f"--load={'default' if max_pending_steps else 'dense'}",
+            *bug.options,
             *(f"--fault={fault}" for fault in bug.faults),
         ]
         environment = os.environ | {"PYTHONPATH": directory}
