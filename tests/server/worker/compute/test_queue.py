@@ -38,14 +38,23 @@ def use_runner(test):
     return run_test
 
 
+@pytest.mark.parametrize(
+    ("message", "expected_type", "expected_text"),
+    [
+        ("device-side assert triggered", InvalidBatchError, "device-side assert"),
+        ("uncorrectable ECC error encountered", UnavailableError, "not applied"),
+    ],
+)
 @use_runner
-async def test_a_device_error_rejects_one_batch_and_no_other(runner, make_batch, monkeypatch):
+async def test_a_device_error_rejects_only_the_batch_that_caused_it(
+    runner, make_batch, monkeypatch, message, expected_type, expected_text
+):
     replica = Replica(load_task(), Path(__file__).parent)
     queue = ComputeQueue(replica, Mock(stage_times=StageTimes()), Mock(), np.empty((1, 1)), runner)
-    error = torch.AcceleratorError("device-side assert triggered")
+    error = torch.AcceleratorError(message)
     monkeypatch.setattr(BoundModule, "forward_group", Mock(side_effect=error))
     predict = partial(Replica.predict, activations=make_batch()[0])
-    with pytest.raises(InvalidBatchError, match="device-side assert"):
+    with pytest.raises(expected_type, match=expected_text):
         await queue.run_committed(4, predict)
     with pytest.raises(UnavailableError):
         await queue.run_committed(4, predict)
