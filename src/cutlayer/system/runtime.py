@@ -38,15 +38,17 @@ class HeapTrimmer:
 
     A long-lived object, such as a connection, splits the free block of a batch. The next batch
     then takes new pages, and glibc would keep the old ones (journal/flow-control.md).
+    Another `transient_bytes` stay resident, because each pass would fault them in again.
     """
 
-    def __init__(self) -> None:
+    def __init__(self, transient_bytes: int) -> None:
+        self._max_growth = MAX_HEAP_GROWTH_BYTES + transient_bytes
         self._libc = ctypes.CDLL(None) if platform.libc_ver()[0] == "glibc" else None
         self._process = psutil.Process()
         self._trimmed_size = self._get_private_size()
 
     def trim_if_grown(self) -> None:
-        if self._libc and self._get_private_size() > self._trimmed_size + MAX_HEAP_GROWTH_BYTES:
+        if self._libc and self._get_private_size() > self._trimmed_size + self._max_growth:
             self._libc.malloc_trim(0)
             self._trimmed_size = self._get_private_size()
 

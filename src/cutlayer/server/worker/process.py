@@ -117,7 +117,8 @@ class Worker:
         await self._http_server.close_connections()
 
     async def _report_alive(self) -> None:
-        heap_trimmer = HeapTrimmer()
+        gradient_bytes = 4 * self._replica.layout.parameter_count
+        heap_trimmer = HeapTrimmer(self._replica.group_limits.max_size * gradient_bytes)
         while True:
             busy_since = self._queue.busy_since
             if busy_since is not None and time.monotonic() - busy_since > MAX_COMPUTE_SECONDS:
