@@ -27,7 +27,20 @@ free to move. For `cross_entropy`, the same change took joiners from 96.8 to 97.
 `few-positives` gives each joiner about four opacities among 340 films. Weights of up to 20 then leave a small
 offset, and the negatives keep most of their force. The whole log odds do not have that weakness.
 
-The pseudocount is 0.01. With 1, joiners' sensitivity in `few-positives` was 69 and 70 instead of 80 and 83.
+### The pseudocount
+
+The other tables here used 0.01. With 1, joiners' sensitivity in `few-positives` was 69 and 70 instead of 80 and 83.
+Only the scenario `long` showed that 0.01 is still too large. Logits grow as joiners fit their films, until
+they outweigh the offset of about -10 of an absent clinic with few samples, and distillation holds them again.
+
+| `long`, seed 11 | Joiners' AUROC after 10, 30 and 60 epochs | Their last sensitivity | Absent clinics' loss |
+|---|---|---|---|
+| No replay | 96.9, 97.2, 96.1 | 80 | 15.0 / 33.9 |
+| 0.01 | 96.9, 96.3, 95.0 | 59 | 0.0 / -1.8 |
+| 0.01, no label term | 96.9, 96.3, 96.0 | 58 | 0.0 / -0.9 |
+| **1e-6** | **97.1, 97.4, 97.3** | **81** | 0.0 / -0.8 |
+
+`cross_entropy` keeps its pseudocount of 1, which stored models depend on. It has had no long run on films.
 
 ## The cost: a finding that is rare everywhere
 

@@ -89,7 +89,7 @@ def create_offset_loss(name):
 
 
 def test_finding_that_a_client_never_labels_has_almost_no_gradient():
-    loss, outputs = create_offset_loss("multilabel"), torch.full((32, 3), 2.0, requires_grad=True)
+    loss, outputs = create_offset_loss("multilabel"), torch.full((32, 3), 9.0, requires_grad=True)
     labels = torch.tensor([[0.0, 1, 0], [0, 1, 1]]).repeat(16, 1)
     loss.compute(outputs, labels, torch.tensor(loss.add_label_counts((), labels))).backward()
     never, always, sometimes = outputs.grad.abs().sum(dim=0)

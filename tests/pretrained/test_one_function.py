@@ -167,7 +167,7 @@ def compute_probabilities(logits, trained_labels):
     if trained_labels.ndim == 1:
         return (logits + trained_labels.bincount(minlength=logits.shape[1]).log1p()).softmax(1)
     positives, negatives = trained_labels.sum(0), (1 - trained_labels).sum(0)
-    return (logits + ((positives + 0.01) / (negatives + 0.01)).log()).sigmoid()
+    return (logits + ((positives + 1e-6) / (negatives + 1e-6)).log()).sigmoid()
 
 
 def measure_errors(case_name, directory):

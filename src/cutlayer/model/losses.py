@@ -14,8 +14,8 @@ LabelCounts = tuple[int, ...]
 
 TEMPERATURE = 2.0
 MAX_POSITIVE_WEIGHT = 20.0
-OFFSET_PSEUDOCOUNT = 0.01
-"""It is small, so that a finding without positives has a large offset from the first batch."""
+OFFSET_PSEUDOCOUNT = 1e-6
+"""It is small, so that no logit of the tail outweighs the offset of a finding without positives."""
 
 
 class Loss(ABC):
