@@ -64,7 +64,7 @@ class Node:
         local_task.check_stored(snapshot, candidates)
         local_task.code.write_copy()
         self.layout = Layout(build_tail(task, local_task.code.directory))
-        self.merge_rule = create_merge_rule(task, self.layout)
+        self.merge_rule = create_merge_rule(task, self.layout, len(config.servers))
         self.api = ControlApi()
         self._listen_host = listen_host
         self._tasks = asyncio.TaskGroup()

@@ -8,15 +8,13 @@ from cutlayer.tail.merge.muon import MuonRule
 
 __all__ = ["MAX_GRADIENT", "MergeRule", "create_merge_rule", "get_state_sizes"]
 
-_RULE_TYPES: dict[str, type[MergeRule]] = {
-    "muon": MuonRule,
-    "adamw": AdamRule,
-    "mean": MeanRule,
-    "sum": SumRule,
-}
+_RULE_TYPES: dict[str, type[MergeRule]] = {"adamw": AdamRule, "mean": MeanRule, "sum": SumRule}
 
 
-def create_merge_rule(task: Task, layout: Layout) -> MergeRule:
+def create_merge_rule(task: Task, layout: Layout, server_count: int = 1) -> MergeRule:
+    """`server_count` selects the format of contributions, so all nodes must pass the same."""
+    if task.merge.rule == "muon":
+        return MuonRule(task.merge, layout, server_count)
     return _RULE_TYPES[task.merge.rule](task.merge, layout)
 
 

@@ -23,7 +23,7 @@ from cutlayer.tail.merge.quantization import VectorFormat, create_dither, split_
 SHARD_ROW_COUNT = 128
 """Rows that are orthogonalized together. The cost of a parameter is proportional to it."""
 MIN_INT4_SUM_LENGTH = 1 << 21
-"""In int8, the transit of longer sums would be the longest part of a round."""
+"""Contributions are int4 if the coordinator receives this many hidden values in a round."""
 
 
 class MuonRule(AdamRule):
@@ -36,9 +36,9 @@ class MuonRule(AdamRule):
     parameters. The first update that is computed from such a state converts it.
     """
 
-    def __init__(self, settings: MergeSettings, layout: Layout) -> None:
+    def __init__(self, settings: MergeSettings, layout: Layout, server_count: int = 1) -> None:
         super().__init__(settings, layout, adam_start=layout.hidden_count)
-        if layout.hidden_count >= MIN_INT4_SUM_LENGTH:
+        if layout.hidden_count * max(1, server_count - 1) >= MIN_INT4_SUM_LENGTH:
             spans = [shard.span for shard in self._split_entries(layout.hidden_matrices)]
             self._sum_format = VectorFormat(spans, layout.parameter_count, 4)
         hidden_spans = split_span(slice(0, layout.hidden_count), layout.hidden_count)
