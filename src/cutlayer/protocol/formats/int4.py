@@ -8,6 +8,7 @@ import math
 import numpy as np
 import torch
 from torch import Tensor
+from zstandard import ZstdCompressionParameters
 
 from cutlayer.protocol.bfloat16 import Array, view_as_array
 from cutlayer.protocol.errors import InvalidBatchError
@@ -58,7 +59,7 @@ def encode_activations(activations: Tensor) -> dict[str, Array] | None:
         kernels.dequantize_activations(codes, scales, offsets, decoded_values)
         if _is_error_bounded(values, decoded_values):
             return {
-                "activations_codes": _compress_codes(codes.reshape(-1)),
+                "activations_codes": _compress_codes(codes.reshape(-1), frames.MATCH_CODING),
                 "activations_scale": scales,
                 "activations_offset": offsets,
             }
@@ -106,9 +107,9 @@ def encode_gradient(gradient: Tensor, mask: Array | None, seed: bytes) -> dict[s
     mask = np.ones(values.shape, np.uint8) if mask is None else mask.reshape(values.shape)
     ratio = GRADIENT_SCALE_RATIO * spreads.get_size_factor(values)
     scale = kernels.choose_gradient_scale(values, mask, ratio)
-    data, outliers = kernels.quantize_gradient(values, mask, scale, int.from_bytes(seed[:7]))
+    codes, outliers = kernels.quantize_gradient(values, mask, scale, int.from_bytes(seed[:7]))
     return {
-        "gradient_codes": frames.compress_array(data, frames.ENTROPY_CODING),
+        "gradient_codes": _compress_codes(codes, frames.ENTROPY_CODING),
         "gradient_outliers": outliers,
         "gradient_scale": np.array([scale], np.float32),
     }
@@ -148,10 +149,10 @@ def _get_channels_last_array(tensor: Tensor) -> Array:
     return make_contiguous(array.reshape(*array.shape[:2], -1).mT)
 
 
-def _compress_codes(codes: Array) -> Array:
+def _compress_codes(codes: Array, parameters: ZstdCompressionParameters) -> Array:
     data = np.empty((len(codes) + 1) // 2, np.uint8)
     kernels.pack_codes(codes, data)
-    return frames.compress_array(data, frames.MATCH_CODING)
+    return frames.compress_array(data, parameters)
 
 
 def _decompress_codes(tensors: Fields, name: str, code_count: int) -> Array:

@@ -20,9 +20,6 @@ MIN_SCALE = float(np.finfo(np.float32).tiny)
 _MAX_LEVEL = 32000
 _MAX_MEAN_SQUARE_RATIO = 4
 _MAX_SCALE = float(np.finfo(np.float32).max) / _MAX_LEVEL
-_PRESENT_FLAG = 0x40  # Shifted right by 4, it is the width of a code.
-_OUTLIER_FLAG = 0x80
-_OUTLIER_FLAGS = np.uint64(0x8080808080808080)
 _FLOAT_TYPES = ("f4", "u2")
 _READ_ONLY_BYTES = "Array(u1, 1, 'C', readonly=True)"
 
@@ -114,57 +111,37 @@ def _hash_to_uniform(key: Any) -> Any:
     return (key >> np.uint64(40)) / (1 << 24)
 
 
-@compile_kernel("i8(u8[::1], u4[::1], i8)")
-def _append_codes(words: Array, data: Array, bit_count: int) -> int:
-    """Pack the codes of the bytes with _PRESENT_FLAG after `bit_count` bits. Return the new count.
-
-    The first loop compacts each word, and is vectorized. The serial one takes 8 codes at a time.
-    """
-    groups, widths = np.empty_like(words), np.empty_like(words)
-    for index in range(len(words)):
-        group = width = np.uint64(0)
-        for byte_index in range(8):
-            byte = words[index] >> np.uint64(8 * byte_index)
-            group |= (byte & np.uint64(MAX_CODE)) << width
-            width += (byte & np.uint64(_PRESENT_FLAG)) >> np.uint64(4)
-        groups[index], widths[index] = group, width
-    offset = np.uint64(bit_count)
-    pending = np.uint64(data[bit_count >> 5] if bit_count & 31 else 0)
-    for index in range(len(words)):
-        shift = offset & np.uint64(31)
-        pending |= groups[index] << shift
-        data[offset >> np.uint64(5)] = pending
-        pending >>= (shift + widths[index]) & np.uint64(32)
-        offset += widths[index]
-    data[offset >> np.uint64(5)] = pending
-    return int(offset)
-
-
-@compile_kernel("i8(u8[::1], i2[::1], i2[::1])")
-def _copy_outliers(words: Array, levels: Array, outliers: Array) -> int:
-    """Copy the levels of the bytes with _OUTLIER_FLAG, and return their number."""
-    count = 0
-    for index in range(len(words)):
-        if words[index] & _OUTLIER_FLAGS:
-            for level_index in range(8 * index, min(8 * index + 8, len(levels))):
-                outliers[count] = levels[level_index]  # A branch would be unpredictable.
-                count += abs(levels[level_index]) > MAX_INLINE_LEVEL
-    return count
+@compile_kernel("UniTuple(i8, 2)(i2[::1], u1[::1], u1[::1], i2[::1])")
+def _encode_levels(levels: Array, mask: Array, codes: Array, outliers: Array) -> tuple[int, int]:
+    """Encode `levels` where `mask` is not 0. Return the numbers of codes and outliers written."""
+    selected_levels, count = np.empty_like(levels), np.uint64(0)
+    for index in range(len(mask)):
+        selected_levels[count] = levels[index]  # A branch would be unpredictable.
+        count += np.uint64(mask[index] != 0)
+    has_outliers, outlier_count = False, 0
+    for index in range(np.int64(count)):
+        is_outlier = abs(selected_levels[index]) > MAX_INLINE_LEVEL
+        codes[index] = ESCAPE_CODE if is_outlier else selected_levels[index] & MAX_CODE
+        has_outliers |= is_outlier
+    for index in range(np.int64(count) if has_outliers else 0):
+        if codes[index] == ESCAPE_CODE:
+            outliers[outlier_count] = selected_levels[index]
+            outlier_count += 1
+    return int(count), outlier_count
 
 
 @compile_kernel(
     *(f"Tuple((u1[::1], i2[::1]))({t}[:, :, ::1], u1[:, :, ::1], f8, i8)" for t in _FLOAT_TYPES)
 )
 def quantize_gradient(values: Array, mask: Array, scale: float, seed: int) -> tuple[Array, Array]:
-    """Round `values / scale` where `mask` is not 0, and return the packed codes and the outliers.
+    """Round `values / scale` where `mask` is not 0, and return the codes and the outliers.
 
     Each position passes its remainder to the next. The first remainder is uniform in [0, 1), so
     every level is unbiased, and the errors of neighbours cancel.
     """
-    data, outliers = np.empty(values.size // 8 + 1, np.uint32), np.empty(values.size, np.int16)
-    words = np.zeros((values[0].size + 7) // 8, np.uint64)
+    codes, outliers = np.empty(values.size, np.uint8), np.empty(values.size, np.int16)
     levels, remainders = np.empty(values.shape[1:], np.int16), np.empty(values.shape[2], np.float32)
-    factor, bit_count, outlier_count = np.float32(1 / scale), 0, 0
+    factor, code_count, outlier_count = np.float32(1 / scale), 0, 0
     for row in range(values.shape[0]):
         for channel in range(values.shape[2]):
             remainders[channel] = _hash_to_uniform(
@@ -178,14 +155,11 @@ def quantize_gradient(values: Array, mask: Array, scale: float, seed: int) -> tu
                 level = np.floor(total)
                 remainders[channel] = total - level
                 levels[position, channel] = np.int32(level)
-        codes, row_levels, row_mask = words.view(np.uint8), levels.ravel(), mask[row].ravel()
-        for index in range(len(row_levels)):
-            is_outlier = abs(row_levels[index]) > MAX_INLINE_LEVEL
-            code = _OUTLIER_FLAG | ESCAPE_CODE if is_outlier else row_levels[index] & MAX_CODE
-            codes[index] = _PRESENT_FLAG | code if row_mask[index] else 0
-        bit_count = _append_codes(words, data, bit_count)
-        outlier_count += _copy_outliers(words, row_levels, outliers[outlier_count:])
-    return data.view(np.uint8)[: (bit_count + 7) // 8], outliers[:outlier_count].copy()
+        counts = _encode_levels(
+            levels.ravel(), mask[row].ravel(), codes[code_count:], outliers[outlier_count:]
+        )
+        code_count, outlier_count = code_count + counts[0], outlier_count + counts[1]
+    return codes[:code_count], outliers[:outlier_count].copy()
 
 
 @compile_kernel("void(i2[::1], u1[::1], f4, f4[::1])")
