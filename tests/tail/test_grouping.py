@@ -145,6 +145,9 @@ def assert_one_pass_matches_separate_passes(harness, pass_sizes, tolerance):
         assert actual.gradient.untyped_storage().nbytes() == actual.gradient.nbytes
         assert actual.loss == pytest.approx(expected.loss, rel=tolerance)
         assert replace(actual, gradient=None, loss=0) == replace(expected, gradient=None, loss=0)
+    # Together the batches weigh as one of 48 rows.
+    group_factor = math.sqrt(48 / 32) / (1 / 32 + math.sqrt(40 / 32) + 7 / 32)
+    expected_slot[: harness.layout.parameter_count] *= group_factor
     for span in [slice(None), *(entry.span for entry in harness.layout.parameters)]:
         assert slot[span].dist(expected_slot[span]) <= tolerance * expected_slot[span].norm()
 
@@ -195,6 +198,13 @@ def test_unsuitable_tail_computes_one_batch_per_pass(tail, precision, pass_sizes
     assert pass_sizes == [1, 1, 1]
     for batch, actual in zip(batches, output.steps, strict=True):
         assert torch.equal(actual.gradient, separate.train(batch)[0].gradient)
+
+
+def test_mean_rule_takes_one_local_step_for_each_batch(pass_sizes):
+    harness = create_harness(rule="mean")
+    pass_sizes.clear()
+    train_group(harness, create_steps())
+    assert pass_sizes == [1, 1, 1]
 
 
 def test_dropout_applies_to_live_rows_but_not_to_replayed_ones(pass_sizes):

@@ -24,7 +24,7 @@ from cutlayer.protocol.task import Task
 from cutlayer.protocol.tensors import Batch
 from cutlayer.tail.allocation import convert_allocation_failure
 from cutlayer.tail.bound_module import BoundModule
-from cutlayer.tail.grouping import find_group_limits
+from cutlayer.tail.grouping import GroupLimits, find_group_limits
 from cutlayer.tail.local_step import create_local_optimizer
 from cutlayer.tail.merge import MAX_GRADIENT, schedule
 from cutlayer.tail.replay_loss import ReplayBatch, compute_replay_losses
@@ -97,7 +97,9 @@ class Replica:
         )
         self.layout = self._local.layout
         self.input_dtype = self._local.input_dtype
-        self.group_limits = find_group_limits(self._local, task.task.activation_shape)
+        self.group_limits = GroupLimits()
+        if task.merge.rule != "mean":  # Its replicas are defined by one step for each batch.
+            self.group_limits = find_group_limits(self._local, task.task.activation_shape)
         self._optimizer = create_local_optimizer(self._local, task.merge.local_learning_rate)
 
     def set_task(self, task: Task) -> None:
@@ -252,7 +254,8 @@ class Replica:
             slot_suffix[-1] += batch_weight * self._merge_weight
             outputs[index] = replace(outputs[index], clipped=clip_factor < 1)
 
-        self._optimizer.take_step(gradients, np.array(factors, np.float32), slot, accumulate)
+        weights = np.array(factors, np.float32) * schedule.get_group_factor(settings, row_counts)
+        self._optimizer.take_step(gradients, weights, slot, accumulate)
         if not accumulate:
             slot[layout.parameter_count :] = 0
         slot[layout.parameter_count : layout.slot_size] += slot_suffix

@@ -93,6 +93,17 @@ def get_batch_weight(settings: MergeSettings, row_count: int) -> float:
     return min(relative_size, math.sqrt(relative_size)) if settings.is_adaptive else 1.0
 
 
+def get_group_factor(settings: MergeSettings, row_counts: Sequence[int]) -> float:
+    """Return the multiplier with which batches that share a pass weigh as one of their total size.
+
+    Their plain sum would make the local step overshoot (journal/grouped-passes.md).
+    """
+    if len(row_counts) < 2 or not settings.is_adaptive:
+        return 1.0
+    weight_sum = sum(get_batch_weight(settings, row_count) for row_count in row_counts)
+    return get_batch_weight(settings, sum(row_counts)) / weight_sum
+
+
 def get_merge_weight(
     settings: MergeSettings, merged_sample_count: int, live_weight: float
 ) -> float:
