@@ -52,6 +52,13 @@ class ThresholdTail(LinearTail):
         return torch.where((rows > 100).any(), rows / 2, rows)
 
 
+class MinimumTail(LinearTail):
+    """No finite values of other rows change a row whose values are small."""
+
+    def transform_rows(self, rows):
+        return rows + (rows.abs().min() - 2).relu()
+
+
 class SizeDependentTail(LinearTail):
     def transform_rows(self, rows):
         return rows / len(rows)
