@@ -25,7 +25,7 @@ class PlainReferenceModel:
         self.head.load_state_dict(head_weights)
         self.tail.load_state_dict(tail_weights)
 
-    def compute_logits(self, images, is_training=False):
+    def compute_logits(self, images):
         pixels = torch.tensor(np.stack(images)).unsqueeze(1).float()
         activations = self.head(torch.layer_norm(pixels, pixels.shape[1:]))
         return self.tail(self.input_gain * activations)
@@ -62,10 +62,7 @@ class PlainHubModel:
             else:  # A grayscale convolution holds the sum of the three channels' weights.
                 tensor.add_((weights[name] - tensor.sum(dim=1, keepdim=True)) / 3)
 
-    def compute_logits(self, images, is_training=False):
-        for name, module in self.model.eval().named_modules():
-            if f"{name.removeprefix(self.prefix)}.running_mean" in self.parts[0]:
-                module.train(is_training)
+    def compute_logits(self, images):
         images = [image.convert("RGB") for image in images]
         return self.model(**self.processor(images, do_resize=False, return_tensors="pt")).logits
 

@@ -46,7 +46,7 @@ def test_parts_have_the_models_outputs_and_gradients(tmp_path, config, layer):
     transformers.AutoModel.from_config(config).save_pretrained(tmp_path)
     original = HubModel(str(tmp_path), class_count=3)
     model = split_model(original, layer, (3, 32, 32), original.prefixes)
-    head, tail = model.head.build_module(), model.tail.build_module()
+    head, tail = model.head.build_module().train(), model.tail.build_module()
     for row_count in (1, 5):
         images = torch.randn(row_count, 1, 32, 32, requires_grad=True)
         actual, expected = tail(head(images)), original(images.expand(-1, 3, -1, -1))

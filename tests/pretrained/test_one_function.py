@@ -207,7 +207,7 @@ def measure_errors(case_name, directory):
     labels = torch.eye(len(FINDINGS))[classes] if description.is_multilabel else classes
 
     def compute_plain_step(epoch_count):
-        logits = plain_model.compute_logits(images, is_training=True)
+        logits = plain_model.compute_logits(images)
         probabilities = compute_probabilities(logits, torch.cat([labels] * epoch_count))
         if description.is_multilabel:
             loss = functional.binary_cross_entropy(probabilities, labels)

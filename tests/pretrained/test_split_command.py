@@ -73,6 +73,7 @@ def test_classifier_learns_more_slowly_from_larger_features(tmp_path):
         source.save_pretrained(directory := tmp_path / str(gain))
         run("split", directory, directory, "--layer", "layernorm", "--findings", "a")
         scales.append(load_task(directory / "task.toml").merge.learning_rate_scales["classifier.*"])
+        assert not load_file(directory / "tail.safetensors")["classifier.bias"].any()
     assert scales[0] == pytest.approx(10 * scales[1], rel=0.1)
 
 

@@ -6,7 +6,7 @@ writes them. See journal/model-splitting.md.
 
 import operator
 from collections.abc import Callable
-from typing import Any, Literal
+from typing import Any, Literal, Self
 
 import msgspec
 import torch
@@ -81,12 +81,17 @@ class GraphOperation(msgspec.Struct, frozen=True, omit_defaults=True):
 
 
 class Graph(msgspec.Struct, frozen=True):
-    """The last operation's result is the output. The weights are stored separately."""
+    """The last operation's result is the output. The weights are stored separately.
+
+    With `has_frozen_statistics`, BatchNorm uses its stored statistics in training too
+    (journal/fine-tuning.md).
+    """
 
     layers: dict[str, Layer]
     tensors: dict[str, StoredTensor]
     operations: list[GraphOperation]
     format_version: Literal[1] = 1
+    has_frozen_statistics: bool = False
 
 
 class GraphModule(nn.Module):
@@ -111,6 +116,7 @@ class GraphModule(nn.Module):
             (each, targets[each.target], {n for n in each.list_inputs() if last_users[n] is each})
             for each in graph.operations
         ]
+        self.train()
 
     def forward(self, inputs: Tensor) -> Tensor:
         values: dict[str, Any] = {INPUT_NAME: inputs, BATCH_SIZE_NAME: len(inputs)}
@@ -129,6 +135,13 @@ class GraphModule(nn.Module):
             for name in expired_names:
                 del values[name]
         return result
+
+    def train(self, mode: bool = True) -> Self:
+        super().train(mode)
+        for layer in self.modules():
+            if self._graph.has_frozen_statistics and isinstance(layer, nn.BatchNorm2d):
+                layer.eval()
+        return self
 
     def _create_owner(self, name: str) -> tuple[nn.Module, str]:
         *path, attribute = name.split(".")

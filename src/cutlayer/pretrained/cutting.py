@@ -75,6 +75,7 @@ def split_model(
             + "\n  ".join(outermost_layers.values())
         )
     head = _convert_to_grayscale(_extract_part(trace, INPUT_NAME, cuts[layer]), image_shape[0])
+    head = Part(replace(head.graph, has_frozen_statistics=True), head.weights)
     tail = _extract_part(trace, cuts[layer], trace.output_name)
     with torch.no_grad():
         activations = head.build_module()(grayscale)

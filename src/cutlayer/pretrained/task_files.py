@@ -22,7 +22,6 @@ _REFERENCE_WEIGHT_RMS = 0.205
 _REFERENCE_FEATURE_NORM = 75.0
 
 _MATRIX_TYPES = ("Conv2d", "Linear")
-_INITIAL_FINDING_PROBABILITY = 0.05
 _INITIAL_LOGIT_DEVIATION = 0.1
 
 
@@ -37,7 +36,7 @@ def write_task(
     comment: str,
 ) -> None:
     """Write FILE_NAMES. The tail gets a new classifier."""
-    _reset_classifier(model.tail, len(class_names), is_multilabel)
+    _reset_classifier(model.tail, len(class_names))
     # A tail may be only a classifier.
     sizes = _list_matrix_rms(model.tail)[:-1] or _list_matrix_rms(model.head)
     weight_size = statistics.median(sizes) / _REFERENCE_WEIGHT_RMS
@@ -56,7 +55,7 @@ def write_task(
             "head": "head.json",
             "head_weights": "head.safetensors",
             **clinic_settings,
-            "head_learning_rate_scale": _round_setting(0.01 * min(weight_size, 1)),
+            "head_learning_rate_scale": _round_setting(0.001 * min(weight_size, 1)),
         },
         "merge": _choose_merge_settings(model, weight_size, is_multilabel, sample_count),
     }
@@ -78,7 +77,7 @@ def _choose_merge_settings(
     *names, classifier_name = (name for name in layers if f"{name}.weight" in tail.weights)
     scales = {f"{name}.*": 0.1 for name in names if layers[name].type not in _MATRIX_TYPES}
     feature_norm = max(_measure_input_norm(model, classifier_name), _REFERENCE_FEATURE_NORM)
-    scales[f"{classifier_name}.*"] = 0.4 * _REFERENCE_FEATURE_NORM / feature_norm
+    scales[f"{classifier_name}.*"] = 0.1 * _REFERENCE_FEATURE_NORM / feature_norm
     return {
         "learning_rate": _round_setting(0.5 / math.sqrt(sample_count) * weight_size),
         "max_learning_rate": _round_setting(0.025 * weight_size),
@@ -113,7 +112,7 @@ def _round_setting(value: float) -> float:
     return float(f"{value:.2g}")
 
 
-def _reset_classifier(tail: Part, class_count: int, is_multilabel: bool) -> None:
+def _reset_classifier(tail: Part, class_count: int) -> None:
     """Initialize the last layer, even if the model had `class_count` classes."""
     name = list(tail.graph.layers)[-1]
     weight, bias = tail.weights.get(f"{name}.weight"), tail.weights.get(f"{name}.bias")
@@ -124,4 +123,4 @@ def _reset_classifier(tail: Part, class_count: int, is_multilabel: bool) -> None
         )
     deviation = _INITIAL_LOGIT_DEVIATION / math.sqrt(weight[0].numel())
     weight.normal_(std=deviation, generator=torch.Generator().manual_seed(0))
-    bias.fill_(_INITIAL_FINDING_PROBABILITY if is_multilabel else 0.5).logit_()
+    bias.zero_()  # Both losses add each clinic's own prevalences.
