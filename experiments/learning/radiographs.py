@@ -14,8 +14,8 @@ import torch
 from torch import Tensor
 
 from cutlayer.clinic.scans.dataset import preprocess_pixels
-from cutlayer.clinic.scans.images import DecodeFailure, decode_image
 from cutlayer.protocol.task import ClinicSettings
+from experiments.learning.film_sets import decode_pixels
 
 IMAGE_SIZE = 96
 FINDINGS = ("opacity", "covid", "pneumonia")
@@ -58,11 +58,9 @@ def command(films_directory: Path, films_file: Path) -> None:
     )
     images: dict[tuple[str, bytes], Tensor] = {}
     for path in (path for pattern in patterns for path in sorted(films_directory.glob(pattern))):
-        image = decode_image(path, IMAGE_SIZE)
-        if isinstance(image, DecodeFailure):
-            raise click.ClickException(f"image {path}: {image.detail}")
-        key = _get_group(path), image.pixels.tobytes()
-        images[key] = preprocess_pixels(image.pixels, ClinicSettings()).half()
+        pixels = decode_pixels(path, IMAGE_SIZE).numpy()
+        key = _get_group(path), pixels.tobytes()
+        images[key] = preprocess_pixels(pixels, ClinicSettings()).half()
     groups = [group for group, _ in images]
     radiographs = Radiographs(
         images=torch.stack(list(images.values())),
