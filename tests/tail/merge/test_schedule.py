@@ -4,7 +4,7 @@ import pytest
 import torch
 
 from cutlayer.protocol.task import MergeSettings
-from cutlayer.tail.merge.schedule import get_decay_factor
+from cutlayer.tail.merge.schedule import compute_learning_rates, get_decay_factor
 from tests.tail.harness import Harness, create_batch, create_task
 
 RULES = ["muon", "adamw"]
@@ -80,3 +80,17 @@ def test_heavy_replay_lowers_the_merge_rate_down_to_a_limit(settings, sample_cou
     assert harness.train(create_batch(32))[1][harness.layout.slot_size - 1] == pytest.approx(
         expected
     )
+
+
+@pytest.mark.parametrize(
+    ("settings", "batch_weight", "expected"),
+    [
+        (MergeSettings(), 25, 5e-3),
+        (MergeSettings(), 100, 6e-3),
+        (MergeSettings(max_learning_rate=8e-3), 100, 8e-3),
+        (MergeSettings(rule="adamw"), 100, 1e-2),
+    ],
+)
+def test_muon_rate_stops_growing_at_36_batches_by_default(settings, batch_weight, expected):
+    rates = compute_learning_rates(settings, 0, batch_weight)
+    assert rates.merge == pytest.approx(expected)

@@ -16,6 +16,8 @@ from cutlayer.protocol.task import MergeSettings, TaskSettings
 TRAINED_STATISTICS_LOCAL_FACTOR = 0.1
 # Below this, joiners learn a pretrained tail too slowly (journal/replay-shares.md).
 MIN_FINE_TUNING_REPLAY_FACTOR = 0.6
+# Without `max_learning_rate`, larger rounds would overshoot (journal/head-optimizer.md).
+MAX_MUON_RATE_GROWTH = 6.0
 
 
 class LearningRates(NamedTuple):
@@ -39,7 +41,10 @@ def compute_learning_rates(
     """
     if not settings.is_adaptive:
         return LearningRates(settings.learning_rate, settings.local_learning_rate)
-    merge_rate = min(settings.learning_rate * math.sqrt(batch_weight), settings.max_learning_rate)
+    max_rate = settings.max_learning_rate
+    if settings.rule == "muon" and math.isinf(max_rate):
+        max_rate = MAX_MUON_RATE_GROWTH * settings.learning_rate
+    merge_rate = min(settings.learning_rate * math.sqrt(batch_weight), max_rate)
     if settings.warmup_samples:
         # The round's own samples count, so that the first round's rate is not zero.
         sample_count = merged_sample_count + batch_weight * REFERENCE_BATCH_SIZE
