@@ -18,7 +18,6 @@ import click
 import msgspec
 import numpy as np
 import safetensors.torch
-import torch
 import uvloop
 from torch import Tensor
 
@@ -26,10 +25,11 @@ from cutlayer import AsyncClient
 from cutlayer.admin.client import Admin
 from cutlayer.bench.cluster.process_pool import create_process_pool
 from cutlayer.bench.faults.disturbances import sleep_until
-from cutlayer.reference.model import ACTIVATION_SHAPE, build_tail
+from cutlayer.protocol.tensors import load_kernels
+from cutlayer.reference.model import build_tail
 from experiments.learning.learner import Learner, Reply, create_learners
 
-_FIRST_SNAPSHOT_SECONDS = 4.0
+_FIRST_SNAPSHOT_SECONDS = 3.0
 _SNAPSHOT_TIME_RATIO = 1.15
 _TEST_SAMPLE_COUNT = 100
 _MAX_STEP_COUNT = 20_000
@@ -45,6 +45,7 @@ class Settings(msgspec.Struct, frozen=True):
     uses_train_step: bool
     max_mbit: float | None
     seed: int
+    dataset: str
 
     def list_snapshot_seconds(self) -> list[float]:
         count = math.log(self.duration / _FIRST_SNAPSHOT_SECONDS, _SNAPSHOT_TIME_RATIO)
@@ -92,14 +93,11 @@ async def _join_client(settings: Settings, invitation: str, directory: Path) -> 
         invitation, directory, timeout=_JOIN_TIMEOUT_SECONDS
     ) as client:
         clinic = (await client.get_session()).clinic
-    client = AsyncClient(
+    return AsyncClient(
         directory,
         wire_format="float32" if settings.uses_train_step else clinic.wire_format,
         max_bytes_per_second=settings.max_mbit and settings.max_mbit * _BYTES_PER_MEGABIT,
     )
-    # The first use of a wire format loads its kernels.
-    client.encode_step(torch.zeros(1, *ACTIVATION_SHAPE), torch.tensor([0]))
-    return client
 
 
 async def _train_learner(settings: Settings, learner: Learner, client: AsyncClient) -> None:
@@ -130,8 +128,9 @@ def train_clients(
     settings: Settings, indices: range, invitations: Sequence[str]
 ) -> tuple[list[_ClientRun], float]:
     """Train the clients `indices` in this process. Also return its share of a core."""
+    load_kernels()
     client_runs = [
-        _ClientRun(each, []) for each in create_learners("synthetic", settings.seed, indices)
+        _ClientRun(each, []) for each in create_learners(settings.dataset, settings.seed, indices)
     ]
 
     async def join_and_train(directory: str) -> float:
@@ -208,6 +207,7 @@ def main() -> None:
 @click.option("--train-step", "uses_train_step", is_flag=True, help="No pending steps; float32.")
 @click.option("--max-mbit", type=click.FloatRange(0.01), help="Each client's cap in Mbit/s.")
 @click.option("--seed", type=click.IntRange(0), default=0)
+@click.option("--dataset", type=click.Choice(["synthetic", "fashion"]), default="synthetic")
 def run_clients(
     admin_directory, output_file, client_count, first_client, process_count, **options
 ) -> None:

@@ -14,10 +14,11 @@ def test_target_counts_only_once_the_accuracy_stays_there(accuracies, expected_s
 
 
 def test_report_averages_the_machines_and_refuses_a_repeated_client(tmp_path):
-    settings, paths = Settings(0, 4.5, False, None, 0), [tmp_path / "0", tmp_path / "1"]
+    settings = Settings(0, 3.4, False, None, 0, "synthetic")
+    paths = [tmp_path / "0", tmp_path / "1"]
     for index, path in enumerate(paths):
         curve = Curve(settings, index, [100, 200], [70 + 20 * index, 100], 0.5)
         path.write_bytes(msgspec.json.encode([curve]))
     result = CliRunner().invoke(main, ["report", "--target=88", *map(str, paths)])
-    assert "88%: 4.2 s, 280 samples" in result.stdout
+    assert "88%: 3.2 s, 280 samples" in result.stdout
     assert "once" in CliRunner().invoke(main, ["report", *[str(paths[0])] * 2]).stderr
