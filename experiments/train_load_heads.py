@@ -26,7 +26,7 @@ BATCH_SIZE = 32
 
 def train_head(index: int, state_directory: Path) -> nn.Module:
     clinic, head = SyntheticClinic(index), build_head(index)
-    optimizer = create_head_optimizer(head)
+    optimizer = create_head_optimizer(head, "adam")
     with Client(state_directory) as client:
         for indices in np.arange(STEP_COUNT * BATCH_SIZE).reshape(STEP_COUNT, BATCH_SIZE):
             images, labels = clinic.generate_samples(indices)

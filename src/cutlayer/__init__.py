@@ -25,6 +25,7 @@ if TYPE_CHECKING:
     from cutlayer.client.client import Client
     from cutlayer.client.steps.pending_step import PendingStep, StepResult
     from cutlayer.clinic.trainer import Trainer
+    from cutlayer.clinic.whitened_muon import WhitenedMuon
 
 __all__ = [
     "Admin",
@@ -47,6 +48,7 @@ __all__ = [
     "StepResult",
     "Trainer",
     "UnavailableError",
+    "WhitenedMuon",
 ]
 
 # Imported on first use, so that the admin commands start without torch.
@@ -58,6 +60,7 @@ _MODULES_BY_NAME = {
     "PendingStep": "client.steps.pending_step",
     "StepResult": "client.steps.pending_step",
     "Trainer": "clinic.trainer",
+    "WhitenedMuon": "clinic.whitened_muon",
 }
 
 

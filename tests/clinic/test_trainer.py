@@ -21,6 +21,7 @@ from cutlayer.clinic.schedule import compute_sample_ids
 from cutlayer.protocol.errors import ConfigurationError, FormatVersionError, StepConflictError
 from cutlayer.protocol.public_files import PublicFiles
 from cutlayer.protocol.task import ClinicSettings, TaskSettings
+from cutlayer.reference.model import build_head
 
 TASK = TaskSettings("unused:tail", (2,), class_count=1000, max_batch_size=16)
 
@@ -101,9 +102,9 @@ def ledger(tmp_path, request):
     return LedgerClient(tmp_path / "state", request.param)
 
 
-def create_trainer(ledger):
+def create_trainer(ledger, optimizer=None):
     torch.manual_seed(len(ledger.batches))
-    return Trainer(ledger, nn.Linear(1, 2))
+    return Trainer(ledger, nn.Linear(1, 2), optimizer=optimizer)
 
 
 def train(ledger, samples=range(30), epochs=2, batch_size=4, trainer=None):
@@ -231,15 +232,51 @@ def test_steps_that_a_restored_cluster_lost_are_trained_again(ledger):
     assert_each_epoch_has_each_sample_once(ledger)
 
 
-def test_resumed_head_equals_an_uninterrupted_one(ledger, tmp_path):
-    uninterrupted = create_trainer(LedgerClient(tmp_path, ledger.clinic.overlap_steps))
+@pytest.mark.parametrize("optimizer", ["adam", "whitened_muon"])
+def test_resumed_head_equals_an_uninterrupted_one(ledger, tmp_path, optimizer):
+    uninterrupted = create_trainer(LedgerClient(tmp_path, ledger.clinic.overlap_steps), optimizer)
     train(None, trainer=uninterrupted)
     stale_trainer = create_trainer(ledger)
     # Overlapped gradients are late by one update, except after the start of an epoch or a run.
-    crash(ledger, 9 if ledger.clinic.overlap_steps else 6, "before commit")
+    step_id = 9 if ledger.clinic.overlap_steps else 6
+    crash(ledger, step_id, "before commit", trainer=create_trainer(ledger, optimizer))
     train(ledger, trainer=stale_trainer)
     expected = uninterrupted.head.state_dict()
     torch.testing.assert_close(create_trainer(ledger).head.state_dict(), expected, rtol=0, atol=0)
+
+
+@pytest.mark.filterwarnings("ignore:.*torch.jit.script")
+@pytest.mark.parametrize(
+    ("layer_count", "keep_weights", "expected"),
+    [(5, False, "whitened_muon"), (5, True, "adam"), (3, False, "adam")],
+)
+def test_only_a_new_reference_head_defaults_to_muon(ledger, layer_count, keep_weights, expected):
+    head = build_head(0)[:layer_count]
+    dataset = TensorDataset(torch.randn(8, 1, 8, 8), torch.arange(8))
+    head_trainer = Trainer(ledger, head, keep_weights=keep_weights)
+    head_trainer.train(dataset, 1, batch_size=4)
+    path = ledger.state_directory / "training" / "head.safetensors"
+    checkpoint, sections = tensor_file.read_tensor_file(path, Checkpoint)
+    assert checkpoint.optimizer == expected
+    assert ("exp_avg" if expected == "adam" else "whitening") in sections["optimizer.0"]
+    torch.jit.script(head)  # It fails if a hook remains.
+
+
+def test_checkpoint_without_an_optimizer_name_continues_with_adam(ledger):
+    dataset = TensorDataset(torch.randn(8, 1, 8, 8), torch.arange(8))
+    Trainer(ledger, build_head(0), optimizer="adam").train(dataset, 1, batch_size=4)
+    path = ledger.state_directory / "training" / "head.safetensors"
+    header, sections = tensor_file.read_tensor_file(path, dict)
+    del header["optimizer"]
+    tensor_file.write_tensor_file(path, header, sections)
+    Trainer(ledger, build_head(1)).train(dataset, 2, batch_size=4)
+    state = tensor_file.read_tensor_file(path, dict)[1]["optimizer.0"]
+    assert state["step"] == 4 and "exp_avg" in state
+    Trainer(ledger, build_head(1), optimizer="whitened_muon").train(dataset, 3, batch_size=4)
+    state = tensor_file.read_tensor_file(path, dict)[1]["optimizer.0"]
+    assert state["step"] == 2 and "exp_avg" not in state
+    with pytest.raises(ConfigurationError, match="optimizer is 'muon'"):
+        Trainer(ledger, build_head(1), optimizer="muon")
 
 
 def test_checkpoint_has_the_ledgers_label_counts(ledger):

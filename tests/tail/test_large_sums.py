@@ -4,8 +4,8 @@ import numpy as np
 import pytest
 from torch import nn
 
+from cutlayer.model.orthogonalization import orthogonalize
 from cutlayer.tail.merge.muon import MuonRule
-from cutlayer.tail.merge.orthogonalization import orthogonalize
 from tests.tail.merge.test_muon import compute_update, create_rule, create_slot
 
 

@@ -9,6 +9,7 @@ import msgspec
 import torch
 from torch import nn
 
+from cutlayer.clinic.head_rules import OptimizerName
 from cutlayer.clinic.models import build_head, load_weights
 from cutlayer.clinic.schedule import Schedule
 from cutlayer.clinic.task_description import TaskDescription
@@ -31,6 +32,7 @@ class Checkpoint(msgspec.Struct, frozen=True):
     layer_types: tuple[str, ...] = ()
     input_scaling: InputScaling | None = None
     is_scaling_current: bool = False
+    optimizer: OptimizerName = "adam"
 
 
 class _HeadHeader(msgspec.Struct, frozen=True):
@@ -90,18 +92,20 @@ class CheckpointStore:
         checkpoint = self.read_checkpoint()
         return build_head(description, own_function, checkpoint.layer_types if checkpoint else ())
 
-    def load_head(
-        self, head: nn.Module, optimizer: torch.optim.Optimizer | None = None
-    ) -> Checkpoint | None:
-        """Restore `head` and `optimizer`. Without a checkpoint, change nothing and return None."""
+    def load_head(self, head: nn.Module) -> Checkpoint | None:
+        """Restore `head`. Without a checkpoint, change nothing and return None."""
         if not self._head_path.exists():
             return None
         checkpoint, sections = read_tensor_file(self._head_path, Checkpoint)
         load_weights(head, sections.pop("head", {}), "head", self._head_path)
-        if optimizer is not None:
-            state = {int(name.removeprefix("optimizer.")): sections[name] for name in sections}
-            optimizer.load_state_dict({**optimizer.state_dict(), "state": state})
         return checkpoint
+
+    def load_optimizer(self, optimizer: torch.optim.Optimizer) -> None:
+        """Restore `optimizer`, which must be of the type that the checkpoint names."""
+        _, sections = read_tensor_file(self._head_path, Checkpoint)
+        del sections["head"]
+        state = {int(name.removeprefix("optimizer.")): sections[name] for name in sections}
+        optimizer.load_state_dict({**optimizer.state_dict(), "state": state})
 
     def save_head(
         self, checkpoint: Checkpoint, head: nn.Module, optimizer: torch.optim.Optimizer

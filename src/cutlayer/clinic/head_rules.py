@@ -2,33 +2,49 @@
 
 import math
 from collections.abc import Sequence
+from typing import Literal
 
 import torch
 from torch import Tensor, nn
 
-_INITIAL_LEARNING_RATE = 1e-2
-_FINAL_LEARNING_RATE = 3e-3
-_CONSTANT_STEP_COUNT = 100
+from cutlayer.clinic.whitened_muon import WhitenedMuon
+from cutlayer.reference.model import build_head
+
+OptimizerName = Literal["adam", "whitened_muon"]
+
+# The initial learning rate, the number of steps before it decays as 1 / step, and the final rate.
+_SCHEDULES = {"adam": (1e-2, 100, 3e-3), "whitened_muon": (0.3, 10, 9e-3)}
 
 
-def compute_learning_rate(step: int) -> float:
+def compute_learning_rate(step: int, name: OptimizerName = "adam") -> float:
     """Return the head's learning rate for its `step`-th update, counted from 1.
 
     A new head must adapt quickly to a tail that is already trained, so the rate starts high.
     """
-    decay = min(1.0, _CONSTANT_STEP_COUNT / step)
-    return max(_FINAL_LEARNING_RATE, _INITIAL_LEARNING_RATE * decay)
+    initial_rate, constant_step_count, final_rate = _SCHEDULES[name]
+    return max(final_rate, initial_rate * min(1.0, constant_step_count / step))
 
 
-def create_head_optimizer(head: nn.Module) -> torch.optim.Optimizer:
-    """Create the optimizer that `step_head_optimizer` drives."""
-    return torch.optim.Adam(head.parameters(), lr=_INITIAL_LEARNING_RATE)
+def choose_head_optimizer(head: nn.Module) -> OptimizerName:
+    """Any head but the reference one may be pretrained, which Muon's first steps would undo."""
+    with torch.device("meta"):
+        return "whitened_muon" if repr(head) == repr(build_head()) else "adam"
+
+
+def create_head_optimizer(
+    head: nn.Module, name: OptimizerName | None = None
+) -> torch.optim.Optimizer:
+    """Create the optimizer that `step_head_optimizer` drives. The default is for a new head."""
+    if (name or choose_head_optimizer(head)) == "whitened_muon":
+        return WhitenedMuon(head)
+    return torch.optim.Adam(head.parameters())
 
 
 def step_head_optimizer(optimizer: torch.optim.Optimizer, step: int, scale: float = 1.0) -> None:
     """Apply the gradients at `scale` times the learning rate of `step`, then clear them."""
+    name: OptimizerName = "whitened_muon" if isinstance(optimizer, WhitenedMuon) else "adam"
     for group in optimizer.param_groups:
-        group["lr"] = scale * compute_learning_rate(step)
+        group["lr"] = scale * compute_learning_rate(step, name)
     optimizer.step()
     optimizer.zero_grad()
 

@@ -124,7 +124,7 @@ def finetune_head(
             activations = run_head(head.eval(), next(iter(loader))[0])
         input_scaling = InputScaler(tail, shape).estimate_scaling(activations)
     attach_scaling(tail, input_scaling, 1 + len(shape))
-    optimizer = create_head_optimizer(head.train())
+    optimizer = create_head_optimizer(head.train(), "adam")
     tail.eval()
     for epoch in range(1, epochs + 1):
         loss_sum = 0.0

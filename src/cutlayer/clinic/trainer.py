@@ -5,8 +5,8 @@ import functools
 import logging
 import math
 import time
-from collections.abc import Sequence, Sized
-from typing import Any, cast
+from collections.abc import Iterator, Sequence, Sized
+from typing import Any, cast, get_args
 
 import msgspec
 import torch
@@ -17,11 +17,17 @@ from tqdm import tqdm
 from cutlayer.client.client import Client
 from cutlayer.clinic.checkpoint import Checkpoint, CheckpointStore
 from cutlayer.clinic.classifier import Classifier, Evaluation
-from cutlayer.clinic.head_rules import create_head_optimizer, step_head_optimizer
+from cutlayer.clinic.head_rules import (
+    OptimizerName,
+    choose_head_optimizer,
+    create_head_optimizer,
+    step_head_optimizer,
+)
 from cutlayer.clinic.models import list_layer_types
 from cutlayer.clinic.schedule import Fence, Schedule, compute_sample_ids, split_into_batches
 from cutlayer.clinic.step_pipeline import StepPipeline
 from cutlayer.clinic.task_download import fetch_description, load_public_weights
+from cutlayer.clinic.whitened_muon import WhitenedMuon
 from cutlayer.protocol.errors import ConfigurationError
 
 MIN_CHECKPOINT_INTERVAL_SECONDS = 2.0
@@ -55,6 +61,8 @@ class Trainer:
     If the client's state directory has a checkpoint, it replaces the weights of `head`. Otherwise
     the task's `head_weights` do, if it has any and `keep_weights` is false.
     `timeout` limits each of the constructor's waits for a server, as in `Client.get_session`.
+    `optimizer` defaults to the checkpoint's, to "whitened_muon" for a reference head that starts
+    from random weights, and otherwise to "adam".
     """
 
     def __init__(
@@ -64,18 +72,22 @@ class Trainer:
         *,
         timeout: float | None = None,
         keep_weights: bool = False,
+        optimizer: OptimizerName | None = None,
     ) -> None:
+        if optimizer not in (None, *get_args(OptimizerName)):
+            raise ConfigurationError(f'optimizer is {optimizer!r}; use "adam" or "whitened_muon"')
+        self._requested_optimizer = optimizer
         self._client = client
         self._store = CheckpointStore(client.state_directory)
         session = client.get_session(timeout=timeout)
         self._description = fetch_description(client, session, timeout)
         self.head = self._store.build_head(self._description, None) if head is None else head
-        self._optimizer = create_head_optimizer(self.head)
-        self._checkpoint = Checkpoint(self._description, step_id=0, update_count=0)
+        digest = session.public_files.head_weights
+        name = "adam" if digest or keep_weights else choose_head_optimizer(self.head)
+        self._checkpoint = Checkpoint(self._description, step_id=0, update_count=0, optimizer=name)
         self._label_counts: tuple[int, ...] = ()
         self._next_save_at = 0.0
         self._load_checkpoint()
-        digest = session.public_files.head_weights
         if digest and not (keep_weights or self._checkpoint.update_count):
             load_public_weights(client, digest, self.head, timeout)
 
@@ -102,9 +114,7 @@ class Trainer:
         keys = range(size) if sample_keys is None else sample_keys
         sample_ids = compute_sample_ids(map(str, keys))
         summary = TrainingSummary()
-        with self._store.lock(), self._client.use_task_wire_format():
-            if self._store.read_checkpoint() != self._checkpoint:
-                self._load_checkpoint()
+        with self._store.lock(), self._client.use_task_wire_format(), self._resume_training():
             initial_checkpoint = self._checkpoint
             pipeline = StepPipeline(self._client, self.head, self._description.clinic)
             try:
@@ -145,6 +155,23 @@ class Trainer:
         limit = self._description.task.max_batch_size
         if not 1 <= batch_size <= limit:
             raise ConfigurationError(f"batch_size is {batch_size}; the task allows 1 to {limit}")
+
+    @contextlib.contextmanager
+    def _resume_training(self) -> Iterator[None]:
+        """Load the latest checkpoint. The optimizer's hooks stay on the head until the exit."""
+        stored = self._store.read_checkpoint()
+        if stored != self._checkpoint:
+            self._load_checkpoint()
+        name = self._requested_optimizer or self._checkpoint.optimizer
+        self._checkpoint = msgspec.structs.replace(self._checkpoint, optimizer=name)
+        self._optimizer = create_head_optimizer(self.head, name)
+        try:
+            if stored and stored.optimizer == name:
+                self._store.load_optimizer(self._optimizer)
+            yield
+        finally:
+            if isinstance(self._optimizer, WhitenedMuon):
+                self._optimizer.remove_hooks()
 
     def _plan_epoch(
         self, sample_ids: list[int], batch_size: int, summary: TrainingSummary
@@ -240,13 +267,17 @@ class Trainer:
         scale = self._description.clinic.head_learning_rate_scale
         step_head_optimizer(self._optimizer, update_count, scale)
         self._checkpoint = Checkpoint(
-            self._description, step_id, update_count, input_scaling=self._checkpoint.input_scaling
+            self._description,
+            step_id,
+            update_count,
+            input_scaling=self._checkpoint.input_scaling,
+            optimizer=self._checkpoint.optimizer,
         )
         if time.monotonic() >= self._next_save_at:
             self._save_checkpoint()
 
     def _load_checkpoint(self) -> None:
-        self._checkpoint = self._store.load_head(self.head, self._optimizer) or self._checkpoint
+        self._checkpoint = self._store.load_head(self.head) or self._checkpoint
 
     def _save_checkpoint(self) -> None:
         self._checkpoint = msgspec.structs.replace(

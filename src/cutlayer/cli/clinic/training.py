@@ -18,6 +18,7 @@ from cutlayer.cli.options import json_option, proxy_option
 from cutlayer.client.async_client import ClientOptions
 from cutlayer.client.client import Client
 from cutlayer.clinic.checkpoint import Checkpoint, CheckpointStore, load_initial_head
+from cutlayer.clinic.head_rules import OptimizerName
 from cutlayer.clinic.models import build_tail, list_layer_types
 from cutlayer.clinic.offline_model import (
     ModelHeader,
@@ -93,6 +94,11 @@ def _unwind_on_sigterm() -> Iterator[None]:
     help="A new head's weights, as safetensors.  [default: the task's]",
 )
 @click.option(
+    "--optimizer",
+    type=click.Choice(get_args(OptimizerName)),
+    help="[default: the checkpoint's; whitened_muon for a random reference head; else adam]",
+)
+@click.option(
     "--augment/--no-augment",
     default=None,
     help="Vary each image's position and exposure.  [default: the task's]",
@@ -113,6 +119,7 @@ def train_command(
     wire_format: WireFormat | None,
     head: str | None,
     head_weights: Path | None,
+    optimizer: OptimizerName | None,
     augment: bool | None,
     device: torch.device,
     check: bool,
@@ -147,7 +154,11 @@ def train_command(
             augment = description.clinic.augment
         _tune_process_for(head_module)
         trainer = Trainer(
-            client, head_module.to(device), timeout=math.inf, keep_weights=bool(head_weights)
+            client,
+            head_module.to(device),
+            timeout=math.inf,
+            keep_weights=bool(head_weights),
+            optimizer=optimizer,
         )
         with source.open(state, description) as (inventory, cache):
             source.require_samples(inventory, description)

@@ -5,6 +5,7 @@ import math
 import numpy as np
 
 from cutlayer.model.layout import FlatArray, Layout, TensorEntry
+from cutlayer.model.orthogonalization import orthogonalize
 from cutlayer.protocol.task import MergeSettings
 from cutlayer.system.buffers import Buffer, view_bytes
 from cutlayer.tail.merge.adam import (
@@ -17,7 +18,6 @@ from cutlayer.tail.merge.adam import (
     get_step_count,
 )
 from cutlayer.tail.merge.base import Tensors, view_floats
-from cutlayer.tail.merge.orthogonalization import orthogonalize
 from cutlayer.tail.merge.quantization import VectorFormat, create_dither, split_span
 
 SHARD_ROW_COUNT = 128

@@ -1,7 +1,7 @@
 import numpy as np
 import pytest
 
-from cutlayer.tail.merge.orthogonalization import orthogonalize
+from cutlayer.model.orthogonalization import orthogonalize
 
 
 def iterate_newton_schulz(matrix):
