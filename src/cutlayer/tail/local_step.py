@@ -73,6 +73,15 @@ class CpuOptimizer(LocalOptimizer):
     def take_step(
         self, gradients: Gradients, factors: FlatArray, slot: FlatArray, accumulate: bool
     ) -> None:
+        try:
+            self._apply_gradients(gradients, factors, slot, accumulate)
+        except MemoryError as error:
+            # `slot` has a part of the step, so neither a repeated pass nor a merge may use it.
+            raise torch.AcceleratorError("a lack of memory interrupted a local step") from error
+
+    def _apply_gradients(
+        self, gradients: Gradients, factors: FlatArray, slot: FlatArray, accumulate: bool
+    ) -> None:
         model, weights = self._model, self._weights.numpy()
         for entry, parameter, part in zip(
             model.layout.parameters, model.parameters, gradients.parts, strict=True

@@ -4,7 +4,7 @@ import threading
 import time
 from functools import partial, wraps
 from pathlib import Path
-from unittest.mock import Mock
+from unittest.mock import DEFAULT, Mock
 
 import numpy as np
 import pytest
@@ -20,6 +20,7 @@ from cutlayer.server.worker.compute.scheduler import IO_ITERATIONS_PER_COMPUTATI
 from cutlayer.server.worker.node_link import PendingRequest
 from cutlayer.system.stage_times import StageTimes
 from cutlayer.tail.bound_module import BoundModule
+from cutlayer.tail.cpu import kernels
 from cutlayer.tail.grouping import GroupLimits
 from cutlayer.tail.replica import GroupOutput, Replica
 from tests.tail.harness import Harness, create_batch, create_task
@@ -95,6 +96,27 @@ async def test_one_instance_of_a_large_tail_gives_the_results_of_two(runner, mon
     expected = await alternate_steps_and_predictions(False)
     monkeypatch.setattr("cutlayer.tail.replica.MAX_DUPLICATED_BYTES", 0)
     assert all(map(torch.equal, await alternate_steps_and_predictions(True), expected))
+
+
+@use_runner
+async def test_slot_with_a_partial_step_is_never_submitted(runner, monkeypatch):
+    def fail_second_call(*arguments):
+        if apply_gradients.call_count == 2:
+            raise MemoryError
+        return DEFAULT
+
+    harness, link = Harness(create_task()), Mock(stage_times=StageTimes())
+    slots = np.empty((2, harness.layout.slot_size), np.float32)
+    queue = ComputeQueue(harness.replica, link, Mock(), slots, runner)
+    for step_id in (1, 2):  # The second step stays in the open slot.
+        await queue.train(PendingRequest(step_id), "clinic", step_id, create_batch(), ())
+    apply_gradients = Mock(wraps=kernels.apply_gradients, side_effect=fail_second_call)
+    monkeypatch.setattr(kernels, "apply_gradients", apply_gradients)
+    with pytest.raises(UnavailableError, match="not applied"):
+        await queue.train(PendingRequest(3), "clinic", 3, create_batch(), ())
+    link.on_step_end(1)
+    assert [list(call.args[0].steps) for call in link.send.call_args_list] == [[1]]
+    assert queue.device_error
 
 
 def start_step(queue, compute=lambda slot: None):

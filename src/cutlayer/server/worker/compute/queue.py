@@ -276,8 +276,8 @@ class ComputeQueue:
         try:
             self._replica.flush_slot()
         except torch.AcceleratorError as error:
-            self.device_error = error  # The worker exits, and its node withdraws the steps.
-        else:
+            self.device_error = error
+        if not self.device_error:  # Otherwise the worker exits, and its node withdraws the steps.
             self._link.send(computed)
 
     def _release_slot(self, request_id: int) -> None:
