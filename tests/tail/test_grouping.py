@@ -1,6 +1,7 @@
 """Batches that share a pass get the results of separate passes on the same weights."""
 
 import math
+import random
 from dataclasses import replace
 
 import numpy as np
@@ -62,6 +63,48 @@ class MinimumTail(LinearTail):
 class SizeDependentTail(LinearTail):
     def transform_rows(self, rows):
         return rows / len(rows)
+
+
+class ZeroOutputTail(LinearTail):
+    """Its outputs depend on the row count only once it has been trained."""
+
+    def __init__(self):
+        super().__init__()
+        nn.init.zeros_(self.output.weight)
+
+    transform_rows = SizeDependentTail.transform_rows
+
+
+class RowIndexTail(LinearTail):
+    def transform_rows(self, rows):
+        return rows + 0.005 * torch.arange(len(rows)).unsqueeze(1)
+
+
+class RandomPartnerTail(LinearTail):
+    def transform_rows(self, rows):
+        partners = rows.roll(1, dims=0).detach()
+        return torch.where((torch.rand(()) < 0.4) & self.training, rows + partners, rows)
+
+
+class PythonRandomTail(LinearTail):
+    def transform_rows(self, rows):
+        return rows + rows.mean(dim=0) if random.random() < 0.001 else rows
+
+
+class NumpyRandomTail(LinearTail):
+    def transform_rows(self, rows):
+        return rows + rows.mean(dim=0) if np.random.rand() < 0.001 else rows
+
+
+class FrozenSequenceFirstTail(LinearTail):
+    """In a pass of 36 rows, row clipping would take its tokens for rows."""
+
+    def __init__(self):
+        super().__init__()
+        self.encoder = nn.Linear(4, 4).requires_grad_(False)
+
+    def transform_rows(self, rows):
+        return self.encoder(rows.view(-1, 36, 4).transpose(0, 1)).transpose(0, 1).flatten(1)
 
 
 class GradientNormalizingTail(LinearTail):
@@ -201,8 +244,10 @@ def test_unsuitable_tail_computes_one_batch_per_pass(tail, precision, pass_sizes
     harness, separate = (create_harness(tail, precision) for _ in range(2))
     batches = [create_batch(seed=seed) for seed in range(3)]
     pass_sizes.clear()
+    torch.manual_seed(0)
     output, _ = train_group(harness, list(map(StepInput, batches)))
     assert pass_sizes == [1, 1, 1]
+    torch.manual_seed(0)
     for batch, actual in zip(batches, output.steps, strict=True):
         assert torch.equal(actual.gradient, separate.train(batch)[0].gradient)
 

@@ -2,19 +2,25 @@
 
 import logging
 import math
+import pickle
+import random
 from collections.abc import Callable, Sequence
+from contextlib import ExitStack
 from typing import Any, NamedTuple
 
+import numpy as np
 import torch
-from torch import Tensor
+from torch import Tensor, nn
 from torch.overrides import TorchFunctionMode
 
+from cutlayer.model.layout import MATRIX_LAYERS
 from cutlayer.tail.bound_module import BoundModule
 
 MAX_GROUP_SIZE = 8
 MAX_GRADIENT_BYTES = 192 << 20
 """A pass holds one gradient of the whole tail for each batch. This bounds them, as float32."""
-MAX_RELATIVE_ERROR = 0.05
+MAX_RELATIVE_ERROR = 1e-4
+PROBE_SEED_COUNT = 10
 
 _VALUE_READERS = {"item", "tolist", "equal", "allclose", "is_nonzero", "__contains__"} | {
     f"__{name}__" for name in ("bool", "int", "float", "index", "array")
@@ -48,12 +54,20 @@ def find_group_limits(model: BoundModule, activation_shape: Sequence[int]) -> Gr
     if max_size < 2 or model.merged_buffer_names or has_hooks:
         return GroupLimits()
     devices = [model.flat.device] if model.flat.is_cuda else []
+    initial_weights = model.flat.cpu().numpy().copy()
     try:
         with torch.random.fork_rng(devices):
+            # A layer that is initialized with zeros would hide what precedes it.
+            weights = initial_weights.copy()
+            indexes = np.flatnonzero(weights[: model.layout.parameter_count] == 0)
+            weights[indexes] = 0.01 * torch.randn(len(indexes)).numpy()
+            model.load(weights)
             return GroupLimits(max_size, _probe_tail(model, activation_shape))
     except Exception as error:
         logger.info("this tail computes one batch per pass: %s", error)
         return GroupLimits()
+    finally:
+        model.load(initial_weights)
 
 
 def _probe_tail(model: BoundModule, activation_shape: Sequence[int]) -> bool:
@@ -73,14 +87,46 @@ def _probe_tail(model: BoundModule, activation_shape: Sequence[int]) -> bool:
         return [outputs[index].detach(), *gradients, torch.rand(1, device=model.flat.device)]
 
     rows.requires_grad_()
+    random_states = _encode_random_states()
     expected = compute_results(other_rows, rows, other_rows[:1])
     # NaN crosses zero weights, and large values cross comparisons.
     for changed in (other_rows * math.nan, (other_rows - 0.5) * 1e12):
         if not all(map(torch.equal, compute_results(changed, rows, changed[:1]), expected)):
             raise ValueError("its rows interact")
     evaluated = compute_results(other_rows, rows, other_rows[:1], training=False)
+    if _encode_random_states() != random_states:
+        raise ValueError("it can branch on random numbers from Python or NumPy")
     # Dropout draws other masks for other shapes, so this comparison uses evaluation mode.
-    error = torch.dist(compute_results(rows, training=False)[0], evaluated[0])
-    if not error <= MAX_RELATIVE_ERROR * torch.linalg.vector_norm(evaluated[0]):
+    alone = _evaluate_in_float32(model, rows)[0]
+    error = torch.dist(_evaluate_in_float32(model, other_rows, rows)[1], alone)
+    if not error <= MAX_RELATIVE_ERROR * torch.linalg.vector_norm(alone):
         raise ValueError("its outputs depend on the number or the order of the rows")
-    return all(map(torch.equal, evaluated, expected))
+    torch.manual_seed(0)
+    if torch.equal(expected[-1], torch.rand_like(expected[-1])):  # The tail drew no random number.
+        return all(map(torch.equal, evaluated, expected))
+    # A random choice of partners, as in mixup, can spare `rows` under one seed.
+    for seed in range(1, PROBE_SEED_COUNT):
+        torch.manual_seed(seed)
+        with model.preserve_buffers(), torch.no_grad():
+            outputs, _ = model.forward_group([other_rows * math.nan, rows], training=True)
+        if outputs[1].isnan().any():
+            raise ValueError("its rows interact")
+    return False
+
+
+def _evaluate_in_float32(model: BoundModule, *batches: Tensor) -> list[Tensor]:
+    """Raises unless each matrix layer has the rows on its first axis, as RowClipper assumes."""
+
+    def check_first_axis(layer: nn.Module, inputs: object, output: Tensor) -> None:
+        if len(output) != sum(map(len, batches)):
+            raise ValueError(f"{layer} does not have the rows on its first axis")
+
+    with model.preserve_buffers(), torch.no_grad(), ExitStack() as hooks:
+        for layer in model.module.modules():
+            if isinstance(layer, MATRIX_LAYERS):
+                hooks.enter_context(layer.register_forward_hook(check_first_axis))
+        return model.forward_group(batches, training=False, in_float32=True)[0]
+
+
+def _encode_random_states() -> bytes:
+    return pickle.dumps((random.getstate(), np.random.get_state()))
