@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import math
 import socket
 import ssl
 import struct
@@ -10,7 +11,8 @@ import pytest
 import uvloop
 
 from cutlayer.bench.cluster.ports import reserve_port_block
-from cutlayer.commit.messages import Proposal
+from cutlayer.commit.log import CommitRecord
+from cutlayer.commit.messages import Committed, Proposal
 from cutlayer.deployment.directories import ServerDirectory
 from cutlayer.protocol.records import ServerAddress
 from cutlayer.server.ipc.inbox import create_inbox
@@ -95,9 +97,22 @@ async def test_only_the_first_transmission_of_a_large_proposal_is_relayed(direct
         ]
         while any(len(each._inbound) < 3 * 4 for each in (origin, *recipients)):
             await asyncio.sleep(0.02)
-        large = Proposal(bytes(MIN_RELAYED_BYTES), 0.5)
+        large = Proposal(bytes(MIN_RELAYED_BYTES // 4), 0.5)
         assert await count_sent_copies(large) == 1
         assert await count_sent_copies(large) == 3
-        assert await count_sent_copies(Proposal(bytes(MIN_RELAYED_BYTES - 1), 0.0)) == 3
+        assert await count_sent_copies(Proposal(bytes(MIN_RELAYED_BYTES // 4 - 1), 0.0)) == 3
+        origin._received_at[1], sent_bytes = -math.inf, recipients[0].sent_bytes
+        assert await count_sent_copies(Proposal(bytes(MIN_RELAYED_BYTES), 0.0)) == 1
+        assert recipients[0].sent_bytes == sent_bytes, "a silent peer was a relay"
         for task in running:
             task.cancel()
+
+
+@pytest.mark.parametrize(("frame_length", "request_count"), [(8, 1), (relay.SMALL_FRAME_BYTES, 0)])
+async def test_commit_requests_the_rest_of_a_small_proposal(
+    directories, frame_length, request_count
+):
+    network = create_network(directories[1])
+    network._dispatch(0, relay.Piece(0, 7, 0, 2, frame_length, memoryview(b"")))
+    network._dispatch(0, Committed(CommitRecord(1, 1, b"", 0)))
+    assert len(network._outboxes[0, "control"].frames) == request_count

@@ -1,4 +1,4 @@
-"""The relayed broadcast, between nine nodes on a network in memory. Node 0 is the origin."""
+"""The relayed broadcast, on a network in memory. Node 0 is the origin."""
 
 import asyncio
 import itertools
@@ -21,13 +21,14 @@ FRAME = random.Random(0).randbytes(5_000_003)
 class Network:
     """`is_lost(sender, recipient)` chooses the messages to drop."""
 
-    def __init__(self, is_lost=lambda sender, recipient: False):
+    def __init__(self, is_lost=lambda sender, recipient: False, recipients=RECIPIENTS):
+        self.recipients = recipients
         self.is_lost = is_lost
         self.sent_bytes = Counter()
         self.delivered = defaultdict(list)
         self.nodes = [
             Relay(index, partial(self.send, index), partial(self.deliver, index))
-            for index in range(9)
+            for index in range(len(recipients) + 1)
         ]
 
     def send(self, sender, recipients, message):
@@ -40,11 +41,11 @@ class Network:
     def deliver(self, recipient, origin, frame):
         self.delivered[recipient].append((origin, frame))
 
-    async def broadcast(self, expected_recipients, frame=FRAME):
+    async def broadcast(self, expected_recipients, frame=FRAME, silent_peers=()):
         """Return the number of copies that the origin sent."""
         self.sent_bytes.clear()
         self.delivered.clear()
-        assert self.nodes[0].broadcast(RECIPIENTS, frame)
+        assert self.nodes[0].broadcast(self.recipients, frame, silent_peers=silent_peers)
         async with asyncio.timeout(30):
             while len(self.delivered) < len(expected_recipients):
                 await asyncio.sleep(0.01)
@@ -55,6 +56,36 @@ class Network:
 @pytest.mark.parametrize("size", [1, 9, 509_000, len(FRAME)])
 async def test_origin_sends_one_copy(size):
     assert await Network().broadcast(RECIPIENTS, FRAME[:size]) == 1
+
+
+@pytest.mark.parametrize(
+    ("node_count", "size", "copy_count"), [(21, 390_001, 4), (33, 390_001, 5), (33, len(FRAME), 1)]
+)
+async def test_origin_sends_one_copy_to_each_group(node_count, size, copy_count):
+    network = Network(recipients=range(1, node_count))
+    assert await network.broadcast(network.recipients, FRAME[:size]) == copy_count
+    assert all(0 < network.sent_bytes[index] < size for index in network.recipients)
+
+
+async def test_failed_relay_delays_only_its_group_and_only_until_the_commit(monkeypatch):
+    monkeypatch.setattr(relay, "PROGRESS_INTERVAL_SECONDS", 60)
+    network, frame = Network(lambda sender, recipient: sender == 3, range(1, 21)), FRAME[:390_000]
+    await network.broadcast(set(network.recipients) - {7, 11, 15, 19}, frame)
+    for node in network.nodes:
+        node.request_late_pieces(0)
+    for _ in range(3):
+        await asyncio.sleep(0)
+    assert network.delivered == {index: [(0, frame)] for index in network.recipients}
+    assert await network.broadcast(network.recipients, frame) == 4
+
+
+@pytest.mark.parametrize("seed", range(3))
+async def test_all_groups_complete_with_a_failed_minority(seed):
+    failed = set(random.Random(seed).sample(range(1, 21), 10))
+    network = Network(lambda sender, recipient: bool({sender, recipient} & failed), range(1, 21))
+    live = set(network.recipients) - failed
+    assert await network.broadcast(live, FRAME[:390_000]) > 4
+    assert await network.broadcast(live, FRAME[:390_000], silent_peers=failed) == 4
 
 
 @pytest.mark.parametrize("failed", [{3}, {1, 2, 5, 8}])

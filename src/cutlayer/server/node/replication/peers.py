@@ -9,13 +9,15 @@ import contextlib
 import itertools
 import logging
 import secrets
+import time
 from collections import deque
 from collections.abc import Awaitable, Callable, Collection, Iterable, Sequence
 from typing import TypeVar
 
 import msgspec
 
-from cutlayer.commit.messages import BulkMessage, Message, Proposal
+from cutlayer.commit.election import HEARTBEAT_SECONDS
+from cutlayer.commit.messages import BulkMessage, Committed, Message, Proposal
 from cutlayer.commit.schedule import MAX_SUBMITTED_COUNT
 from cutlayer.deployment.certificates import SERVER_NAME
 from cutlayer.deployment.directories import ServerDirectory
@@ -42,8 +44,9 @@ from cutlayer.server.node.replication.relay import (
 from cutlayer.state.profile import Profile
 from cutlayer.system.buffers import Buffer, encode_parts, split_chunks
 
-# Smaller deltas go directly to each peer, which saves a one-way trip (journal/merge-path.md).
-MIN_RELAYED_BYTES = 2 << 20
+# If all copies of a delta are smaller together, they go directly, which saves a one-way trip.
+MIN_RELAYED_BYTES = 6 << 20
+MAX_RELAY_SILENCE_SECONDS = 3 * HEARTBEAT_SECONDS
 CONNECT_TIMEOUT_SECONDS = 1.0
 RECONNECT_SECONDS = 0.1
 STALL_TIMEOUT_SECONDS = 3.0
@@ -118,6 +121,7 @@ class PeerNetwork:
         self._call_ids = itertools.count(secrets.randbits(56))
         self._relay = Relay(self._index, self.send, self._deliver_relayed)
         self._relayed_delta: Buffer = b""
+        self._received_at: dict[int, float] = {}
         self._tasks = asyncio.TaskGroup()
 
     async def run(self, listen_host: str, cache_inbox: Inbox) -> None:
@@ -180,11 +184,13 @@ class PeerNetwork:
     def _relay_proposal(self, recipients: Collection[int], proposal: Proposal) -> bool:
         """Return whether it was relayed. A retransmission is not, so no commit needs a relay."""
         delta = proposal.encoded_delta
-        if len(delta) < MIN_RELAYED_BYTES or delta is self._relayed_delta:
+        if len(delta) * len(recipients) < MIN_RELAYED_BYTES or delta is self._relayed_delta:
             return False
         self._relayed_delta = delta
         connected = [peer for peer in recipients if self._outboxes[peer, "relay"].writer]
-        return self._relay.broadcast(connected, *encode_parts(proposal))
+        threshold = time.monotonic() - MAX_RELAY_SILENCE_SECONDS
+        silent_peers = {peer for peer, at in self._received_at.items() if at < threshold}
+        return self._relay.broadcast(connected, *encode_parts(proposal), silent_peers=silent_peers)
 
     def _deliver_relayed(self, origin: int, frame: Buffer) -> None:
         self.on_message(origin, msgspec.msgpack.decode(frame, type=Proposal))
@@ -277,6 +283,7 @@ class PeerNetwork:
         return True
 
     def _dispatch(self, sender: int, frame: _Frame) -> None:
+        self._received_at[sender] = time.monotonic()
         if isinstance(frame, _Call):
             self._tasks.create_task(self._answer(sender, frame))
         elif isinstance(frame, _Return):
@@ -286,6 +293,8 @@ class PeerNetwork:
         elif isinstance(frame, Piece | PieceRequest):
             self._relay.receive(sender, frame)
         elif not isinstance(frame, Hello):
+            if isinstance(frame, Committed):
+                self._relay.request_late_pieces(sender)
             self.on_message(sender, frame)
 
     async def _answer(self, sender: int, call: _Call) -> None:

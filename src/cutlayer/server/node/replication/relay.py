@@ -1,9 +1,13 @@
-"""Broadcasts a large frame through its recipients, so that the origin sends one copy of it.
+"""Broadcasts a frame through its recipients, so that the origin sends few copies of it.
 
-The origin deals the frame's pieces to the relays, and each relay forwards its pieces to the other
-recipients. A recipient whose pieces stop arriving, or slow down, requests the rest from the
-origin. A relay whose pieces most recipients requested is not used for a while. Delivery is best
-effort, as for any message between nodes. See journal/merge-path.md.
+The origin deals one copy, in pieces, to the relays of each group of recipients. Each relay forwards
+its pieces to the rest of its group. A large frame has one group, which minimizes the origin's
+bytes. A small one has several, which takes fewer messages, and lets a majority complete while one
+relay is slow.
+
+A recipient whose pieces stop arriving, or slow down, requests the rest from the origin. A relay
+whose pieces most of its group requested is not used for a while. Delivery is best effort, as for
+any message between nodes. See journal/merge-path.md and journal/scale-out.md.
 """
 
 import asyncio
@@ -11,7 +15,7 @@ import itertools
 import secrets
 import time
 from collections import Counter
-from collections.abc import Callable, Collection, Iterable
+from collections.abc import Callable, Collection, Container, Iterable, Sequence
 from dataclasses import dataclass, field
 from typing import TypeVar
 
@@ -21,6 +25,9 @@ from msgspec.structs import replace
 from cutlayer.system.buffers import Buffer, allocate_buffer, slice_parts
 
 MIN_RECIPIENT_COUNT = 3
+MIN_GROUP_SIZE = 5
+SMALL_FRAME_BYTES = 2 << 20
+"""A smaller frame has as many groups as it has copies in this size."""
 MIN_PIECE_BYTES = 256 << 10
 MAX_PIECE_COUNT = 64
 RETAINED_BROADCAST_COUNT = 2
@@ -51,7 +58,7 @@ RelayMessage = Piece | PieceRequest
 
 
 @dataclass
-class _Broadcast:
+class _Group:
     """Piece `index` went to `relays[index % len(relays)]`."""
 
     pieces: list[Piece]
@@ -78,39 +85,63 @@ class Relay:
         self._index = index
         self._send = send
         self._deliver = deliver
-        self._broadcasts: dict[int, _Broadcast] = {}
+        self._broadcasts: dict[int, dict[int, _Group]] = {}  # By ID, and then by recipient.
         self._assemblies: dict[int, _Assembly] = {}
         self._excluded_until: dict[int, float] = {}
 
-    def broadcast(self, recipients: Collection[int], *parts: Buffer) -> bool:
-        """Return False, and send nothing, if there are too few `recipients` to gain."""
+    def broadcast(
+        self, recipients: Collection[int], *parts: Buffer, silent_peers: Container[int] = ()
+    ) -> bool:
+        """Return False, and send nothing, if there are too few `recipients` to gain.
+
+        `silent_peers` receive the frame but do not relay it.
+        """
+        candidates = [peer for peer in recipients if peer not in silent_peers] or list(recipients)
         if len(recipients) < MIN_RECIPIENT_COUNT:
             return False
         now = time.monotonic()
-        relays = [peer for peer in recipients if self._excluded_until.get(peer, now) <= now]
-        if 2 * len(relays) < len(recipients):
+        relays = [peer for peer in candidates if self._excluded_until.get(peer, now) <= now]
+        if 2 * len(relays) < len(candidates):
             # Most cannot be slower than the rest, so the exclusions came from passing delays.
             self._excluded_until.clear()
-            relays = list(recipients)
-        length = sum(map(len, parts))
-        pieces_per_relay = min(MAX_PIECE_COUNT, length // MIN_PIECE_BYTES) // len(relays)
-        count, broadcast_id = len(relays) * max(1, pieces_per_relay), secrets.randbits(63)
-        offsets = itertools.pairwise(length * index // count for index in range(count + 1))
-        pieces = [
-            Piece(self._index, broadcast_id, index, count, length, slice_parts(parts, start, stop))
-            for index, (start, stop) in enumerate(offsets)
-        ]
-        _retain(self._broadcasts, broadcast_id, _Broadcast(pieces, relays, len(recipients)))
-        for piece, relay in zip(pieces, itertools.cycle(relays)):
-            others = tuple(peer for peer in recipients if peer != relay)
-            self._send([relay], replace(piece, forward_to=others))
+            relays = candidates
+        max_group_count = min(len(relays), len(recipients) // MIN_GROUP_SIZE)
+        group_count = max(1, min(max_group_count, SMALL_FRAME_BYTES // sum(map(len, parts))))
+        members = relays + [peer for peer in recipients if peer not in relays]
+        _retain(self._broadcasts, broadcast_id := secrets.randbits(63), {})
+        for start in range(group_count):
+            selection = slice(start, None, group_count)
+            self._send_to_group(broadcast_id, members[selection], relays[selection], parts)
         return True
 
     def receive(self, sender: int, message: RelayMessage) -> None:
         if isinstance(message, Piece):
             self._accept_piece(message)
-        elif broadcast := self._broadcasts.get(message.broadcast_id):
-            self._answer_request(sender, broadcast, message.indices)
+        elif group := self._broadcasts.get(message.broadcast_id, {}).get(sender):
+            self._answer_request(sender, group, message.indices)
+
+    def request_late_pieces(self, origin: int) -> None:
+        """Call this once a majority has `origin`'s frames. Resending a large one costs too much."""
+        for broadcast_id, assembly in self._assemblies.items():
+            if assembly.missing_indices and len(assembly.frame) < SMALL_FRAME_BYTES:
+                self._send([origin], PieceRequest(broadcast_id, tuple(assembly.missing_indices)))
+
+    def _send_to_group(
+        self, broadcast_id: int, members: list[int], relays: list[int], parts: Sequence[Buffer]
+    ) -> None:
+        length = sum(map(len, parts))
+        pieces_per_relay = min(MAX_PIECE_COUNT, length // MIN_PIECE_BYTES) // len(relays)
+        count = len(relays) * max(1, pieces_per_relay)
+        offsets = itertools.pairwise(length * index // count for index in range(count + 1))
+        pieces = [
+            Piece(self._index, broadcast_id, index, count, length, slice_parts(parts, start, stop))
+            for index, (start, stop) in enumerate(offsets)
+        ]
+        group = _Group(pieces, relays, len(members))
+        self._broadcasts[broadcast_id] |= dict.fromkeys(members, group)
+        for piece, relay in zip(pieces, itertools.cycle(relays)):
+            others = tuple(peer for peer in members if peer != relay)
+            self._send([relay], replace(piece, forward_to=others))
 
     def _accept_piece(self, piece: Piece) -> None:
         if piece.forward_to:
@@ -150,16 +181,16 @@ class Relay:
 
         asyncio.get_running_loop().call_later(PROGRESS_INTERVAL_SECONDS, check_progress)
 
-    def _answer_request(self, sender: int, broadcast: _Broadcast, indices: Iterable[int]) -> None:
+    def _answer_request(self, sender: int, group: _Group, indices: Iterable[int]) -> None:
         late_relays = set()
         for index in indices:
-            self._send([sender], broadcast.pieces[index])
-            late_relays.add(broadcast.relays[index % len(broadcast.relays)])
-        if 2 * len(late_relays) > len(broadcast.relays):
+            self._send([sender], group.pieces[index])
+            late_relays.add(group.relays[index % len(group.relays)])
+        if 2 * len(late_relays) > len(group.relays):
             return  # The delay is this node's, or the recipient's.
-        broadcast.request_counts.update(late_relays)
+        group.request_counts.update(late_relays)
         for relay in late_relays:
-            if 2 * broadcast.request_counts[relay] >= broadcast.recipient_count:
+            if 2 * group.request_counts[relay] >= group.recipient_count:
                 self._excluded_until[relay] = time.monotonic() + EXCLUSION_SECONDS
 
 
