@@ -87,6 +87,7 @@ class Replica:
         self.set_task(task)
         self.live_weight = 1.0  # See ReplayPlan. It takes effect at the next `rebase`.
         self._merge_weight = 1.0
+        self.should_group_batches = False
         self._local = BoundModule(task, task_directory, self._device)
         flat = self._local.flat
         self.has_one_instance = flat.is_cpu and flat.nbytes > MAX_DUPLICATED_BYTES
@@ -124,6 +125,9 @@ class Replica:
         ).local
         self._merge_weight = schedule.get_merge_weight(
             self._task.merge, merged_sample_count, self.live_weight
+        )
+        self.should_group_batches = schedule.should_group_batches(
+            self._task.merge, merged_sample_count
         )
         for slot in unmerged_slots:
             self._optimizer.repeat_steps(slot)

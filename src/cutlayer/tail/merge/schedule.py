@@ -14,6 +14,7 @@ from cutlayer.protocol.task import MergeSettings, TaskSettings
 
 # Local steps overshoot in a tail that was trained with batch statistics (journal/normalization.md).
 TRAINED_STATISTICS_LOCAL_FACTOR = 0.1
+MAX_UNGROUPED_SAMPLE_COUNT = 320_000
 # Below this, joiners learn a pretrained tail too slowly (journal/replay-shares.md).
 MIN_FINE_TUNING_REPLAY_FACTOR = 0.6
 # Without `max_learning_rate`, larger rounds would overshoot (journal/head-optimizer.md).
@@ -96,6 +97,12 @@ def get_batch_weight(settings: MergeSettings, row_count: int) -> float:
     """
     relative_size = row_count / REFERENCE_BATCH_SIZE
     return min(relative_size, math.sqrt(relative_size)) if settings.is_adaptive else 1.0
+
+
+def should_group_batches(settings: MergeSettings, merged_sample_count: int) -> bool:
+    """Early in training, fewer local steps cost as many samples as shared passes save time."""
+    start = min(settings.decay_start_samples, MAX_UNGROUPED_SAMPLE_COUNT)
+    return not settings.is_adaptive or merged_sample_count >= start
 
 
 def get_group_factor(settings: MergeSettings, row_counts: Sequence[int]) -> float:

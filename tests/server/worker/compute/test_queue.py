@@ -119,6 +119,28 @@ async def test_slot_with_a_partial_step_is_never_submitted(runner, monkeypatch):
     assert queue.device_error
 
 
+@pytest.mark.parametrize(
+    ("rule", "sample_count", "expected_sizes"),
+    [("muon", 999, [1, 1, 1]), ("muon", 1000, [1, 2]), ("sum", 0, [1, 2])],
+)
+@use_runner
+async def test_new_tail_takes_separate_steps(
+    runner, rule, sample_count, expected_sizes, monkeypatch
+):
+    monkeypatch.setattr(compute_queue, "MAX_GROUP_SECONDS", 1e6)
+    harness = Harness(create_task(rule=rule, decay_start_samples=1000))
+    train_group = harness.replica.train_group = Mock(wraps=harness.replica.train_group)
+    values = harness.rule.get_weights(harness.state)
+    weights = Mock(read=lambda reference, copy: copy(values) or True)
+    slots = np.empty((3, harness.layout.slot_size), np.float32)
+    link = Mock(stage_times=StageTimes(), version=Mock(sample_count=sample_count))
+    queue = ComputeQueue(harness.replica, link, weights, slots, runner)
+    await asyncio.gather(
+        *(queue.train(PendingRequest(index), "clinic", 1, create_batch(), ()) for index in range(3))
+    )
+    assert [len(call.args[0]) for call in train_group.call_args_list] == expected_sizes
+
+
 def start_step(queue, compute=lambda slot: None):
     batch = Mock(activations=torch.zeros(1, 1), compute=compute)
     return asyncio.create_task(queue.train(Mock(error=None), "clinic", 1, batch, ()))

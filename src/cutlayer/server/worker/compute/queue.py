@@ -193,7 +193,8 @@ class ComputeQueue:
         row_count = sum(member.row_count for member in group)
         replays = [member for member in group if isinstance(member, _QueuedReplay)]
         return (
-            len(group) <= self._replica.group_limits.max_size
+            self._replica.should_group_batches
+            and len(group) <= self._replica.group_limits.max_size
             and len(replays) <= 1
             and row_count - sum(replay.row_count for replay in replays) <= self.max_live_row_count
             and row_count <= MAX_GROUP_ROW_COUNT
