@@ -15,8 +15,8 @@ from cutlayer.protocol.records import ServerAddress
 from cutlayer.server.ipc.channel import encode_frame
 from cutlayer.state.profile import Profile, find_conflict
 
-MIN_PEER_PROTOCOL_VERSION = 3
-PEER_PROTOCOL_VERSION = 3
+MIN_PEER_PROTOCOL_VERSION = 4
+PEER_PROTOCOL_VERSION = 4
 ANNOUNCEMENT_TIMEOUT_SECONDS = 2.0
 
 Lane = Literal["control", "bulk", "relay", "call"]
