@@ -88,12 +88,12 @@ class RandomPartnerTail(LinearTail):
 
 class PythonRandomTail(LinearTail):
     def transform_rows(self, rows):
-        return rows + rows.mean(dim=0) if random.random() < 0.001 else rows
+        return rows + rows.mean(dim=0) if random.random() < 1e-12 else rows
 
 
 class NumpyRandomTail(LinearTail):
     def transform_rows(self, rows):
-        return rows + rows.mean(dim=0) if np.random.rand() < 0.001 else rows
+        return rows + rows.mean(dim=0) if np.random.rand() < 1e-12 else rows
 
 
 class FrozenSequenceFirstTail(LinearTail):
