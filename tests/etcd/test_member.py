@@ -288,6 +288,7 @@ async def test_initial_members_start_after_the_first_one_answers(tmp_path, monke
     async def run_etcd(arguments):
         if "--name=0" in arguments:
             await wait_until(lambda: harness.members[2].get_report(0).state == "founding")
+            await asyncio.sleep(1)
         else:
             probe = harness.gateway.probe_peer_port(0, 30)
             probe_errors.extend(await asyncio.gather(probe, return_exceptions=True))
