@@ -29,7 +29,8 @@ Five variants alternated within one run, three times each, in intervals of 7 s.
 
 **No variant's p99 is outside the released one's range.** So the `FlushRequest` and the write without a
 rename, which were kept after single runs (p50 138 against 157; a follower's fsync 5-10 ms against
-8-15), have no established gain. They remain because the headline runs had them.
+8-15), have no established gain. They remained in 0.4.0 because the headline runs had them, and were
+removed later ([scale-out.md](scale-out.md)).
 
 The last row stands in for the epoch-fenced commit, which was not rebuilt. It gains about 12 ms of
 median, against the 40 ms in [commit-point.md](commit-point.md), because contributions now travel during
