@@ -21,7 +21,7 @@ from cutlayer.clinic.schedule import compute_sample_ids
 from cutlayer.protocol.errors import ConfigurationError, FormatVersionError, StepConflictError
 from cutlayer.protocol.public_files import PublicFiles
 from cutlayer.protocol.task import ClinicSettings, TaskSettings
-from cutlayer.reference.model import build_head
+from cutlayer.reference.model import ACTIVATION_SHAPE, build_head
 
 TASK = TaskSettings("unused:tail", (2,), class_count=1000, max_batch_size=16)
 
@@ -42,13 +42,14 @@ class LedgerClient:
     def __init__(self, state_directory, overlap_steps=False):
         self.state_directory = state_directory
         self.clinic = ClinicSettings(overlap_steps=overlap_steps)
+        self.task = TASK
         self.batches = []
         self.faults = {}
         self.in_flight = None
 
     def get_session(self, timeout=None):
         return types.SimpleNamespace(
-            task=TASK,
+            task=self.task,
             clinic=self.clinic,
             public_files=PublicFiles(),
             get_input_scaling=lambda: None,
@@ -246,20 +247,19 @@ def test_resumed_head_equals_an_uninterrupted_one(ledger, tmp_path, optimizer):
 
 
 @pytest.mark.filterwarnings("ignore:.*torch.jit.script")
-@pytest.mark.parametrize(
-    ("layer_count", "keep_weights", "expected"),
-    [(5, False, "whitened_muon"), (5, True, "adam"), (3, False, "adam")],
-)
-def test_only_a_new_reference_head_defaults_to_muon(ledger, layer_count, keep_weights, expected):
-    head = build_head(0)[:layer_count]
-    dataset = TensorDataset(torch.randn(8, 1, 8, 8), torch.arange(8))
-    head_trainer = Trainer(ledger, head, keep_weights=keep_weights)
+@pytest.mark.parametrize(("has_own_head", "expected"), [(False, "whitened_muon"), (True, "adam")])
+def test_only_a_new_reference_head_defaults_to_muon(ledger, has_own_head, expected):
+    ledger.task = TaskSettings("unused:tail", ACTIVATION_SHAPE, class_count=1000)
+    dataset = TensorDataset(torch.randn(8, 1, 64, 64), torch.arange(8))
+    head_trainer = Trainer(ledger, build_head(0) if has_own_head else None)
     head_trainer.train(dataset, 1, batch_size=4)
     path = ledger.state_directory / "training" / "head.safetensors"
     checkpoint, sections = tensor_file.read_tensor_file(path, Checkpoint)
     assert checkpoint.optimizer == expected
+    metadata, _ = tensor_file.read_safetensors(path)
+    assert metadata["format_version"] == {"adam": "1", "whitened_muon": "2"}[expected]
     assert ("exp_avg" if expected == "adam" else "whitening") in sections["optimizer.0"]
-    torch.jit.script(head)  # It fails if a hook remains.
+    torch.jit.script(head_trainer.head)  # It fails if a hook remains.
 
 
 def test_checkpoint_without_an_optimizer_name_continues_with_adam(ledger):

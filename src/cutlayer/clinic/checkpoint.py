@@ -13,7 +13,13 @@ from cutlayer.clinic.head_rules import OptimizerName
 from cutlayer.clinic.models import build_head, load_weights
 from cutlayer.clinic.schedule import Schedule
 from cutlayer.clinic.task_description import TaskDescription
-from cutlayer.clinic.tensor_file import read_safetensors, read_tensor_file, write_tensor_file
+from cutlayer.clinic.tensor_file import (
+    FORMAT_VERSION,
+    MUON_FORMAT_VERSION,
+    read_safetensors,
+    read_tensor_file,
+    write_tensor_file,
+)
 from cutlayer.protocol.errors import ConfigurationError
 from cutlayer.protocol.records import InputScaling
 
@@ -103,7 +109,7 @@ class CheckpointStore:
     def load_optimizer(self, optimizer: torch.optim.Optimizer) -> None:
         """Restore `optimizer`, which must be of the type that the checkpoint names."""
         _, sections = read_tensor_file(self._head_path, Checkpoint)
-        del sections["head"]
+        sections.pop("head", None)
         state = {int(name.removeprefix("optimizer.")): sections[name] for name in sections}
         optimizer.load_state_dict({**optimizer.state_dict(), "state": state})
 
@@ -113,7 +119,9 @@ class CheckpointStore:
         """Return the size of the file in bytes."""
         state = optimizer.state_dict()["state"]
         sections = {f"optimizer.{index}": tensors for index, tensors in state.items()}
-        write_tensor_file(self._head_path, checkpoint, {"head": head.state_dict(), **sections})
+        sections["head"] = head.state_dict()
+        version = FORMAT_VERSION if checkpoint.optimizer == "adam" else MUON_FORMAT_VERSION
+        write_tensor_file(self._head_path, checkpoint, sections, version)
         return self._head_path.stat().st_size
 
     def read_schedule(self) -> Schedule | None:

@@ -26,7 +26,7 @@ def compute_learning_rate(step: int, name: OptimizerName = "adam") -> float:
 
 
 def choose_head_optimizer(head: nn.Module) -> OptimizerName:
-    """Any head but the reference one may be pretrained, which Muon's first steps would undo."""
+    """Choose for a head with random weights. Deeper ones than the reference overfit under Muon."""
     with torch.device("meta"):
         return "whitened_muon" if repr(head) == repr(build_head()) else "adam"
 

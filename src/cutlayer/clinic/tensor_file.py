@@ -13,6 +13,8 @@ from cutlayer.protocol.errors import ConfigurationError, FormatVersionError
 from cutlayer.system.files import write_atomically
 
 FORMAT_VERSION = "1"
+MUON_FORMAT_VERSION = "2"
+"""A checkpoint with the state of WhitenedMuon, which release 0.4.0 would load into Adam."""
 
 Header = TypeVar("Header", bound=msgspec.Struct)
 Sections = dict[str, dict[str, Tensor]]
@@ -20,7 +22,10 @@ Sections = dict[str, dict[str, Tensor]]
 
 
 def write_tensor_file(
-    path: Path, header: msgspec.Struct, sections: Mapping[str, Mapping[str, Tensor]]
+    path: Path,
+    header: msgspec.Struct,
+    sections: Mapping[str, Mapping[str, Tensor]],
+    format_version: str = FORMAT_VERSION,
 ) -> None:
     """Replace `path` atomically and durably, with mode 0600."""
     tensors = {
@@ -28,17 +33,17 @@ def write_tensor_file(
         for section, named_tensors in sections.items()
         for name, tensor in named_tensors.items()
     }
-    metadata = {"format_version": FORMAT_VERSION, "header": msgspec.json.encode(header).decode()}
+    metadata = {"format_version": format_version, "header": msgspec.json.encode(header).decode()}
     write_atomically(path, safetensors.torch.save(tensors, metadata))
 
 
 def read_tensor_file(path: Path, header_type: type[Header]) -> tuple[Header, Sections]:
     """Read what `write_tensor_file` wrote. Raises ConfigurationError or FormatVersionError."""
     metadata, tensors = read_safetensors(path)
-    if (version := metadata.get("format_version")) != FORMAT_VERSION:
+    if (version := metadata.get("format_version")) not in (FORMAT_VERSION, MUON_FORMAT_VERSION):
         raise FormatVersionError(
-            f"{path} has format version {version}, not {FORMAT_VERSION}; another command or "
-            "another release of cutlayer wrote it"
+            f"{path} has format version {version}, not {FORMAT_VERSION} or {MUON_FORMAT_VERSION}; "
+            "another command or another release of cutlayer wrote it"
         )
     try:
         header = msgspec.json.decode(metadata.get("header", ""), type=header_type)

@@ -61,8 +61,8 @@ class Trainer:
     If the client's state directory has a checkpoint, it replaces the weights of `head`. Otherwise
     the task's `head_weights` do, if it has any and `keep_weights` is false.
     `timeout` limits each of the constructor's waits for a server, as in `Client.get_session`.
-    `optimizer` defaults to the checkpoint's, to "whitened_muon" for a reference head that starts
-    from random weights, and otherwise to "adam".
+    `optimizer` defaults to the checkpoint's, to "whitened_muon" for a random reference head that
+    is built here, and otherwise to "adam": Muon's first steps would overwrite a trained `head`.
     """
 
     def __init__(
@@ -83,7 +83,7 @@ class Trainer:
         self._description = fetch_description(client, session, timeout)
         self.head = self._store.build_head(self._description, None) if head is None else head
         digest = session.public_files.head_weights
-        name = "adam" if digest or keep_weights else choose_head_optimizer(self.head)
+        name = choose_head_optimizer(self.head) if head is None and not digest else "adam"
         self._checkpoint = Checkpoint(self._description, step_id=0, update_count=0, optimizer=name)
         self._label_counts: tuple[int, ...] = ()
         self._next_save_at = 0.0

@@ -235,6 +235,7 @@ def test_killed_training_resumes_and_leaves_a_model_to_keep(tmp_path, dataset):
     assert read_predictions(tmp_path / "online.csv") == expected
 
     checkpoint = CheckpointStore(state_directory).read_checkpoint()
+    assert checkpoint.optimizer == "whitened_muon"
     model = tmp_path / "model"
     run("finetune", *state, *dataset, "--tail-weights", tmp_path / "tail", "--output", model)
     assert CheckpointStore(state_directory).read_checkpoint() == checkpoint

@@ -18,7 +18,7 @@ from cutlayer.cli.options import json_option, proxy_option
 from cutlayer.client.async_client import ClientOptions
 from cutlayer.client.client import Client
 from cutlayer.clinic.checkpoint import Checkpoint, CheckpointStore, load_initial_head
-from cutlayer.clinic.head_rules import OptimizerName
+from cutlayer.clinic.head_rules import OptimizerName, choose_head_optimizer
 from cutlayer.clinic.models import build_tail, list_layer_types
 from cutlayer.clinic.offline_model import (
     ModelHeader,
@@ -150,6 +150,7 @@ def train_command(
             click.echo(
                 "The head starts from random weights; the task has no head_weights", err=True
             )
+            optimizer = optimizer or choose_head_optimizer(head_module)
         if augment is None:
             augment = description.clinic.augment
         _tune_process_for(head_module)
