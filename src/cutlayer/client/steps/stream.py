@@ -65,6 +65,8 @@ class StepStream:
         if self._response is None:
             body = RequestBody(self._write_steps, None)
             self._response = await self._connection.open_response(self.request, body)
+            if self._is_aborted:
+                self._response.close()
         reply = await self._read_frames(self._response.content)
         if self._is_aborted:
             # Another payload may have taken the ID of this reply's step.
