@@ -118,3 +118,7 @@ trained by Adam. The first column is `experiments.learning concurrency synthetic
 Part of the first gap is that merges were paced by time, so the faster server put 80 batches into each, against
 59. The rest is unexplained; replay is the likeliest cause. The lost samples cancel the saved time. Sharing
 therefore begins after 320,000 samples, where the default decay starts to shrink the local steps.
+
+With that rule and whitened heads, the first experiment reached 92.3 and 91.8 after 634,000 samples, against 92.3
+and 91.9 with one batch per pass. Both were near their final accuracy before sharing began, and the sizes of the
+passes were not recorded. Learning with shared passes was not measured for a pretrained tail.
