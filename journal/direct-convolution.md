@@ -1,6 +1,6 @@
 # Convolutions without patches
 
-**Result: with AVX-512's bfloat16 instructions, a pass through the reference tail takes 13% less time, and a
+**Result: [built and removed](#why-it-was-removed). With AVX-512's bfloat16 instructions, a pass through the reference tail takes 13% less time, and a
 saturated worker [8% less for a sample](grouped-passes.md#what-each-change-gains).** Timings are median CPU
 milliseconds of variants that took turns on a busy Zen 5 machine.
 
@@ -51,3 +51,10 @@ Commit `1d0918b` has the same kernel with fused multiply-adds, and the next comm
 
 The servers without bfloat16 that we have measured are Zen 3, which has only AVX2. The gain would go to older
 Intel servers alone, at the price of a second set of replaced layers.
+
+## Why it was removed
+
+Commit `0e62d79` has the bfloat16 kernel. Its inner loop is LLVM IR with one line of inline assembly. Python
+builds that IR, but it is native code of our own, and the project takes its speed only from Python and
+from libraries. It also had no bounds checks, used private parts of Numba, and served one family of CPUs.
+The removal costs a saturated worker about 8% with the reference tail, and almost nothing with ResNet-18.

@@ -1,9 +1,6 @@
 """The bfloat16 layers against PyTorch's float32, and the local step on their packed weights."""
 
 import copy
-import os
-import subprocess
-import sys
 
 import numpy as np
 import pytest
@@ -16,7 +13,7 @@ from cutlayer.protocol.errors import InvalidBatchError
 from cutlayer.protocol.task import load_task
 from cutlayer.reference.model import ACTIVATION_SHAPE, build_tail
 from cutlayer.tail.bound_module import uses_bfloat16
-from cutlayer.tail.cpu import direct_kernels, operations, winograd
+from cutlayer.tail.cpu import operations, winograd
 from cutlayer.tail.cpu.layers import Bfloat16Layers
 from tests.tail.harness import Harness, create_batch, create_replay_batch, create_task
 
@@ -110,9 +107,6 @@ def assert_near(actual, expected, tolerance):
         lambda: [nn.Conv2d(18, 4, (7, 5))],
         lambda: [nn.GroupNorm(3, 18), nn.Conv2d(18, 4, 1)],
         lambda: [nn.GroupNorm(6, 18, eps=0.5), nn.ReLU(), nn.Conv2d(18, 4, 1)],
-        lambda: [nn.Conv2d(18, 64, 1), nn.Conv2d(64, 128, 3, stride=2, padding=1)],
-        lambda: [nn.Conv2d(18, 128, 1), nn.Conv2d(128, 64, 1, stride=2, bias=False)],
-        lambda: [nn.Conv2d(18, 64, 1), nn.Conv2d(64, 64, (2, 3), (3, 1), (0, 5), (1, 2))],
         lambda: [nn.Linear(5, 9)],
         lambda: [nn.Conv2d(18, 4, 3), nn.Linear(3, 9)],
         lambda: [nn.Conv2d(18, 4, 3), nn.Flatten(2), nn.Linear(15, 6)],
@@ -213,12 +207,6 @@ def test_auto_precision_predicts_and_recomputes_in_float32(tail, monkeypatch):
     assert torch.equal(replica.recompute(batch, ()).gradient, exact.recompute(batch, ()).gradient)
     teacher_outputs = replica.predict(batch.activations, is_teacher=True)
     assert 0 < (teacher_outputs - expected).norm() < 0.02 * expected.norm()
-
-
-def test_direct_kernels_load_on_a_cpu_without_their_instruction():
-    source = f"import {direct_kernels.__name__} as kernels; assert not kernels.IS_SUPPORTED"
-    environment = os.environ | {"NUMBA_CPU_NAME": "generic"}
-    subprocess.run([sys.executable, "-c", source], env=environment, check=True)
 
 
 def test_leading_normalization_gets_unrounded_activations():

@@ -15,7 +15,6 @@ from torch.nn import functional
 
 from cutlayer.protocol.bfloat16 import view_as_array
 from cutlayer.tail.cpu import kernels
-from cutlayer.tail.cpu.direct import DirectConvolution, is_direct_faster
 from cutlayer.tail.cpu.functions import OperationChain, convert_to_channels_last
 from cutlayer.tail.cpu.operations import (
     Convolution,
@@ -107,11 +106,7 @@ class Bfloat16Layers:
         if is_winograd_faster(layer, input):
             leaves = self.segments.get_leaves(packed, layer.bias)
             return _apply_function(WinogradConvolution, input, *leaves, self.segments)
-        return _run_operations([self._create_convolution(layer, packed)], input)
-
-    def _create_convolution(self, layer: nn.Conv2d, packed: Tensor) -> Convolution:
-        operation_type = DirectConvolution if is_direct_faster(packed) else Convolution
-        return operation_type(layer, packed, self.segments)
+        return _run_operations([Convolution(layer, packed, self.segments)], input)
 
     def _run_group_norm(self, layer: nn.GroupNorm, input: Tensor) -> Tensor:
         if input.dtype != torch.bfloat16 or not self._is_supported_image(input, layer.num_channels):
@@ -175,7 +170,7 @@ class Bfloat16Layers:
         if isinstance(layer, nn.Linear):
             return None if is_image else LinearMap(layer, packed, self.segments)
         is_supported = packed.shape[2] == channel_count and not is_winograd_candidate(layer)
-        return self._create_convolution(layer, packed) if is_supported else None
+        return Convolution(layer, packed, self.segments) if is_supported else None
 
 
 def pack_weight(parameter: Tensor, packed: Tensor) -> None:

@@ -64,11 +64,11 @@ class Convolution(LayerOperation):
         self._geometry = layer.kernel_size, layer.dilation, layer.padding, layer.stride
 
     def compute_outputs(self, inputs: Array) -> Array:
-        self._positions, height, width = build_patch_index(inputs.shape[1:3], *self._geometry)
+        self._positions, height, width = _build_patch_index(inputs.shape[1:3], *self._geometry)
         weight, bias = self._weight.reshape(len(self._weight), -1), self._bias
-        outputs = allocate_array(len(inputs), height, width, len(weight))
+        outputs = _allocate_array(len(inputs), height, width, len(weight))
         for rows, patches in self._split_rows(inputs):
-            kernels.gather_patches(merge_positions(inputs[rows]), self._positions, patches)
+            kernels.gather_patches(_merge_positions(inputs[rows]), self._positions, patches)
             _multiply_matrices(patches, weight.T, outputs[rows], bias)
         return outputs
 
@@ -79,20 +79,18 @@ class Convolution(LayerOperation):
         ranges = self._segments.list_row_ranges(len(inputs))
         input_gradient = weight_gradients = None
         if needs_weight:
-            weight_gradients = allocate_array(len(ranges), *self._weight.shape)
+            weight_gradients = _allocate_array(len(ranges), *self._weight.shape)
             for rows, result in zip(ranges, weight_gradients, strict=True):
                 self._compute_weight_gradient(inputs[rows], gradient[rows], result)
         if needs_input:
-            input_gradient = allocate_array(*inputs.shape)
-            self._compute_input_gradient(gradient, input_gradient)
+            weight = self._weight.reshape(len(self._weight), -1)
+            input_gradient = _allocate_array(*inputs.shape)
+            for rows, patches in self._split_rows(inputs):
+                _multiply_matrices(gradient[rows], weight, patches)
+                sums = _merge_positions(input_gradient[rows])
+                kernels.sum_patches(patches, self._positions, sums)
         bias_gradients = sum_channels(gradient, ranges) if needs_bias else None
         return input_gradient, weight_gradients, bias_gradients
-
-    def _compute_input_gradient(self, gradient: Array, result: Array) -> None:
-        weight = self._weight.reshape(len(self._weight), -1)
-        for rows, patches in self._split_rows(result):
-            _multiply_matrices(gradient[rows], weight, patches)
-            kernels.sum_patches(patches, self._positions, merge_positions(result[rows]))
 
     def _compute_weight_gradient(self, inputs: Array, gradient: Array, result: Array) -> None:
         """Write one segment's gradient to `result`. Several products are summed in float32."""
@@ -100,7 +98,7 @@ class Convolution(LayerOperation):
         total = np.zeros(result.size, np.float32) if len(chunks) > 1 else None
         for rows, patches in chunks:
             part = gradient[rows].reshape(-1, len(result))
-            kernels.gather_patches(merge_positions(inputs[rows]), self._positions, patches)
+            kernels.gather_patches(_merge_positions(inputs[rows]), self._positions, patches)
             _multiply_matrices(part.T, patches.reshape(len(part), -1), result)
             if total is not None:
                 kernels.add_rows(result.reshape(1, -1), total)
@@ -111,7 +109,7 @@ class Convolution(LayerOperation):
         """Yield the rows of each matrix product, and the same buffer for their patches."""
         row_count, patches_per_row = len(inputs), len(self._positions) // self._weight.shape[1]
         count = min(row_count, max(1, round(row_count * patches_per_row / PATCHES_PER_PRODUCT)))
-        patches = allocate_array(-(-row_count // count), len(self._positions), inputs.shape[3])
+        patches = _allocate_array(-(-row_count // count), len(self._positions), inputs.shape[3])
         for start, stop in itertools.pairwise(row_count * i // count for i in range(count + 1)):
             yield slice(start, stop), patches[: stop - start]
 
@@ -128,37 +126,37 @@ class GroupNormalization(LayerOperation):
         self._lower_bound, self.needs_outputs = 0.0, True
 
     def compute_outputs(self, inputs: Array) -> Array:
-        outputs = allocate_array(*inputs.shape)
+        outputs = _allocate_array(*inputs.shape)
         self._statistics = np.zeros((len(inputs), 2, len(self._weight)), np.float32)
         kernels.normalize_groups(
-            merge_positions(inputs),
+            _merge_positions(inputs),
             self._weight,
             self._bias,
             self._group_size,
             self._epsilon,
             self._lower_bound,
             self._statistics,
-            merge_positions(outputs),
+            _merge_positions(outputs),
         )
         return outputs
 
     def compute_gradients(
         self, inputs: Array, outputs: Array, gradient: Array, is_needed: Sequence[bool]
     ) -> Gradients:
-        input_gradient = allocate_array(*inputs.shape)
+        input_gradient = _allocate_array(*inputs.shape)
         ranges = self._segments.list_row_ranges(len(inputs))
         affine_gradients = np.zeros((len(ranges), 2, len(self._weight)), np.float32)
         for rows, sums in zip(ranges, affine_gradients, strict=True):
             kernels.differentiate_groups(
-                merge_positions(inputs[rows]),
+                _merge_positions(inputs[rows]),
                 # Without a ReLU any finite array masks nothing.
-                merge_positions((outputs if self.needs_outputs else inputs)[rows]),
-                merge_positions(gradient[rows]),
+                _merge_positions((outputs if self.needs_outputs else inputs)[rows]),
+                _merge_positions(gradient[rows]),
                 self._weight,
                 self._group_size,
                 self._lower_bound,
                 self._statistics[rows],
-                merge_positions(input_gradient[rows]),
+                _merge_positions(input_gradient[rows]),
                 sums,
             )
         return input_gradient, affine_gradients[:, 0], affine_gradients[:, 1]
@@ -178,7 +176,7 @@ class Flattening(LayerOperation):
     """Converts images to vectors in PyTorch's order, which has the channel first."""
 
     def compute_outputs(self, inputs: Array) -> Array:
-        return merge_positions(inputs).mT.copy().reshape(len(inputs), -1)
+        return _merge_positions(inputs).mT.copy().reshape(len(inputs), -1)
 
     def compute_gradients(
         self, inputs: Array, outputs: Array, gradient: Array, is_needed: Sequence[bool]
@@ -193,7 +191,7 @@ class LinearMap(LayerOperation):
         self._weight, self._bias = view_as_array(packed_weight), layer.bias
 
     def compute_outputs(self, inputs: Array) -> Array:
-        outputs = allocate_array(len(inputs), len(self._weight))
+        outputs = _allocate_array(len(inputs), len(self._weight))
         _multiply_matrices(inputs, self._weight[:, 0].T, outputs, self._bias)
         return outputs
 
@@ -204,10 +202,10 @@ class LinearMap(LayerOperation):
         ranges = self._segments.list_row_ranges(len(inputs))
         input_gradient = weight_gradients = None
         if needs_input:
-            input_gradient = allocate_array(*inputs.shape)
+            input_gradient = _allocate_array(*inputs.shape)
             _multiply_matrices(gradient, self._weight[:, 0], input_gradient)
         if needs_weight:
-            weight_gradients = allocate_array(len(ranges), *self._weight.shape)
+            weight_gradients = _allocate_array(len(ranges), *self._weight.shape)
             for rows, result in zip(ranges, weight_gradients, strict=True):
                 _multiply_matrices(gradient[rows].T, inputs[rows], result)
         bias_gradients = sum_channels(gradient, ranges) if needs_bias else None
@@ -215,7 +213,7 @@ class LinearMap(LayerOperation):
 
 
 @functools.lru_cache(maxsize=256)
-def build_patch_index(
+def _build_patch_index(
     input_size: tuple[int, int],
     kernel_size: tuple[int, int],
     dilation: tuple[int, int],
@@ -229,12 +227,12 @@ def build_patch_index(
     return PatchIndex(patches.t().flatten().long().numpy() - 1, height, width)
 
 
-def allocate_array(*shape: int) -> Array:
+def _allocate_array(*shape: int) -> Array:
     """Unlike NumPy, PyTorch aligns its memory with the cache lines."""
     return torch.empty(shape, dtype=torch.uint16).numpy()
 
 
-def merge_positions(images: Array) -> Array:
+def _merge_positions(images: Array) -> Array:
     return images.reshape(len(images), -1, images.shape[3])
 
 
@@ -259,6 +257,6 @@ def sum_channels(values: Array, ranges: Sequence[slice]) -> Array:
 
 
 def _mask_values(values: Array, inputs: Array) -> Array:
-    masked = allocate_array(*inputs.shape)
+    masked = _allocate_array(*inputs.shape)
     kernels.mask_values(values.reshape(-1), inputs.reshape(-1), masked.reshape(-1))
     return masked
