@@ -3,8 +3,11 @@
 ## The problem
 
 On real films, release 0.3.0 ended 0.04 to 0.09 AUROC below AdamW in one process, and 0.14 below with 100
-clinics and 9 merges. T14 allows 0.01. docs/learning.md has the data, the method and the final figures.
-T14 is met in two of four accuracy cases. Its forgetting part is missed where the control loses 15 points.
+clinics and 9 merges. T14 allows 0.01. docs/pretrained.md has the data, the method and the final figures.
+
+The sections up to [Trained heads](#trained-heads) are of release 0.4.0, with frozen heads, a hand-written
+`timm/resnet18.a1_in1k` tail and no augmentation. Its last runs ended at .797 against AdamW's .796 after 4,096
+samples. After 12,800, AdamW had .801, 8 clinics .781, 100 clinics .801, and 100 clinics in 5 or 6 merges .782.
 
 ## The search
 
@@ -94,8 +97,106 @@ bias stays at 1.7 to 1.8. The training loss rose from 0.557 to about 0.565, in o
 preceded this change, which would have shrunk their vectors by under 1%. The synthetic experiments were
 not repeated.
 
+A later check ran twice as long with another seed, and with both rules
+(`python -m experiments.learning weight-norm --seed 2`). The weights are level between 50,000 and 200,000 merges:
+
+| Root mean square at 50,000 and at 200,000 merges | First matrix | Its bias | Gain | Output matrix |
+|---|---|---|---|---|
+| `muon` | 0.36, 0.36 | 1.86, 1.81 | 0.55, 0.54 | 1.30, 0.55 |
+| `adamw` | 0.43, 0.43 | 1.49, 1.51 | 0.46, 0.50 | 0.92, 0.82 |
+
+The exception is the output bias under `adamw`, which went from 0.15 to 0.24.
+
 ## Class weights
 
 PyTorch divides a weighted cross-entropy by the batch's sum of weights, which cancels them in a clinic
 with one class. The loss divides by the row count instead. The weights shift the logits by their
 logarithm, which the clinic subtracts. The key is fixed, because a change would invalidate that correction.
+
+## Trained heads
+
+Release 0.4.0 had never compared a task from `cutlayer split` with AdamW. `python -m experiments.learning fine-tuning`
+does, with `Trainer`, augmentation and three real servers on one VM of 8 cores. Its baseline trains the head too, on the
+pooled films, which private heads cannot do. All figures in this section are of the tuning folds: 0 and 1 of the 782
+films (*small*), and 0 of the 21,165 (*large*). A run on the small set has a standard deviation of about 0.01.
+
+### The baseline
+
+Each cell is the tail's rate, times the head's share of it. The chosen settings are bold.
+
+| Model and set | AUROC |
+|---|---|
+| ResNet-18, small | 1e-4: .834; **3e-4: .838**; 1e-3: .829; 3e-3: .801; 1e-3 x 0.1: .831; 3e-3 x 0.1: .832; 1e-3 x 0: .828; 3e-3 x 0: .827 |
+| DINOv2, small | 1e-5: .822; 3e-5: .819; 1e-4: .725; 1e-4 x 0.1: .816; **3e-4 x 0.1: .829**; 1e-3 x 0.02: .763; 1e-4, 3e-4 and 1e-3 x 0: .816, .806, .812 |
+| ResNet-18, large | 1e-4: .9920; **3e-4: .9924**; 1e-3: .9911; 3e-3: .9878; 1e-3 x 0: .9881 |
+| DINOv2, large | **2e-5: .9912**; 6e-5: .9878; 3e-4 x 0.1: .9898; 3e-4 x 0: .9860 |
+
+DINOv2's rate on the large set is the lowest that was tried.
+
+### Two faults
+
+The settings of 0.4.0 ended 0.03 (ResNet-18) and 0.06 (DINOv2) below these on the small set, with 8 clinics.
+
+**The head's BatchNorm used batch statistics.** A clinic trained with the statistics of its batches, and predicted with
+running averages that had moved only part of the way from ImageNet's. `head.json` now says that they are frozen.
+
+| ResNet-18, fold 0 | Batch statistics | Frozen statistics |
+|---|---|---|
+| Small, 8 clinics, head scale 1e-4 | .796 | .829 |
+| Small, 100 clinics, head scale 1e-4 | .772 | .846 |
+| Large, 8 clinics, head scale 8.8e-4 | .9873 | .9880 |
+| Large, 100 clinics, head scales 8.8e-4 and 1e-4 | .9786 | .9869 |
+
+The flag is in the description, so it holds in `finetune` and in a user's own loop too. Freezing the statistics of every
+described head would have needed no flag, but a joiner of an existing cluster would then meet a tail that was trained on
+other activations. A BatchNorm `momentum` of 0 as the marker would have made a 0.4.0 clinic train and predict with different
+statistics for ever.
+
+**The heads learned too fast.** The likely cause is that a private head of 18 million parameters memorizes its 78 films,
+which leaves the tail little to learn. `split` now writes a tenth of the former scale.
+
+| `head_learning_rate_scale`, 8 clinics | Frozen | About 1e-4 | About 9e-4 | 1e-2 |
+|---|---|---|---|---|
+| DINOv2, small | .811 | .818 | .771 | |
+| ResNet-18, small, frozen statistics, the new classifier rate (2, 4 and 4 runs) | .820 | .817 | .811 | |
+| ResNet-18, large, batch statistics | | | .9873 | .9878 |
+
+**Wrong guess: on the large set, faster heads would close the gap to the baseline.** They gained nothing. The gap there
+is about what the baseline itself loses with a frozen head.
+
+The lower rate costs a joiner a little at first. Joiners with 128 paediatric films and a new finding reached an AUROC of
+.853, .953 and .969 after 1, 2 and 3 epochs, against .904, .961 and .973 at the former rate (`film-forgetting
+small-joiners`, one run each).
+
+### What gained little or nothing
+
+ResNet-18 on the small set with 8 clinics, one run on each of two folds:
+
+| Change | AUROC |
+|---|---|
+| Frozen heads, the merge settings of 0.4.0 | .809 |
+| Without finding offsets; also without `balance_labels` | .819; .815 |
+| The rule `adamw` at the same rate | .738 |
+| **A quarter of the classifier's rate**, which the rows below include | .820 |
+| Replay ratio 0.5 | .827 |
+| 16 times the local rate | .827 |
+| Weight decay 1 at twice the rate | .827 |
+| Matrices at 3 times the rate; at 8 times | .806; .816 |
+| Trained heads at 1e-4; at 3e-4 | .817; .818 |
+| Trained heads, matrices at half the rate; all at half, with replay ratio 0.5 | .821; .820 |
+| Trained heads, decay from 1,500 samples to a factor of 0.02 | .820 |
+| Trained heads, 9 times the rate of the normalization layers | .811 |
+
+With trained heads and four runs each, the chosen settings gave .817, 20 times the local rate .813, and a cut one stage
+earlier .815. So the values of .827 did not repeat where they were tried again. The classifier's lower rate was kept because
+it also gained with DINOv2 (.818 against .794, fold 1), and higher ones lost with both models. Each of these differences alone is
+within the noise. The classifier's bias now starts at 0 instead of the log odds of 5%, because finding offsets add the
+prevalence a second time. That changed no AUROC (.806 and .807).
+
+**On the tuning folds, ResNet-18 with 8 clinics stays 0.02 below the baseline's best.** That best is the maximum of eight
+noisy means, and the reported folds show no such gap, but the truth may lie between the two.
+
+### Memory
+
+100 ResNet-18 clinics at once exhausted a VM's 32 GB, and so did eight ResNet-50 clinics with batches of 8, once slow gradients
+had turned on `overlap_steps`. The 100 clinics therefore train in successive groups of 20 or 25.

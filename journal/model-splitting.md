@@ -50,7 +50,7 @@ The settings in [fine-tuning](fine-tuning.md) were found for `timm/resnet18.a1_i
 | microsoft/resnet-18 | 0.018 | 237, 603 |
 | facebook/dinov2-small | 0.018 | 1,313, 1,416 |
 
-First, frozen heads: 8 clinics, one server, 4,096 samples of the films in `experiments/learning/films.py`,
+First, frozen heads: 8 clinics, one server, 4,096 samples of the 782 films of docs/pretrained.md,
 mean AUROC on fold 0, one run each.
 
 | Model | `learning_rate` | `local_learning_rate` | AUROC |
@@ -78,4 +78,5 @@ held-out films. DINOv2 had 112 pixels and ResNet-50 had 128. One run each.
 | ResNet-50, as `split` now writes it | 0.62, 0.41, 0.35 | 0.72 |
 
 The classifier's rate and the head's are therefore scaled too. Two nearly equal DINOv2 runs differ by 0.11,
-so these runs show only that the tasks learn. No ViT has been compared with ordinary fine-tuning.
+so these runs show only that the tasks learn. A [later comparison](fine-tuning.md#trained-heads) with ordinary
+fine-tuning lowered both rates again.

@@ -40,7 +40,25 @@ ChestX-ray8 (Wang and others; pneumonia against no finding). With 800 films, one
 **Wrong guess: the model's own normalization is clearly more accurate.** It ranges from 0.6 points behind to 2.2 ahead on the
 films as published, and is 2 to 6 behind when the exposure changes after training. It is the default because the task then computes
 the published model, which a user can check against transformers. The guide says when to choose `per_image`.
-Fine-tuning was not compared, and the figures in [model-splitting.md](model-splitting.md) are of `per_image`.
+The figures in [model-splitting.md](model-splitting.md) are of `per_image`.
+
+## In fine-tuning
+
+`python -m experiments.learning fine-tuning` with 8 clinics and `--vary-exposure`, one run on each fold:
+
+| AUROC | Its own | Per image |
+|---|---|---|
+| ResNet-18, 21,165 films, fold 0: as published | .9881 | |
+| Varied | .9861 | .9869 |
+| Varied only after training | .9755 | .9867 |
+| ResNet-18, 782 films, frozen heads, folds 0 and 1 | .820 | .822 |
+| The same with AdamW in one process and a trained head | .838 | .849 |
+| DINOv2-small, 782 films, frozen heads, fold 1 | .794 | .801 |
+
+`per_image` cancels this variation, so its two runs also stand for the films as published. When training has seen the
+exposures, even uneven ones, the two are within 0.002 on the large set. On the small set `per_image` is ahead in all three rows,
+but within the noise of 0.01. Its one clear gain is 0.011, for exposures that appear only after training. The default stays
+the model's own, which is a judgement and not a win in accuracy: it keeps the published function, and the guide names the case for `per_image`.
 
 ## A torchvision that fails to import
 
