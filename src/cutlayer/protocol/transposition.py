@@ -38,8 +38,9 @@ def _interleave_parts(source: Array, target: Array, part_count: int) -> None:
 def _transpose_matrices(matrices: Array, result: Array) -> None:
     buffers = np.empty((2, matrices[0].size), matrices.dtype)
     for index in range(len(matrices)):
-        source, line_count, turn = matrices[index].ravel(), matrices.shape[1], 0
+        source, line_count, buffer_index = matrices[index].ravel(), matrices.shape[1], 0
         while line_count > 4 and line_count % 4 == 0:
-            _interleave_parts(source, buffers[turn], 4)
-            source, line_count, turn = buffers[turn], line_count // 4, 1 - turn
+            _interleave_parts(source, buffers[buffer_index], 4)
+            source, line_count = buffers[buffer_index], line_count // 4
+            buffer_index = 1 - buffer_index
         _interleave_parts(source, result[index].ravel(), line_count)
