@@ -58,3 +58,41 @@ The first guess was that the checker had become weaker. The history showed other
 partitions, the last call that got a gradient started after 0.7 to 1.3 s, when the unpaced clients had
 filled their windows, and the checker allows 3 s. At 600 samples/s the bug gives 140 violations, and the
 unmodified code none.
+
+## The workers' speed changes
+
+Another checker, who wrote none of them, read [shared passes](grouped-passes.md), the new kernels and the
+codec's changes, and compared them with plain PyTorch.
+
+### Faults
+
+Each is fixed, and has a test that fails without the fix.
+
+| Fault | Evidence | Change |
+|---|---|---|
+| Tails that mix rows at random shared passes, and so mixed clinics' rows. | The probe accepted a MixStyle tail in 6 of 60 starts, and 3 of 12 mixup tails. | It refuses draws from `random` and NumPy, and tries 10 seeds if a tail draws from torch. |
+| Replay's row clipping took the tokens of a frozen sequence-first layer for rows. | With as many rows as tokens, a client's gradient was wrong by 20%. | Each matrix layer must have the rows on its first axis. |
+| An output layer of zeros hid a dependence on the row count. | The gradient was wrong by 100%. | The probe replaces zero weights. |
+| A tolerance of 5% hid a dependence on the row index. | The gradient was wrong by 20%. | The comparison uses float32 and 1e-4. |
+| A lack of memory within a local step left part of it in the slot. | With an injected `MemoryError`, that slot was submitted and the client was told to resend. | The worker submits nothing more, and exits. |
+| A cancelled step could leak its connection. | 35 lines of asyncio's warnings in 3,073 cancellations, and none in 2,606 afterwards. | A response that opens after the abort is closed. |
+
+The stricter probe changes no limit of the reference tail (8 batches), ResNet-18 (5), ResNet-50 (3), ViT-Base
+(3) or DINOv2-small (1, since it uses a parameter outside of a layer), and adds at most 0.3 s to a worker's start. It still
+misses a tail that mixes rows only after many calls, or on rare draws from its own generator.
+
+### What held
+
+| Check | Result |
+|---|---|
+| 27 small tails: tied, reused and frozen weights, class tokens, attention, LSTM, embeddings, folded axes, checkpointing | After the fixes, gradients are within 1e-6 of PyTorch's in float32. In bfloat16 they are within 1%, except 5% for a tail with ReLUs. |
+| 298 random convolutions with `NUMBA_BOUNDSCHECK=1`, and with `NUMBA_CPU_NAME=generic ONEDNN_MAX_CPU_ISA=AVX2` | Outputs and each batch's gradients are within 0.6%. |
+| 600 random shapes and strides through the wire format and the cache's rows | The bytes are those of the previous code, also with bounds checks and for a generic CPU. Arm was not available. |
+| One saturated worker with 32 clients, cancellations, values of 3e38, a suspension, a leave, two pauses and a change of `task.precision` | In six runs, 32,873 gradients were within 1e-5 of PyTorch's, or 0.8% in bfloat16. The `sum` rule counted each of its 17,833 steps once. |
+| `cutlayer bench --servers 3 --workers 1 --clients 48 --processes 1 --duration 70 --max-pending-steps 8`, with 8 kills of a child process or a majority | 6,724 acknowledged calls and no violation. |
+| The paced planted bug, the compressed marker case and the ECC case above | Each keeps its earlier assertions. The planted bug gave 135 violations. |
+
+### What remains
+
+Since new tails share no pass for 320,000 samples, `overload_resend_storm` **fails again**: 64%, 69% and 68%
+against its bound of 70%, at load averages of 16 to 49.
