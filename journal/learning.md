@@ -5,7 +5,7 @@
 The merge rule and the replay policy were chosen in a simulation with fixed batches of 32, merges
 exactly one round late and a cache that filled at once. The real system differs: mixed batch sizes,
 int8 contributions, replay on every fourth batch, and a rate limit on cache admission. Multi-label
-tasks, BatchNorm and long runs were never simulated. docs/learning.md has the final tables; this
+tasks, BatchNorm and long runs were never simulated. learning-before-0.5.0.md has the final tables; this
 entry has what led to them. Pairs of numbers are seeds 1 and 2.
 
 **Decision: every default stays.** The decay's two constants became settings, because the paper's

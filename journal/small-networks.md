@@ -1,5 +1,7 @@
 # Forgetting in a small network
 
+Release 0.5.0 replaced this rule with [replay shares](replay-shares.md#the-merges-step-size).
+
 ## The problem
 
 T9 held with 24 clients or more. But when four clients left after 200 steps each, and one joiner with
@@ -47,5 +49,5 @@ seeds 1 and 2. `--scale 0.5` gives the shorter runs. Cells give the points lost 
 | 400 | 0.8, 1.0 | -0.3, 0.0 | 1.7, 1.8 | 0.0, 0.8 |
 | 200 | 2.7 (seed 1) | 0.4, -0.8 | 4.2 (seed 1) | 1.1, 0.3 |
 
-The other variants are in [docs/learning.md](../docs/learning.md#five-clients). In the stored BatchNorm
+The other variants are in [the earlier figures](learning-before-0.5.0.md#five-clients). In the stored BatchNorm
 results, `norm` wrongly includes the batch counters.
