@@ -8,6 +8,8 @@ import psutil
 import torch
 
 MAX_HEAP_GROWTH_BYTES = 128 << 20
+MAX_HEAP_GROWTH_FACTOR = 1.5
+"""Passes of mixed sizes reuse a heap this much larger than any one of them needs."""
 
 _M_TRIM_THRESHOLD = -1
 _M_MMAP_THRESHOLD = -3
@@ -34,7 +36,7 @@ def tune_process(*, uses_one_arena: bool = False, max_heap_buffer_bytes: int = 1
 
 
 class HeapTrimmer:
-    """Keeps resident memory within MAX_HEAP_GROWTH_BYTES of the most that was ever in use.
+    """Keeps resident memory in proportion to the most that was ever in use.
 
     A long-lived object, such as a connection, splits the free block of a batch. The next batch
     then takes new pages, and glibc would keep the old ones (journal/flow-control.md).
@@ -48,9 +50,10 @@ class HeapTrimmer:
         self._trimmed_size = self._get_private_size()
 
     def trim_if_grown(self) -> None:
-        if self._libc and self._get_private_size() > self._trimmed_size + self._max_growth:
+        max_size = MAX_HEAP_GROWTH_FACTOR * self._trimmed_size + self._max_growth
+        if self._libc and self._get_private_size() > max_size:
             self._libc.malloc_trim(0)
-            self._trimmed_size = self._get_private_size()
+            self._trimmed_size = max(self._trimmed_size, self._get_private_size())
 
     def _get_private_size(self) -> int:
         memory = self._process.memory_info()
