@@ -23,6 +23,10 @@ class Network:
             self.tracker.update_plan(dict(self.sample_counts), self.suspended)
         return self.tracker.plan
 
+    def restart(self):
+        self.tracker = ShareTracker(dict(self.sample_counts))
+        self.tracker.update_plan(dict(self.sample_counts))
+
 
 def get_drawn_fraction(plan, clients):
     weights = plan.draw_weights
@@ -67,3 +71,18 @@ def test_clients_that_have_left_or_are_suspended_have_no_share():
     assert network.train(range(5), 400).ratio == MIN_RATIO
     plan = network.train([0], 400)
     assert (plan.ratio, set(plan.draw_weights)) == (MAX_RATIO, set("01234"))
+
+
+@pytest.mark.parametrize(("client_count", "active_count"), [(40, 8), (600, 100)])
+def test_restart_does_not_weaken_replay(client_count, active_count):
+    network = Network(client_count)
+    assert network.train(range(active_count), 32 * active_count).ratio == MAX_RATIO
+    network.restart()
+    assert network.tracker.plan.ratio == MAX_RATIO
+    assert {network.train(range(active_count), 8).ratio for _ in range(200)} == {MAX_RATIO}
+
+
+def test_replay_returns_to_its_minimum_after_a_restart_if_all_clients_train():
+    network = Network(600)
+    network.restart()
+    assert network.train(range(600), 1800, 60).ratio == MIN_RATIO

@@ -39,10 +39,12 @@ class ShareTracker:
     """Keeps an exponential moving average of each client's share of the live rows."""
 
     def __init__(self, sample_counts: Mapping[str, int]) -> None:
-        self.plan = ReplayPlan()
         self._sample_counts = sample_counts
         self._live_shares: dict[str, float] = {}
-        self._excess = 0.0
+        # The fraction of the average that is unknown, because it precedes a restart.
+        self._unknown_fraction = float(any(sample_counts.values()))
+        self._excess = self._unknown_fraction
+        self.plan = ReplayPlan()
 
     def update_plan(self, sample_counts: Mapping[str, int], suspended: Container[str] = ()) -> None:
         """Count the rows merged since the last call. `sample_counts` are the ledger's totals."""
@@ -68,8 +70,10 @@ class ShareTracker:
     def _add_rows(self, row_counts: dict[str, int], fair_shares: dict[str, float]) -> None:
         duration = sum(row_counts.values()) / WINDOW_ROWS_PER_CLIENT
         decay, new_shares = math.exp(-duration / len(row_counts)), _normalize_counts(row_counts)
+        self._unknown_fraction *= decay
+        rate = (1 - decay) / (1 - self._unknown_fraction)  # Bias correction, as in Adam.
         self._live_shares = {
-            client: decay * self._live_shares.get(client, 0.0) + (1 - decay) * share
+            client: (1 - rate) * self._live_shares.get(client, 0.0) + rate * share
             for client, share in new_shares.items()
         }
         excess = sum(
