@@ -128,10 +128,13 @@ class WorkerCache:
         rows = self._sampler.draw_rows(row_count, draw_weights)
         if rows is None:
             return None
-        owners = [self._clients[owner] or ClientCache() for owner in rows.owners]
+        owners = [cache for owner in rows.owners if (cache := self._clients[owner])]
+        if len(owners) < len(rows.owners):  # One left or was suspended while this thread read.
+            return None
         weight = shares.ROW_WEIGHT / REFERENCE_BATCH_SIZE
-        if self._ratio != "auto":  # It sets the number of rows, but not their total weight.
-            weight *= self._plan.ratio / self._ratio
+        if self._ratio != "auto":
+            # It sets only the number of rows, until a pass's weight would make its step overshoot.
+            weight *= self._plan.ratio / max(self._ratio, shares.MIN_RATIO)
         return ReplayBatch(
             activations=view_as_tensor(rows.activations),
             teacher_outputs=torch.from_numpy(rows.teacher_outputs),
