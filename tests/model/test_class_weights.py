@@ -56,3 +56,12 @@ def test_probabilities_at_the_optimum_are_the_label_frequencies(name, balance_la
     assert classifier.predict(logits.detach())[0].tolist() == pytest.approx(
         [0.6, 0.3, 0.1], abs=1e-3
     )
+
+
+@pytest.mark.parametrize(("name", "expected"), [("cross_entropy", 1 / 3), ("multilabel", 0.5)])
+def test_weights_are_removed_for_a_clinic_that_has_not_trained(name, expected):
+    settings = create_settings(name, class_weights=CLASS_WEIGHTS)
+    description = TaskDescription(settings, ClinicSettings())
+    classifier = Classifier(description, nn.PReLU(init=1.0), torch.clone, ())
+    logits = torch.tensor([CLASS_WEIGHTS]).log()
+    assert classifier.predict(logits)[0].tolist() == pytest.approx([expected] * 3)

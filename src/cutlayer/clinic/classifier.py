@@ -56,12 +56,11 @@ class Classifier:
         if not isinstance(loss, MultilabelLoss):
             logits -= loss.class_weights.log()
             return adjust_logits(logits, self.label_counts, balanced=not balance_labels).softmax(1)
-        if self.label_counts:
-            counts = torch.tensor(self.label_counts, dtype=torch.float32)
-            logits -= loss.compute_positive_weights(counts).log()
-            is_unlabeled = counts.view(2, -1).sum(dim=0) == 0
-            if not is_unlabeled.all():
-                logits[:, is_unlabeled] = math.nan
+        counts = torch.tensor(self.label_counts or (0, 0), dtype=torch.float32)
+        logits -= loss.compute_positive_weights(counts).log()
+        is_unlabeled = counts.view(2, -1).sum(dim=0) == 0
+        if not is_unlabeled.all():
+            logits[:, is_unlabeled] = math.nan
         return logits.sigmoid()
 
     def predict_dataset(self, dataset: Dataset[Any]) -> tuple[Tensor, Tensor]:
