@@ -92,6 +92,11 @@ def test_much_higher_limit_needs_confirmation(cluster, key, old):
         cluster.admin.configure({key: 5120})
 
 
+def test_changing_finding_offsets_of_a_trained_tail_needs_confirmation(cluster):
+    with pytest.raises(InvalidRequestError, match="finding_offsets changes for a trained tail"):
+        cluster.admin.configure({"task.finding_offsets": "true"})
+
+
 def test_stored_invalid_value_opens_and_blocks_no_change(tmp_path, monkeypatch):
     monkeypatch.setattr(initialize, "list_invalid_values", lambda *_: ())
     task_file = write_task_file(tmp_path, "merge.max_write_mib_per_second", "0.0001")

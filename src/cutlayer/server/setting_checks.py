@@ -92,6 +92,11 @@ def list_risks(version: Version, previous: Task, changed: Task, layout: Layout) 
     removed_views = expand_views(previous.clinic.views) - expand_views(changed.clinic.views)
     if removed_views := removed_views.intersection(KNOWN_VIEWS):
         yield f"clinic.views no longer selects {sorted(removed_views)}, so clinics skip them"
+    if previous.task.finding_offsets != changed.task.finding_offsets and version.batch_count:
+        yield (
+            "task.finding_offsets changes for a trained tail, which can shift a clinic's "
+            "probabilities until it trains again"
+        )
     for key in _BATCH_LIMIT_KEYS:
         old, new = map(operator.attrgetter(key), (previous, changed))
         if new < old and version.batch_count:
