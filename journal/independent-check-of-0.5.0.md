@@ -96,3 +96,52 @@ misses a tail that mixes rows only after many calls, or on rare draws from its o
 
 Since new tails share no pass for 320,000 samples, `overload_resend_storm` **fails again**: 64%, 69% and 68%
 against its bound of 70%, at load averages of 16 to 49.
+
+## Replay shares and finding offsets
+
+A checker who wrote neither read [replay shares](replay-shares.md) and [finding offsets](finding-offsets.md), and
+tried them with `Client` on local servers with one worker each. The tail was a three-layer MLP that logged its
+passes, and the data were four Gaussian classes in 32 dimensions. Eight clients trained 40 batches each, and a
+joiner then sent another distribution. Each figure is from one run of a script that is not in the repository.
+
+### Faults
+
+| Fault | Evidence | Change |
+|---|---|---|
+| A restart reduced replay to its minimum. | With 8 of 40 clients training, the ratio fell from 0.5 to 0.12 for 80 batches, and was 0.44 after 160. | A restarted average has a bias correction, and the ratio stayed at 0.5. If all clients train, a restart now costs extra replay for up to about three batches a client. |
+| A small `ratio` gave one replay pass an unbounded weight, and a clip limit that grew with its root. | The joiner's largest late loss was 12 to 15 at 0.01 and 45 at 0.001, against 1.7 by default. | Row weights stop growing at 0.125, and those losses are 3.2 and 1.5. At 0.01, an absent client's accuracy of 96% now ends at 77% instead of 87%. Release 0.4.0 ends at 65%. |
+| Replay preserves the shift from turning `finding_offsets` on. | An absent client's mean probability of an 80% finding went from 0.77 to 0.92, and was 0.90 after 1,200 batches of others. For a 1% finding it went from 0.025 to 0.006, and 10% findings did not move. | `configure` needs a confirmation. The shift itself remains. |
+| A multilabel clinic that had not trained kept the class weights in its probabilities. | Its mean was 0.68 with a weight of 3, and 0.47 without. | `Classifier` removes them. |
+| An owner's leave during a draw left its rows in the batch, without label counts. | Found by reading, and reproduced only with a mock sampler. | The worker drops that batch. |
+
+### What held
+
+| Check | Result |
+|---|---|
+| Three servers: the coordinator is killed, a client leaves, a backup is restored | The ratio stayed between 0.49 and 0.5, and the absent client's accuracy within 1 point. A restore keeps the label counts. |
+| The joiner sends batches of 1 or 512 rows, or another client sends them between the joiner's | The absent client lost nothing. In the second case the ratio was at least 0.48. |
+| Offsets with class weights, at a prevalence of 0.1 | Mean probabilities were 0.08 to 0.11 for absent and active clients. |
+| Read only: unknown labels, duplicates, the erasure of label counts, stored defaults, the queue balancer, relay groups, one-row batches, frozen statistics, the gain estimate and the fixes to shared passes | No fault was found. |
+
+### What remains
+
+**Joiners learn more slowly than in 0.4.0.** These are accuracies after 32,768 rows of the joiner:
+
+| Batch size | Joiner | In 0.4.0 | Without replay | Points that the absent client lost | In 0.4.0 |
+|---|---|---|---|---|---|
+| 32 | 76 | 84 | 86 | 1.4 | 2.1 |
+| 512 | 42 | 63 | 68 | 0.0 | 2.1 |
+
+A clinic that has not trained has no offset, so its probabilities assume a prevalence of one half.
+
+The clip limit of a replay pass still grows with the live batch: 5.7 for batches of 32 and 16 for batches of 512,
+which is twice that batch's own limit. Beside such batches, a joiner's largest loss was 4.2 instead of 2.4, and its
+accuracy was within 1 point.
+
+The plan's cost is linear in the number of clients. It is computed at most five times a second. These CPU times
+come from a microbenchmark:
+
+| Clients | Size | Cache process, per plan | Worker, per plan | Worker, per replay pass |
+|---|---|---|---|---|
+| 600 | 12 kB | 1.0 ms | 0.1 ms | 0.4 ms |
+| 10,000 | 209 kB | 27 ms | 2.4 ms | 4.4 ms |
