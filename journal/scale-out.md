@@ -112,7 +112,7 @@ used to count one contribution. The reference tail now uses int4 from 10 servers
 shortens a round by 4 ms with 21 servers and by 8 ms with 33. The step latencies' ranges overlap, so the
 rounds, of which each variant had hundreds, are the evidence.
 
-It has a small cost. In one process, 16 reference heads each sent one batch a round as its own
+Its cost in accuracy was emulated. In one process, 16 reference heads each sent one batch a round as its own
 contribution, merged one round late. Mean held-out accuracy after 400 rounds, for three seeds:
 
 | Data | int8 | int4 |
@@ -121,7 +121,16 @@ contribution, merged one round late. Mean held-out accuracy after 400 rounds, fo
 | Fashion-MNIST | 86.06, 85.76, 86.99 | 85.81, 85.60, 86.74 |
 
 All six pairs favour int8, by 0.25 points on average. After 100 and 200 rounds, int4 led in 8 of 12.
-It was not measured with hundreds of clients. Clusters of up to 9 servers keep int8 for this tail.
+A cluster of ten servers has more clients than that, so the emulation was repeated with 64 heads, four
+batches in each of 16 contributions, 240 rounds and two new seeds:
+
+| Data | int8 | int4 |
+|---|---|---|
+| Synthetic | 92.22, 92.28 | 92.23, 92.39 |
+| Fashion-MNIST | 88.05, 87.86 | 88.29, 88.04 |
+
+There int4 loses nothing, so it stays. It was not measured with hundreds of clients, with replay or on a
+running cluster. Clusters of up to 9 servers keep int8 for this tail.
 
 **Small proposals are relayed through groups**, once all copies together reach 6 MiB. For the reference
 tail that is from about 17 servers. With one group, each of 20 peers waits for all 20 relays, and the
@@ -158,7 +167,9 @@ not include the relay, which it treats as a network that loses and delays messag
 
 ## Results and gaps
 
-One cluster of each size, on the large set.
+One cluster of each size, on the large set. Their workers had a direct convolution kernel that saved about
+8% of a worker's time and was removed afterwards, so the release's rates are lower. The ratio compares
+like builds.
 
 | | 9 servers | 21 servers |
 |---|---|---|
