@@ -16,6 +16,7 @@ API_PREFIX = "/v1"
 RECEIPT_HEADER = "Cutlayer-Receipt"
 ACKNOWLEDGED_HEADER = "Cutlayer-Acknowledged"
 RATE_HEADER = "Cutlayer-Max-Bytes-Per-Second"
+PROGRESS_BACKOFF_HEADER = "Cutlayer-Progress-Backoff"
 RESULT_HEADER = "Cutlayer-Result"
 STREAM_CONTENT_TYPE = "application/vnd.cutlayer.stream"
 PROGRESS_INTERVAL_SECONDS = 0.2

@@ -24,6 +24,7 @@ from aiohttp.http_writer import StreamWriter
 from cutlayer.protocol.api import (
     API_PREFIX,
     FRAME_HEADER,
+    PROGRESS_BACKOFF_HEADER,
     RATE_HEADER,
     STREAM_CONTENT_TYPE,
     FrameKind,
@@ -232,6 +233,8 @@ class Connection:
         headers = dict(request.headers)
         if request.is_streamed:
             headers["Accept"] = STREAM_CONTENT_TYPE
+            # The channel tolerates a silence of half the wait so far.
+            headers[PROGRESS_BACKOFF_HEADER] = "true"
             if self._rate:
                 # Slow reads alone would let the reply fill the receive buffers at full speed.
                 headers[RATE_HEADER] = str(self._rate)

@@ -1,3 +1,4 @@
+import asyncio
 import math
 from unittest.mock import AsyncMock, Mock
 
@@ -31,3 +32,26 @@ async def test_tensors_leave_at_the_rate_that_the_client_names(
 def test_invalid_rate_is_refused(text):
     with pytest.raises(InvalidRequestError, match=api.RATE_HEADER):
         StreamReply(Mock(headers={api.RATE_HEADER: text}))
+
+
+@pytest.mark.parametrize(("header", "max_seconds"), [("true", 2.0), ("", 0.2)])
+async def test_progress_backs_off_on_request_until_another_frame(monkeypatch, header, max_seconds):
+    async def record_sleep(seconds, sleep=asyncio.sleep):
+        intervals.append(seconds)
+        await sleep(0)
+
+    async def wait_for_intervals(count, sleep=asyncio.sleep):
+        while len(intervals) < count:
+            await sleep(0)
+
+    intervals = []
+    monkeypatch.setattr(batch_reply.web, "StreamResponse", Mock(return_value=AsyncMock()))
+    monkeypatch.setattr(asyncio, "sleep", record_sleep)
+    reply = StreamReply(Mock(headers={api.PROGRESS_BACKOFF_HEADER: header}))
+    with reply.report_progress(lambda started_at: True):
+        await wait_for_intervals(30)
+        await reply.send_acknowledgement(api.BatchResult(1, 1, ""))
+        await wait_for_intervals(31)
+    assert intervals[29:31] == [max_seconds, 0.2]
+    # The client's timeout is the longer of 0.6 s and half of its wait.
+    assert all(2 * intervals[i] < max(0.6, sum(intervals[:i]) / 2) for i in range(30))

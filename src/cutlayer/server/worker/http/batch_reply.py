@@ -15,6 +15,9 @@ from cutlayer.protocol.pacing import MIN_BYTES_PER_SECOND, BandwidthLimiter
 
 CHUNK_BYTES = 1 << 18
 """Encrypting and copying a reply in pieces of this size keeps them in the core's cache."""
+PROGRESS_BACKOFF_SHARE = 0.2
+"""Five frames a second to 400 waiting clients would take a seventh of a worker's time."""
+MAX_PROGRESS_INTERVAL_SECONDS = 2.0
 
 
 def create_error_response(request: web.BaseRequest, error: CutlayerError) -> web.Response:
@@ -33,6 +36,9 @@ class PlainReply:
 
     def __init__(self, request: web.BaseRequest) -> None:
         self._request = request
+        self._has_backoff = request.headers.get(api.PROGRESS_BACKOFF_HEADER) == "true"
+        self._wait_seconds = 0.0
+        self._restart_frames: Callable[[], None] | None = None
         self._body_parts: Sequence[memoryview] = ()
 
     @contextlib.contextmanager
@@ -42,15 +48,36 @@ class PlainReply:
         async def send_frames() -> None:
             while True:
                 started_at = time.monotonic()
-                await asyncio.sleep(api.PROGRESS_INTERVAL_SECONDS)
+                backoff = PROGRESS_BACKOFF_SHARE * self._wait_seconds * self._has_backoff
+                seconds = min(
+                    max(api.PROGRESS_INTERVAL_SECONDS, backoff), MAX_PROGRESS_INTERVAL_SECONDS
+                )
+                await asyncio.sleep(seconds)
                 if has_advanced_since(started_at):
+                    self._wait_seconds += seconds
                     await self.send_progress()
+                else:
+                    self._wait_seconds = 0.0
+
+        def restart_frames() -> None:
+            nonlocal task
+            task.cancel()
+            task = asyncio.create_task(send_frames())
 
         task = asyncio.create_task(send_frames())
+        self._restart_frames = restart_frames
         try:
             yield
         finally:
+            self._restart_frames = None
             task.cancel()
+
+    def _end_backoff(self) -> None:
+        """Any other frame can start a new wait at the client, with its shortest timeout."""
+        is_slowed = PROGRESS_BACKOFF_SHARE * self._wait_seconds > api.PROGRESS_INTERVAL_SECONDS
+        self._wait_seconds = 0.0
+        if is_slowed and self._has_backoff and self._restart_frames:
+            self._restart_frames()
 
     async def send_progress(self) -> None:
         pass
@@ -130,6 +157,8 @@ class StreamReply(PlainReply):
             if self._is_finished:
                 return
             self._is_finished = is_last
+            if kind != FrameKind.PROGRESS:
+                self._end_backoff()
             parts_size = sum(map(len, parts))
             start = prefix + api.FRAME_HEADER.pack(kind, len(head) + parts_size) + head
             with contextlib.suppress(OSError):
