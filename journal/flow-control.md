@@ -39,7 +39,8 @@ Each client has a virtual finish time in rows, and credit goes to the earliest. 
 - **A lag counted in the client's own rows.** The compute queue lets a lagging client pass that many rows.
   But a lag of one row of virtual time is one row of every client. On 9 VMs with ResNet-18 and 1,440 clients,
   those with batches of 8 waited 2 s for the whole window at each step, and got 0.33 (worst) and 0.56 (median)
-  of their share in the first 51 s. The lag is now multiplied by the batches in progress.
+  of their share in the first 51 s. The lag is now multiplied by the batches in progress. The next run had 0.48
+  and 0.70, but shared passes too.
 - **Credit for new clients**, rejected on paper. Clients that move between workers would get it each time,
   and starve those that stay.
 
@@ -72,8 +73,20 @@ not settled when the measurement began.
 
 glibc's heap kept the freed batches, split by each new connection's small allocations. An mmap threshold
 of 8 MiB cures that for large batches only, and faults in every large activation of every pass. Instead a worker
-calls `malloc_trim` whenever it has grown by 128 MiB since the last call. The 60 clients above then take it from
+first called `malloc_trim` whenever it had grown by 128 MiB since the last call. The 60 clients above then took it from
 366 to at most 523 MiB.
+
+I expected that to settle, since a trim during a pass leaves a high baseline. It did not: on a VM, ResNet-50 ran
+a quarter slower than in 0.4.0. Rates there were too noisy to choose by (63-84 samples/s with that rule, 76-109
+without trimming, 72-104 with the mmap threshold), so these are one worker's counters over 55 s:
+
+| Trim when the worker exceeds a fixed allowance plus | Page faults | System time | Peak MiB |
+|---|---|---|---|
+| its size after the last trim | 1,219,000 | 8.7 s | 1,371 |
+| its largest size after any trim | 744,000 | 5.0 s | 1,330 |
+| 1.25 times that | 341,000 | 2.7 s | 1,539 |
+| 1.5 times that (chosen) | 148,000 | 1.3 s | 1,596 |
+| never | 47,000 | 0.5 s | 1,573 |
 
 With flow control alone, 400 joiners still took a reference worker to 1,348 MiB. By arithmetic 800 MiB of that
 were rows that waited for the replay cache, 128 a client. They now have their own bound.
@@ -86,6 +99,49 @@ With the sleeping tail and clients that never pause, the right answers were 6, 1
 the loss of a server, `status` said 6, 11 and 33. A client's first step on a worker has no previous gradient.
 
 Saturation is left out of the metric `cutlayer_warnings`. Its alert would otherwise fire for ever, and hide others.
+
+## The window's size
+
+With ResNet-18 at ten times the saturating load, on three VMs:
+
+| Rows | Samples/s | Worst share |
+|---|---|---|
+| 384 (chosen) | 499, 544, 375 | 0.66-0.71 |
+| 256 | 468, 539, 363 | 0.71-0.76 |
+| 160 | 431, 522, 338 | 0.85-0.91 |
+
+The reference model's worst share stayed near 0.35 at every size. Two processes of clients were the limit, and
+a busy event loop serves its clients in turn. With five processes for two workers it is 0.8.
+
+## 400 clients on one worker
+
+`cutlayer bench` with 400 new clients reached 64-69% of its rate with 40, between seconds 4 and 16. The worker's
+CPU time, on a machine with twice as many busy processes as cores:
+
+| | 40 clients | 400, first 16 s | 400, after 24 s |
+|---|---|---|---|
+| CPU for a live row | 0.72 ms | 1.12 ms | 0.98 ms |
+| Replayed rows for a live row | 0.12 | 0.45 | 0.12 |
+| Mean batch | 30 rows | 24 rows | 30 rows |
+| Writing progress frames | 1.4% | 10% | 9% |
+
+Teacher passes were under 4% in each. Progress frames were the lasting overhead. The library already tolerates
+a silence of half its wait, so their interval now grows to a fifth of the wait. A header asks for that, because
+other clients may rely on the documented 0.2 s. After 25 s of warm-up, 400 clients then got 99% and 86% of the
+rate of 40. Between seconds 4 and 16 they still got only 60-64% in three runs. Replay and the small batches explain
+part of that; I did not account for the rest.
+
+## The measured code
+
+The tail's passes changed while the manual's figures were taken, and none is from the final code. All had the
+first rule for trimming, and progress frames every 0.2 s.
+
+| Runs | Shared passes | A direct convolution, since removed | Other |
+|---|---|---|---|
+| One machine: reference | After 320,000 samples, so none | Yes | |
+| One machine: the other models | From the first sample | Yes | |
+| Separate machines: ResNet-50 | No | No | The lag in the client's own rows |
+| Separate machines: the other models | From the first sample | No | |
 
 ## Related faults of the worker
 

@@ -59,12 +59,13 @@ class PlainReply:
                 else:
                     self._wait_seconds = 0.0
 
+        task: asyncio.Task[None] = asyncio.create_task(send_frames())
+
         def restart_frames() -> None:
             nonlocal task
             task.cancel()
             task = asyncio.create_task(send_frames())
 
-        task = asyncio.create_task(send_frames())
         self._restart_frames = restart_frames
         try:
             yield
