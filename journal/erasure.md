@@ -110,3 +110,10 @@ The ceiling benchmark's echo client was once still running when a real server to
 server's log grew by 1.5 MB of those bytes: aiohttp logs a parser's error with the data that caused it.
 A client that understates `Content-Length` would have put its activations into the log, which no leave
 erases. Such errors are now answered with 400 and not logged.
+
+## What replacing the processes costs
+
+In one run of release 0.3.0 or earlier, with 3 servers of 2 workers at 2,000 samples/s on a busy 32-core AMD EPYC
+virtual machine, replacing the workers took 8 s. No step failed, and the p99 was 222 ms meanwhile, against 150
+before and 187 after. In three leaves under load with release 0.4.0, the cache process exited 1.2 s after the call,
+and its successor ran 0.4 to 0.5 s later. It took about 60 MiB.
