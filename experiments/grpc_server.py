@@ -1,4 +1,4 @@
-"""The peer of target T3: one PyTorch tail behind gRPC and mutual TLS, with no durability.
+"""A baseline server: one PyTorch tail behind gRPC and mutual TLS, with no durability.
 
 It is tuned as far as a plain server can be: cutlayer's malloc thresholds, raw safetensors bodies
 instead of protobuf fields, a fused optimizer, and transport that overlaps the computation.

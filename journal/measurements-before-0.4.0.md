@@ -148,7 +148,7 @@ removes the likely cause, but was not run at this size
 The rest of this section is from the run on 120 machines. Red bands are observed outages, and dotted
 lines planned times.
 
-![Throughput, latency, the slowest clients and accuracy over time](../docs/plots/scale-clients.png)
+![Throughput, latency, the slowest clients and accuracy over time](plots/scale-clients.png)
 
 Each phase omits its first 9 s. Latencies are those of the clinics with unimpaired links.
 
@@ -168,7 +168,7 @@ The peak is below the offered 20,000 mostly because slow and delayed links canno
 In the 94 s in which all trained, the slowest clinic on an unimpaired link took 62 steps, where the
 mean was 107. On delayed, lossy and slow links the slowest took 57, 53 and 4.
 
-![The servers' CPU, memory and cache over time](../docs/plots/scale-servers.png)
+![The servers' CPU, memory and cache over time](plots/scale-servers.png)
 
 | Each server | Peak | All, unpaced |
 |---|---|---|

@@ -80,3 +80,9 @@ was 72 to 86% full. At that rate some load processes were at their limit. Its p9
 of the two intervals. The other rows on this page come from shorter runs, while the cache was filling,
 and their ranges are of successive intervals after the first. The dense load takes `--load dense` and a
 task with `precision = "float32"`.
+
+## The build of the failover runs
+
+The [failover figures](../docs/performance.md#failures-and-slow-servers) predate the release of 0.4.0. Their build had
+neither the workers' lower CPU priority nor the router's filter for brief stalls. Flow control and shared
+passes came with 0.5.0.

@@ -155,3 +155,30 @@ Four later runs with 50 lost 14.2, 3.4, 1.0 and 1.2 points. Those scores are the
 four classes, and label balancing leaves the logits of classes that a client never sends almost
 untrained. With the argmax over the client's own classes, which `evaluate` uses, three runs lost
 nothing with replay and 0-8 points without. That explains the noise better than the guess above.
+
+## Measurements of release 0.3.0 or earlier
+
+These ran on a busy 32-core AMD EPYC virtual machine, with a fixed ratio of 0.25 and rows of 8 bits.
+
+### Recovery
+
+`python -m experiments.cache_recovery`: 3 local servers, and 1,000 clients that send one batch each
+(525 MiB). One run.
+
+| Event | Time |
+|---|---|
+| From the last batch until every client is cached on every server | 2.8 s |
+| From healthy, after all servers were killed, until all have every key | Under 0.1 s |
+| From the loss of the majority until a server holds no key | 41 s |
+
+### CPU
+
+`python -m experiments.cache_costs`, one core, reference task. The ranges are the medians of runs
+under different background load.
+
+| Operation | When | Time |
+|---|---|---|
+| Offer a batch of 32 | Every step | 0.1 ms |
+| Read, decrypt and mix 32 rows | Every fourth step | 2.0 to 3.4 ms |
+| Mix a block's views, without the tail's 128 forward rows | Per block | 3.3 to 4.1 ms |
+| Apply the quota to 10,000 clients | Per merge that lists a block | 0.005 ms |

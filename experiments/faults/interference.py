@@ -1,4 +1,4 @@
-"""What slow, stalled, duplicating and reconnecting clients cost the others (P12, T7).
+"""What slow, stalled, duplicating and reconnecting clients cost the others (P12).
 
     python -m experiments.faults.interference slow-link stalled-connections every-server
     python -m experiments.faults.interference storm-minute storm-second --rate 2000

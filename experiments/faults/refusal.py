@@ -1,4 +1,4 @@
-"""How soon servers without a majority refuse, and how soon training resumes (T6).
+"""How soon servers without a majority refuse, and how soon training resumes (P8).
 
     python -m experiments.faults.refusal
 

@@ -1,4 +1,4 @@
-"""What reconnect storms cost the other clients, from the histories of separate load machines (T7).
+"""What reconnect storms cost the other clients, from the histories of separate load machines.
 
     python -m experiments.faults.storm_report 'history-*.gz' 'storm-*.gz'
 

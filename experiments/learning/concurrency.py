@@ -1,4 +1,4 @@
-"""T8: accuracy with 200 clients training at once, against one sequential tail."""
+"""Accuracy with 200 clients training at once, against one sequential tail."""
 
 from collections.abc import Iterator
 from statistics import fmean

@@ -1,4 +1,4 @@
-"""T9: what absent clients lose while joiners with 3 of the 10 classes train, and stability."""
+"""What absent clients lose while joiners with 3 of the 10 classes train, and stability."""
 
 from collections.abc import Sequence
 from dataclasses import dataclass

@@ -150,7 +150,7 @@ class World:
         self._check_answers(ANSWER_TIMEOUT_SECONDS)
 
     def _check_refusal(self):
-        """P8 and T6: cut a majority off under load. Nothing new commits, and no request hangs."""
+        """P8: cut a majority off under load. Nothing new commits, and no request hangs."""
         self._run_until(lambda: False, self.random.uniform(0, 2))
         survivor_count = self.random.randint(1, len(self.servers) // 2)
         are_disks_stuck = self.random.random() < 0.1

@@ -1,4 +1,4 @@
-"""Leaving, on real clusters (P7, T10)."""
+"""Leaving, on real clusters (P7)."""
 
 import json
 
