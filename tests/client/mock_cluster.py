@@ -144,6 +144,7 @@ class MockCluster:
             application.router.add_get("/v1/health", self._handle_health)
             application.router.add_get("/v1/ca", self._handle_ca)
             application.router.add_get("/v1/session", self._handle_session)
+            application.router.add_get("/v1/admin/status", self._handle_status)
             application.router.add_post("/v1/join", self._handle_join)
             application.router.add_post("/v1/renew", self._handle_renew)
             application.router.add_post("/v1/predictions", self._handle_prediction)
@@ -159,11 +160,14 @@ class MockCluster:
     async def __aexit__(self, *exception_info):
         await self._cleanup.aclose()
 
-    async def invite(self, name="clinic"):
+    def open_admin(self):
         admin = AsyncAdmin(self.directory / "cluster" / "admin")
         admin.router.routes = [api.Route(address, 1.0) for address in self.addresses]
         self._cleanup.push_async_callback(admin.close)
-        return (await admin.invite([name]))[name]
+        return admin
+
+    async def invite(self, name="clinic"):
+        return (await self.open_admin().invite([name]))[name]
 
     async def join(self, **options):
         client = await AsyncClient.join(await self.invite(), self.directory / "state", **options)
@@ -192,6 +196,11 @@ class MockCluster:
     async def _handle_health(self, request):
         is_available = request.match_info["index"] not in self.unavailable_indexes
         return create_json_response(api.HealthReply(is_available, time.time()))
+
+    async def _handle_status(self, request):
+        can_commit = request.match_info["index"] not in self.unavailable_indexes
+        problem = "" if can_commit else "no majority"
+        return create_json_response(api.StatusReply(can_commit, problem, 1, 0, 0, (), ()))
 
     async def _handle_ca(self, request):
         return web.Response(body=self.server_directory.server_ca_file.read_bytes())

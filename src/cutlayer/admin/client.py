@@ -84,6 +84,8 @@ class AsyncAdmin(Channel):
         status = await self.call(
             "GET", "/admin/status", None, StatusReply, timeout, requires_majority=False
         )
+        if not status.can_commit and self.server_index is not None:
+            self.move_to(self.server_index)  # The next call probes the other servers too.
         if status.servers_revision > self.directory.config.servers_revision:
             self._store_addresses(status)
         warnings = list_expiry_warnings("the admin", self.directory.read_expiry_time())

@@ -280,7 +280,10 @@ class Channel:
         if self._connection is not None and (self._connection.is_aborted or next_index is not None):
             await self.close()
         if self._connection is None:
-            if failed_index in (None, next_index):
+            if not requires_majority and failed_index is None:
+                # A start delay would cancel out the penalty of a server without a majority.
+                delays = dict.fromkeys(self.router.shuffle_indexes(), 0.0)
+            elif failed_index in (None, next_index):
                 first_index = self.router.shuffle_indexes()[0] if next_index is None else next_index
                 delays = self.router.schedule_probes(first_index)
             else:
