@@ -143,3 +143,15 @@ single row is now sent without loss, and cached with 8 bits as before. With two 
 parameters as one vector to 1.4. More rows alone did not help enough: with 12, that vector had a cosine of 0.82 and
 0.79 of the exact norm. Taken matrix by matrix over 8 rows, the mean cosine is 0.86 and the mean norm 1.01.
 The test now limits those two, equally for all models, and finds a zero gradient and a wrong row order.
+
+**Training shows no harm to ResNet-50, within 0.01.** `python -m experiments.learning fine-tuning` ran 8 clinics for two
+epochs on every sixth film at 224 pixels. To give the gradient's noise more effect, batches had 8 rows and the heads ten
+times their default rate. The format stays as it is.
+
+| AUROC | Fold 0 | Fold 1 | Fold 2 | Mean |
+|---|---|---|---|---|
+| `float32` | .9772 | .9753 | .9826 | .9784 |
+| `int4` | .9729 | .9804 | .9746 | .9760 |
+
+One `int4` run with frozen heads, batches of 16 and the former classifier rate reached .9842 on fold 0. On eight films,
+`adaptive` would raise the head gradient's cosine from 0.90 to 0.95, for 50% more bytes.

@@ -200,3 +200,9 @@ noisy means, and the reported folds show no such gap, but the truth may lie betw
 
 100 ResNet-18 clinics at once exhausted a VM's 32 GB, and so did eight ResNet-50 clinics with batches of 8, once slow gradients
 had turned on `overlap_steps`. The 100 clinics therefore train in successive groups of 20 or 25.
+
+### Few merges
+
+**The target is still missed when merges are few.** With 8 to 18 batches a merge instead of about 2, ResNet-18 and 100 clinics
+ended 0.014 (small) and 0.017 (large) below AdamW on the reported folds. No setting was tuned for that case. The first to try is the
+local rate: for this model with `--classes` it is only 8e-5 after the factor for trained statistics, so local steps do almost nothing.
