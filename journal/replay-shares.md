@@ -126,6 +126,16 @@ Seed 12, before the last two changes above.
 
 The eight absent clinics hold films of one population, so their rows protect each other.
 
+## What remains
+
+- Six of the 30 reported runs lost more than 3 points of sensitivity. Each began above 88% and gained specificity.
+  Probably the tail was at a peak of its own noise when the clinics stopped, and replay pulled it to the mean of
+  the cached outputs. Predicting with averaged weights, or recomputing a client's outputs when it stops, was not tried.
+- Protection slows a joiner that has much to learn. With a small MLP on Gaussian clusters, eight absent clients and one
+  joiner from a new distribution, the joiner reached 76% after 32,768 rows, against 84% under 0.4.0. With batches
+  of 512 it reached 42% against 63%. Each is one run.
+- Eight rows a clinic were too few, and 32 did as well as 128. That was not measured with clinics that differ.
+
 ## Stored tasks
 
 Release 0.4.0 committed every default with the task, but also the task file's text. A stored 0.25 that the file
