@@ -186,3 +186,9 @@ had uploaded 3.7 to 4.3 KB in [an earlier measurement](pending-client.md).
 A checkpoint names its optimizer, and one without a name is Adam's. That was not enough: release 0.4.0
 loaded a Muon state into Adam, crashed in its first step, and saved the state again without the name.
 Then neither release could continue. A Muon checkpoint now has format version 2, which 0.4.0 refuses.
+
+## Earlier figures
+
+On the same kind of VMs, releases 0.4.0 and 0.3.0 had reached 91% in 24 and 43 s, and in 24 and 101 s with
+20 Mbit/s for each clinic. At 5 Mbit/s, six clinics of 0.4.0 on their own VMs had trained 135 to 144
+samples/s in their first epoch and 180 to 192 in their second. That was not repeated with Muon heads.
