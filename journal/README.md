@@ -1,7 +1,7 @@
 # Journal
 
 Each file records one design decision: the problem, the options with their figures, and what failed. A figure
-is of the code at that time; [the manual](../README.md#documentation) describes the present. P1 to P14 are the
+is of the code at that time; [the manual](../README.md#documentation) describes the present. P1 to P15 are the
 [promises](../docs/guarantees.md), and T1, T2 and so on are performance and accuracy targets.
 
 ## Commits and recovery
@@ -19,6 +19,9 @@ is of the code at that time; [the manual](../README.md#documentation) describes 
 - [slow-servers](slow-servers.md): Finding a slow server, and handing over the coordinator's role.
 - [operations](operations.md): Recovery, certificate renewal and server replacement.
 - [restore-and-recovery](restore-and-recovery.md): What a restore and a recovery must not bring back.
+- [scale-out](scale-out.md): What grows with the number of servers, and how fast a cluster forms.
+- [setting-checks](setting-checks.md): Refusing and confirming mistyped settings.
+- [hung-processes](hung-processes.md): A hang of each process of a server.
 
 ## Servers and workers
 
@@ -31,6 +34,12 @@ is of the code at that time; [the manual](../README.md#documentation) describes 
 - [replica-step](replica-step.md): A worker's work around its forward and backward passes.
 - [step-cpu-time](step-cpu-time.md): The CPU time of a step's transport and codec.
 - [slow-batches](slow-batches.md): Keeping a worker responsive during a slow computation.
+- [flow-control](flow-control.md): Letting batches wait at their clients, and sharing a worker fairly.
+- [grouped-passes](grouped-passes.md): One pass for several batches, and what it costs in samples.
+- [direct-convolution](direct-convolution.md): A faster convolution kernel, and why it was removed.
+- [step-path](step-path.md): The CPU time outside the passes, and the throughput of 0.5.0.
+- [kernel-cache](kernel-cache.md): Surviving a damaged cache of compiled kernels.
+- [cuda-errors](cuda-errors.md): Telling a device's failure from an invalid batch.
 
 ## Clients and clinics
 
@@ -44,6 +53,10 @@ is of the code at that time; [the manual](../README.md#documentation) describes 
 - [clinic-input](clinic-input.md): Reading images and label files.
 - [silent-misreads](silent-misreads.md): Inputs that were misread without an error.
 - [pacs-exports](pacs-exports.md): Tables that label studies, readers and views.
+- [label-defaults](label-defaults.md): Tables with several readings, and the selection of views.
+- [client-exit](client-exit.md): Repeats and flushes around a client's exit.
+- [bounded-wire-error](bounded-wire-error.md): Bounding the error of the default wire format.
+- [resumed-downloads](resumed-downloads.md): Resuming downloads, exports and backups.
 
 ## Learning
 
@@ -55,6 +68,11 @@ is of the code at that time; [the manual](../README.md#documentation) describes 
 - [pretrained-heads](pretrained-heads.md): Public initial weights, and frozen heads.
 - [small-networks](small-networks.md): Forgetting with five clients.
 - [synthetic-images](synthetic-images.md): The generated images of the demo and the experiments.
+- [replay-shares](replay-shares.md): How much to replay, and whose rows.
+- [finding-offsets](finding-offsets.md): Keeping a clinic's labelling habits out of the tail.
+- [head-optimizer](head-optimizer.md): Whitened Muon for new heads, and the time to accuracy.
+- [input-gain](input-gain.md): One input gain, stored with each clinic's model.
+- [pixel-normalization](pixel-normalization.md): A pretrained model's own normalization against one for each image.
 
 ## The replay cache
 
@@ -62,6 +80,7 @@ is of the code at that time; [the manual](../README.md#documentation) describes 
 - [cache-durability](cache-durability.md): Keeping cached rows through lost disks.
 - [erasure](erasure.md): Erasing a clinic's rows, also on servers that are off.
 - [cache-process](cache-process.md): Keeping keys out of the node's memory.
+- [compact-cache-rows](compact-cache-rows.md): Compressing cached rows.
 
 ## Tests and measurements
 
@@ -77,3 +96,7 @@ is of the code at that time; [the manual](../README.md#documentation) describes 
 - [independent-check](independent-check.md): A check of the fixes since 0.3.0.
 - [independent-check-of-pending-steps](independent-check-of-pending-steps.md): A check of pending steps, wire formats and bfloat16.
 - [dependency-bounds](dependency-bounds.md): Testing the lowest versions of the dependencies.
+- [package-layout](package-layout.md): Packages by process and audience.
+- [measurements-of-0.4.0](measurements-of-0.4.0.md): That release's speed.
+- [learning-before-0.5.0](learning-before-0.5.0.md): The learning figures of 0.3.0 and 0.4.0.
+- [independent-check-of-0.5.0](independent-check-of-0.5.0.md): Reviews and fault runs since 0.4.0.
