@@ -1,7 +1,7 @@
 # The step outside the passes
 
 **Result: nine servers hold 100,000 samples/s with 200 absent clients, where 0.4.0 held 80,000. The target was
-150,000. The changes described here save only about 2% of a worker; the rest is from
+150,000. The changes described here save only about 2% of a worker; the rest is presumably from
 [shared passes](grouped-passes.md) and [less replay](replay-shares.md).**
 
 ## The load
@@ -28,7 +28,8 @@ and before the changes below.
 | Teacher passes | 1.9 |
 | Messages to the node | 1.8 |
 
-No other part exceeded 1%. The codec takes about 57 µs a row. Zstandard is 19 of those, and the compiled loops 22, so
+The other 13% is in parts of about 1% or less, or in stacks that the profiler read incompletely.
+The codec takes about 57 µs a row. Zstandard is 19 of those, and the compiled loops 22, so
 even a codec without Python would save 4% of a worker. Removing everything outside the passes would give 1.6 times
 the rate. Progress frames, flow control and the messages to the node are each smaller than the noise of a run, and
 were left alone.
@@ -117,5 +118,10 @@ VM had lost 20% of its CPU time to its host, and `status` gave no warning.
   had half the excess. Generating the 32 sizes before a worker serves would delay its start by about 1 s, and was not tried.
 - **The dense load** reaches the network's ceiling of 33,400 unpaced. Its p99 was 575 ms at 22,000 and 725 at 28,400,
   which is 85% of it. Nearly all of that passes before the gradient arrives. 0.4.0 had reported 493 at 22,600, with no absent client.
+- **Without bfloat16 the rate fell**, where 1.3 times that of 0.4.0 was the target. On an idle machine,
+  `cutlayer bench --server-cpus 0-7 --replay-ratio 0 --clients 64 --duration 8` alternately gave 8,706, 8,432 and 8,889
+  against 0.4.0's 9,318, 8,078 and 9,311, before passes were shared. That is 2.4 times the gRPC peer's 3,426-3,636 with
+  6 threads. On another such machine, with sharing from 40,000 samples, it gave 10,094, 9,855 and 10,641 against 10,562,
+  11,224 and 10,619. Float32 layers run once for each batch, so sharing saves little. The loss was not traced.
 - **ResNet-18** reaches 12,200 of 14,000. If its workers also get 5.8 cores, their ceiling is 13,100 in passes of 32
   rows and 18,200 in passes of 128, before replay. This run had the direct convolution, which took only its shortcut layer.
