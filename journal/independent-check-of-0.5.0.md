@@ -145,3 +145,54 @@ come from a microbenchmark:
 |---|---|---|---|---|
 | 600 | 12 kB | 1.0 ms | 0.1 ms | 0.4 ms |
 | 10,000 | 209 kB | 27 ms | 2.4 ms | 4.4 ms |
+
+## The check after shared passes and relay groups
+
+A checker who wrote none of the code repeated the check on 8 oversubscribed cores, so it says nothing about speed.
+
+### Histories under faults: P1 to P4, P8 and P9
+
+Each row is one run of `cutlayer bench --faults --workers 1` for 330 s. Saturated runs have `--clients 48`, and
+paced ones `--rate 600`. In the saturated runs that counted them, 84 to 89% of the steps shared a pass. To force
+relays, a copy of the source had `MIN_RELAYED_BYTES = 1` and `MIN_GROUP_SIZE = 2`, which sent about 3,600 proposals
+of a run through two groups.
+
+| Source | Servers | Load | Seed | Server faults | Acknowledged | Violations |
+|---|---|---|---|---|---|---|
+| e471447 | 3 | Paced | 42 | 23 | 4,580 | 0 |
+| e471447 | 5, relayed | Saturated | 41 | 21 | 38,534 | 0 |
+| e471447 | 5, relayed | Paced | 43 | 25 | 4,618 | 0 |
+| With the fix of `status` | 3 | Saturated | 44 | 27 | 48,534 | 0 |
+| The same | 3 | Saturated, clients of 0.4.0 | 45 | 29 | 81,604 | 2 false positives |
+| ca4c68f | 3 | Paced | 47 | 25 | 4,540 | 0 |
+| ca4c68f | 5 | Saturated | 46 | 20 | 38,584 | **1, of P4** |
+
+The false positives are copies of the fault `every-server` that could reach only the hung server. The recorder of
+0.4.0 does not set `is_pinned`. Their other three copies were answered within 0.6 s.
+
+**The violation of P4 was real.** A worker chose the members of a pass after it had awaited the rebase. A step that
+was admitted on a newer version in that interval joined the pass, and got its gradient from the older weights.
+No step was lost or repeated. Three saturated runs had missed it, because a rebase is short. With every fifth rebase delayed by
+0.4 s, one server with 4 workers gave 77 violations in 25 s (`--fault client-crash --fault cut-upload
+--max-pending-steps 0 --clients 16`). It gave none when a pass was shared only while the replica's base was the
+latest version. The effect of that condition on throughput was not measured.
+
+### The other promises
+
+| Check | Result |
+|---|---|
+| `python -m tests.simulation --count 10000` | No schedule failed. |
+| Planted in shared passes: another batch's gradient, and a dropped update | The checker reported 390 and 1,707 violations in 10 s. |
+| The tests that the manual names for P5 to P7 and P10 to P15 | All 198 cases passed. |
+| Upgrade of 3 servers from 0.4.0, by the changelog | The clients' counts, cached rows and predictions were unchanged. The old backup restored the same predictions. |
+| Two clinics killed in mid-epoch on 0.4.0, of which one upgraded, and a new clinic; five more SIGKILLs of `cutlayer train` | Each ended with exactly 5 times 1,003 samples, and exact label counts. |
+| 593 replayed rows that 0.4.0 had cached | Activations and teacher outputs equalled those of 0.4.0. The 299 compared with the sent batches were within 0.004, with exact targets. |
+| One 0.4.0 server among two new ones | Logs and `status` name both protocol versions and the fix, and training continues. |
+| One to three of 3 servers killed within 1 s of etcd's first start, 8 times | Every cluster was healthy within 8 s of the restart. |
+| `cutlayer demo --servers 3` | Accuracy was 90.1%, and the ledger held all 836 steps. |
+| `film_forgetting`, scenario `source`, seed 1, ResNet-18 at 96 pixels | Absent clinics lost at most 0.0 points of AUROC, 2.3 of sensitivity and 0.2 of specificity. The bounds are 1, 3 and 3. |
+
+The mixed cluster exposed a fault that 0.4.0 has too: `status` asked the refused server, printed "Cannot commit" and
+exited with 1. The penalty of a server without a majority equalled the head start of the server drawn first. `status`
+now probes all servers at once, and 0 of 40 calls were wrong, against 7 with 0.4.0. A kept connection, such as the
+dashboard's, still reports its server's view once before it fails over.
