@@ -141,6 +141,42 @@ async def test_new_tail_takes_separate_steps(
     assert [len(call.args[0]) for call in train_group.call_args_list] == expected_sizes
 
 
+@use_runner
+async def test_step_admitted_during_a_rebase_gets_no_older_weights(runner, monkeypatch):
+    def submit_step(request_id):
+        step = queue.train(PendingRequest(request_id), "clinic", 1, create_batch(), ())
+        return asyncio.create_task(step)
+
+    def read_weights(reference, copy):
+        may_finish.wait(10)
+        copy(harness.rule.get_weights(harness.state))
+        loaded_versions.append(reference)
+        return True
+
+    def record_versions(steps, *arguments):
+        used_versions.extend(loaded_versions[-1:] * len(steps))
+        return DEFAULT
+
+    monkeypatch.setattr(compute_queue, "MAX_GROUP_SECONDS", 1e6)
+    monkeypatch.setattr(compute_queue, "MAX_BLOCKING_SECONDS", 0)
+    harness, may_finish = Harness(create_task(rule="sum")), threading.Event()
+    loaded_versions, used_versions = [], []
+    replica = harness.replica
+    replica.train_group = Mock(wraps=replica.train_group, side_effect=record_versions)
+    slots = np.empty((3, harness.layout.slot_size), np.float32)
+    link = Mock(stage_times=StageTimes(), version=Mock(sample_count=0, training_weights=1))
+    queue = ComputeQueue(replica, link, Mock(read=read_weights), slots, runner)
+    queue.seconds_per_row = 10.0
+    first_step = submit_step(1)
+    await asyncio.sleep(0)
+    link.version = Mock(sample_count=0, training_weights=2)
+    second_step = submit_step(2)
+    await asyncio.sleep(0)
+    may_finish.set()
+    await asyncio.gather(first_step, second_step)
+    assert used_versions == [1, 2]
+
+
 def start_step(queue, compute=lambda slot: None):
     batch = Mock(activations=torch.zeros(1, 1), compute=compute)
     return asyncio.create_task(queue.train(Mock(error=None), "clinic", 1, batch, ()))

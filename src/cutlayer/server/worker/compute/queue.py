@@ -194,6 +194,8 @@ class ComputeQueue:
         replays = [member for member in group if isinstance(member, _QueuedReplay)]
         return (
             self._replica.should_group_batches
+            # A step that arrived during the rebase may have been admitted on a newer version.
+            and self._base is self._link.version
             and len(group) <= self._replica.group_limits.max_size
             and len(replays) <= 1
             and row_count - sum(replay.row_count for replay in replays) <= self.max_live_row_count
