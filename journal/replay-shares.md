@@ -141,3 +141,9 @@ The eight absent clinics hold films of one population, so their rows protect eac
 Release 0.4.0 committed every default with the task, but also the task file's text. A stored 0.25 that the file
 does not set is read as `"auto"`. Tables that this release changes carry a format number, so that a later
 `configure replay.ratio=0.25` is kept. The same command under 0.4.0 cannot be told from the default.
+
+## Accuracy with every default of 0.5.0
+
+`python -m experiments.learning concurrency synthetic-default --seed 1` and `fashion-default` were repeated once with
+whitened Muon in the heads, the limit on the merge's rate and the late start of shared passes. They gave 92.57 and 89.64,
+against 92.5 and 89.9 for the sequential tail. Each ran on 8 to 10 busy cores, with 76 and 71 batches in a merge.
