@@ -196,3 +196,12 @@ The mixed cluster exposed a fault that 0.4.0 has too: `status` asked the refused
 exited with 1. The penalty of a server without a majority equalled the head start of the server drawn first. `status`
 now probes all servers at once, and 0 of 40 calls were wrong, against 7 with 0.4.0. A kept connection, such as the
 dashboard's, still reports its server's view once before it fails over.
+
+## After the last fix
+
+`cutlayer bench --faults --workers 1` ran for 330 s twice more, with the fix of P4. Five servers with `--clients 48`
+acknowledged 80,670 steps, and three with `--clients 12 --rate 600` acknowledged 4,586. Neither had a violation.
+
+One test failed once, 89% into a run of the suite on 32 cores with a load average of 30 to 57. A timeout ended that run
+before it printed the test's name. The next run passed all 2,581 tests, so the failure is unexplained. The suite's
+temporary files take many gigabytes, and the disk filled up 15 minutes later, but nothing shows that this was the cause.
