@@ -203,5 +203,8 @@ dashboard's, still reports its server's view once before it fails over.
 acknowledged 80,670 steps, and three with `--clients 12 --rate 600` acknowledged 4,586. Neither had a violation.
 
 One test failed once, 89% into a run of the suite on 32 cores with a load average of 30 to 57. A timeout ended that run
-before it printed the test's name. The next run passed all 2,581 tests, so the failure is unexplained. The suite's
-temporary files take many gigabytes, and the disk filled up 15 minutes later, but nothing shows that this was the cause.
+before it printed the test's name, and the next run passed all 2,581 tests. Running the likely files under load then
+failed `hang-etcd`: a batch had trained twice. Its client was the tests' own client for `/steps/N`. That client read
+`is_request_sent` without aborting the connection, so a request could leave after it was reported as not applied.
+Cancelling about 900 steps at random moments gave violations with that client, and none with the product's client or the
+corrected one. This is the probable cause of the first failure, but that is not proven.

@@ -14,8 +14,10 @@ class SingleStepWindow(StepWindow):
 
     def _close_stream(self, *, is_refused=False):
         connection, self._connection = self._connection, None
-        for step in self._steps if connection and not is_refused else ():
-            step.may_be_applied |= connection.is_request_sent
+        if connection and not is_refused:
+            connection.abort()  # Otherwise the request could still leave after this check.
+            for step in self._steps:
+                step.may_be_applied |= connection.is_request_sent
 
     async def _run_attempt(self, attempt):
         (step,), connection = self._steps, attempt.connection
@@ -26,7 +28,8 @@ class SingleStepWindow(StepWindow):
             exchange = connection.exchange(request)
             reply = await self._channel.watch_exchange(attempt, request, exchange)
         except BaseException as error:
-            self._close_stream(is_refused=is_refusal(error))
+            if step in self._steps:  # A withdrawn step must not close its successor's attempt.
+                self._close_stream(is_refused=is_refusal(error))
             raise
         self._connection = None
         result = decode_message(reply.body, BatchResult)

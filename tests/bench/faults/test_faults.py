@@ -247,3 +247,17 @@ async def test_batches_are_refused_without_a_majority(recording, factory):
     assert history.select(FinalEntry)[0].cells[:3] == (1, 1, 0)
     assert max(call.step_id for call in history.select(StepCall)) == 2
     cluster.wait_until_healthy()
+
+
+@pytest.mark.parametrize("factory", [AsyncClient, open_single_step_client])
+async def test_step_cancelled_at_any_moment_trains_once(recording, factory):
+    async def cancel_and_resend(client):
+        for index in range(40):
+            batch = client.make_batch(2)
+            await client.abandon_batch(batch, 0.02 * (index / 40) ** 2)
+            await asyncio.sleep(0.08 * (index % 2))
+            await client.train_batch(batch)
+
+    clients = [recording.add_client(timeout=30, factory=factory) for _ in range(6)]
+    await asyncio.gather(*map(cancel_and_resend, clients))
+    assert {entry.last_step_id for entry in recording.check().select(FinalEntry)} == {40}
