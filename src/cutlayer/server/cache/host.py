@@ -13,6 +13,7 @@ from cutlayer.deployment.directories import ServerDirectory
 from cutlayer.protocol.cache_records import CacheHealth
 from cutlayer.server.cache.peer_calls import PeerCalls
 from cutlayer.server.ipc.cache_host import CacheListener
+from cutlayer.server.ipc.calls import CallReturn, PendingCalls
 from cutlayer.server.ipc.channel import MessageChannel
 from cutlayer.server.ipc.inbox import (
     PeerConnection,
@@ -22,7 +23,6 @@ from cutlayer.server.ipc.inbox import (
 )
 from cutlayer.server.ipc.supervisor_messages import (
     CacheReport,
-    CommitReply,
     CommitRequest,
     HealthReport,
     NodeUpdate,
@@ -55,8 +55,7 @@ class ProcessHost:
         self._inbox = inbox
         self._tasks = tasks
         self._peers = PeerCalls(directory, first_update.servers, self.version.number)
-        self._request_ids = itertools.count()
-        self._requests: dict[int, asyncio.Future[CommitReply]] = {}
+        self._calls = PendingCalls()
         self._worker_serials = itertools.count()
         self._workers: dict[int, MessageChannel[bytes]] = {}
         self._worker_tasks: set[asyncio.Task[None]] = set()
@@ -69,10 +68,10 @@ class ProcessHost:
             on_node_message()
             if isinstance(message, NodeUpdate):
                 self._apply_update(message)
-            elif not isinstance(message, CommitReply):
+            elif isinstance(message, CallReturn):
+                self._calls.resolve(message)
+            else:
                 self._is_retiring.set()
-            elif not (future := self._requests.pop(message.request_id)).cancelled():
-                future.set_result(message)
         # The node has gone, and the cache's files are crash-safe.
         os._exit(1)
 
@@ -108,11 +107,7 @@ class ProcessHost:
         self._node.send(HealthReport(health))
 
     async def _request_commit(self, command: Command | None) -> None:
-        request_id = next(self._request_ids)
-        future = self._requests[request_id] = asyncio.Future[CommitReply]()
-        self._node.send(CommitRequest(request_id, command))
-        if error := (await future).error:
-            raise error.to_error()
+        await self._calls.call(lambda call_id: self._node.send(CommitRequest(call_id, command)))
 
     def _apply_update(self, update: NodeUpdate) -> None:
         self.version = update.changes.apply_to(self.version)

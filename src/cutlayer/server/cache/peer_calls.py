@@ -4,20 +4,16 @@ import asyncio
 import contextlib
 import socket
 from collections import defaultdict
-from collections.abc import Awaitable, Callable, Sequence
+from collections.abc import Sequence
 from typing import NamedTuple
 
 import msgspec
 
 from cutlayer.deployment.certificates import SERVER_NAME
 from cutlayer.deployment.directories import ServerDirectory
-from cutlayer.protocol.errors import (
-    CutlayerError,
-    ErrorReply,
-    OutcomeUnknownError,
-    UnavailableError,
-)
+from cutlayer.protocol.errors import OutcomeUnknownError, UnavailableError
 from cutlayer.protocol.records import ServerAddress
+from cutlayer.server.ipc.calls import CallHandler, CallReturn, answer_call
 from cutlayer.server.ipc.channel import STREAM_BUFFER_BYTES, MessageChannel, accept_tls_stream
 from cutlayer.server.ipc.peer_listener import CACHE_PREAMBLE, HANDSHAKE_TIMEOUT_SECONDS
 
@@ -30,19 +26,14 @@ class _Handshake(msgspec.Struct, tag=True):
     first_version_number: int
 
 
-class _Call(msgspec.Struct):
+class _CacheCall(msgspec.Struct):
     sender: ServerAddress
     recipient: int
     payload: bytes
 
 
-class _Return(msgspec.Struct, tag=True):
-    payload: bytes
-    error: ErrorReply | None = None
-
-
 class _Connection(NamedTuple):
-    channel: MessageChannel[_Handshake | _Return]
+    channel: MessageChannel[_Handshake | CallReturn]
     first_version_number: int
 
 
@@ -79,23 +70,19 @@ class PeerCalls:
                 cleanup.callback(connection.channel.close)
                 if version_number < connection.first_version_number:
                     raise UnavailableError(f"version {version_number} is behind server {index}")
-                connection.channel.send(_Call(self.servers[self._index], index, payload))
+                connection.channel.send(_CacheCall(self.servers[self._index], index, payload))
                 result = await connection.channel.receive()
             if result and len(idle_connections) < _MAX_IDLE_CONNECTION_COUNT:
                 idle_connections.append(connection)
                 cleanup.pop_all()
-        if not isinstance(result, _Return):
+        if not isinstance(result, CallReturn):
             # After a power loss, each idle connection would otherwise fail one more call.
             while idle_connections:
                 idle_connections.pop().channel.close()
             raise OutcomeUnknownError(f"the cache process of server {index} did not answer")
-        if result.error:
-            raise result.error.to_error()
-        return result.payload
+        return result.get_payload()
 
-    async def serve_connection(
-        self, connection: socket.socket, answer_peer: Callable[[int, bytes], Awaitable[bytes]]
-    ) -> None:
+    async def serve_connection(self, connection: socket.socket, answer_peer: CallHandler) -> None:
         """Answer calls with `answer_peer(sender, payload)` until `connection` ends."""
         try:
             connection.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
@@ -103,18 +90,14 @@ class PeerCalls:
                 streams = await accept_tls_stream(connection, self._server_context)
         except OSError:
             return
-        with contextlib.closing(MessageChannel[_Call](*streams, _Call)) as channel:
+        with contextlib.closing(MessageChannel[_CacheCall](*streams, _CacheCall)) as channel:
             channel.send(self._handshake)
             # A sender that is not in `servers` has been replaced.
             while (call := await channel.receive()) and call.sender in self.servers:
                 if call.recipient != self._index:
                     return
-                try:
-                    payload = await answer_peer(self.servers.index(call.sender), call.payload)
-                except CutlayerError as error:
-                    channel.send(_Return(b"", ErrorReply.from_error(error)))
-                else:
-                    channel.send(_Return(payload))
+                sender = self.servers.index(call.sender)
+                channel.send(await answer_call(answer_peer(sender, call.payload)))
 
     async def _acquire_connection(self, address: ServerAddress) -> _Connection:
         while self._idle_connections[address]:
@@ -125,7 +108,7 @@ class PeerCalls:
         reader, writer = await asyncio.open_connection(
             address.host, address.peer_port, limit=STREAM_BUFFER_BYTES
         )
-        channel = MessageChannel[_Handshake | _Return](reader, writer, _Handshake | _Return)
+        channel = MessageChannel[_Handshake | CallReturn](reader, writer, _Handshake | CallReturn)
         with contextlib.ExitStack() as cleanup:
             cleanup.callback(channel.close)
             writer.write(CACHE_PREAMBLE)

@@ -5,10 +5,10 @@ from msgspec.structs import replace
 
 from cutlayer.commit.messages import Command
 from cutlayer.protocol.cache_records import CacheEntry, CacheHealth
-from cutlayer.protocol.errors import ErrorReply
 from cutlayer.protocol.records import ClientRecord, LedgerEntry, ServerAddress
 from cutlayer.protocol.task import ReplaySettings
 from cutlayer.server.ipc.cache_host import ChangedClients
+from cutlayer.server.ipc.calls import CallReturn
 from cutlayer.state.version import Version, apply_changes
 
 
@@ -57,21 +57,17 @@ class NodeUpdate(_SupervisorMessage, frozen=True):
     connected_peers: frozenset[int]
 
 
-class CommitReply(_SupervisorMessage, frozen=True):
-    """It follows the NodeUpdate that has the result."""
-
-    request_id: int
-    error: ErrorReply | None
-
-
 class RetireCache(_SupervisorMessage, frozen=True):
     """Write the state of the remaining clients to the handover file, and exit."""
 
 
 class CommitRequest(_SupervisorMessage, frozen=True):
-    """Commit `command`. None requests a linearizable read."""
+    """Commit `command`. None requests a linearizable read.
 
-    request_id: int
+    Its CallReturn follows the NodeUpdate that has the result.
+    """
+
+    call_id: int
     command: Command | None
 
 
@@ -89,5 +85,5 @@ class StartFailure(_SupervisorMessage, frozen=True):
     reason: str
 
 
-ToCache = NodeUpdate | CommitReply | RetireCache
+ToCache = NodeUpdate | CallReturn | RetireCache
 FromCache = CommitRequest | CacheReport | HealthReport | StartFailure

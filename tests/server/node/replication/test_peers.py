@@ -15,9 +15,10 @@ from cutlayer.commit.log import CommitRecord
 from cutlayer.commit.messages import Committed, Proposal
 from cutlayer.deployment.directories import ServerDirectory
 from cutlayer.protocol.records import ServerAddress
+from cutlayer.server.ipc.calls import CallReturn
 from cutlayer.server.ipc.inbox import create_inbox
 from cutlayer.server.node.replication import relay
-from cutlayer.server.node.replication.peers import MIN_RELAYED_BYTES, PeerNetwork, _Return
+from cutlayer.server.node.replication.peers import MIN_RELAYED_BYTES, PeerNetwork
 from cutlayer.server.setup.initialize import create_cluster_directory
 
 
@@ -68,8 +69,8 @@ async def test_call_is_cancelled_even_as_its_reply_arrives(directories):
     network = create_network(directories[0])
     call = asyncio.create_task(network.call(1, "report", b"", timeout=60))
     await asyncio.sleep(0)
-    (call_id,) = network._calls
-    network._dispatch(1, _Return(call_id, b""))
+    (call_id,) = network._calls._futures
+    network._dispatch(1, CallReturn(call_id))
     call.cancel()
     with pytest.raises(asyncio.CancelledError):
         await call

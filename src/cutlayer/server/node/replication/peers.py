@@ -6,12 +6,10 @@ queue behind weights, nor weights behind calls, nor relayed pieces behind a snap
 
 import asyncio
 import contextlib
-import itertools
 import logging
-import secrets
 import time
 from collections import deque
-from collections.abc import Awaitable, Callable, Collection, Iterable, Sequence
+from collections.abc import Callable, Collection, Iterable, Sequence
 from typing import TypeVar
 
 import msgspec
@@ -21,8 +19,9 @@ from cutlayer.commit.messages import BulkMessage, Committed, Message, Proposal
 from cutlayer.commit.schedule import MAX_SUBMITTED_COUNT
 from cutlayer.deployment.certificates import SERVER_NAME
 from cutlayer.deployment.directories import ServerDirectory
-from cutlayer.protocol.errors import CutlayerError, ErrorReply, OutcomeUnknownError
+from cutlayer.protocol.errors import CutlayerError, OutcomeUnknownError
 from cutlayer.protocol.records import ServerAddress
+from cutlayer.server.ipc.calls import CallHandler, CallReturn, PendingCalls, answer_call
 from cutlayer.server.ipc.channel import (
     MessageChannel,
     Streams,
@@ -52,7 +51,6 @@ RECONNECT_SECONDS = 0.1
 STALL_TIMEOUT_SECONDS = 3.0
 
 ReplyT = TypeVar("ReplyT")
-CallHandler = Callable[[int, bytes], Awaitable[bytes]]
 _QUEUE_LENGTHS: dict[Lane, int] = {
     "control": 20_000,
     "bulk": MAX_SUBMITTED_COUNT,
@@ -69,13 +67,7 @@ class _Call(msgspec.Struct, tag=True):
     payload: bytes
 
 
-class _Return(msgspec.Struct, tag=True):
-    call_id: int
-    payload: bytes
-    error: ErrorReply | None = None
-
-
-_Frame = Message | RelayMessage | Hello | _Call | _Return
+_Frame = Message | RelayMessage | Hello | _Call | CallReturn
 
 
 class _Outbox:
@@ -117,8 +109,7 @@ class PeerNetwork:
         }
         self._inbound: dict[tuple[int, Lane], MessageChannel[_Frame]] = {}
         self._handlers: dict[str, CallHandler] = {}
-        self._calls: dict[int, asyncio.Future[_Return]] = {}
-        self._call_ids = itertools.count(secrets.randbits(56))
+        self._calls = PendingCalls()
         self._relay = Relay(self._index, self.send, self._deliver_relayed)
         self._relayed_delta: Buffer = b""
         self._received_at: dict[int, float] = {}
@@ -152,20 +143,14 @@ class PeerNetwork:
 
     async def call(self, peer: int, method: str, payload: bytes, timeout: float) -> bytes:
         """Call a peer's handler once. Raises its error, or OutcomeUnknownError at `timeout`."""
-        call_id = next(self._call_ids)
-        future = self._calls[call_id] = asyncio.Future[_Return]()
-        self._enqueue([peer], "call", _Call(call_id, method, payload))
         try:
             # Python 3.11's wait_for drops a cancellation that coincides with the result.
             async with asyncio.timeout(timeout):
-                result = await future
+                return await self._calls.call(
+                    lambda call_id: self._enqueue([peer], "call", _Call(call_id, method, payload))
+                )
         except TimeoutError:
             raise OutcomeUnknownError(f"server {peer} did not answer {method!r}") from None
-        finally:
-            del self._calls[call_id]
-        if result.error:
-            raise result.error.to_error()
-        return result.payload
 
     async def collect_replies(
         self, peers: Iterable[int], method: str, reply_type: type[ReplyT], timeout: float
@@ -286,10 +271,8 @@ class PeerNetwork:
         self._received_at[sender] = time.monotonic()
         if isinstance(frame, _Call):
             self._tasks.create_task(self._answer(sender, frame))
-        elif isinstance(frame, _Return):
-            future = self._calls.get(frame.call_id)
-            if future and not future.done():
-                future.set_result(frame)
+        elif isinstance(frame, CallReturn):
+            self._calls.resolve(frame)
         elif isinstance(frame, Piece | PieceRequest):
             self._relay.receive(sender, frame)
         elif not isinstance(frame, Hello):
@@ -298,10 +281,9 @@ class PeerNetwork:
             self.on_message(sender, frame)
 
     async def _answer(self, sender: int, call: _Call) -> None:
-        try:
+        async def run_handler() -> bytes:
             if call.method not in self._handlers:
                 raise CutlayerError(f"server {self._index} has no method {call.method!r}")
-            result = _Return(call.call_id, await self._handlers[call.method](sender, call.payload))
-        except CutlayerError as error:
-            result = _Return(call.call_id, b"", ErrorReply.from_error(error))
-        self._enqueue([sender], "call", result)
+            return await self._handlers[call.method](sender, call.payload)
+
+        self._enqueue([sender], "call", await answer_call(run_handler(), call.call_id))

@@ -16,14 +16,14 @@ from asyncio.subprocess import Process
 
 from cutlayer.commit.messages import Command
 from cutlayer.protocol.cache_records import CacheCommand, CacheHealth
-from cutlayer.protocol.errors import ConfigurationError, CutlayerError, ErrorReply
+from cutlayer.protocol.errors import ConfigurationError, CutlayerError
 from cutlayer.server.ipc.cache_host import ChangedClients, compare_versions
 from cutlayer.server.ipc.cache_messages import KEY_RETENTION_SECONDS
+from cutlayer.server.ipc.calls import answer_call
 from cutlayer.server.ipc.channel import MessageChannel
 from cutlayer.server.ipc.row_file import create_memory_file
 from cutlayer.server.ipc.supervisor_messages import (
     CacheReport,
-    CommitReply,
     CommitRequest,
     FromCache,
     HealthReport,
@@ -207,13 +207,10 @@ class CacheSupervisor:
         if isinstance(command, CacheCommand) and command.erasure:
             # This process has held the escrow key that the erasure has just destroyed.
             self._is_obsolete.set()
-        try:
-            await self._confirm_version(command)
-        except CutlayerError as error:
-            channel.send(CommitReply(request.request_id, ErrorReply.from_error(error)))
-        else:
+        result = await answer_call(self._confirm_version(command), request.call_id)
+        if not result.error:
             self._send_changes()
-            channel.send(CommitReply(request.request_id, None))
+        channel.send(result)
 
     def _observe_version(self, previous: Version, version: Version) -> None:
         """Send a change of the registry at once. Other changes wait for the next update."""
