@@ -124,7 +124,9 @@ class EtcdHarness:
 
             async def query_peers(index=index):
                 peers = self.members.items()
-                return {other: peer.get_report(index) for other, peer in peers if other != index}
+                return {
+                    other: peer.disk.get_report(index) for other, peer in peers if other != index
+                }
 
             self.members[index] = EtcdMember(
                 self.directories[index],
@@ -170,7 +172,7 @@ class EtcdHarness:
 
     def get_disk_id(self, index):
         """The disk ID changes exactly when the supervisor discards its member."""
-        return self.members[index].get_report(index).stamp.disk_id
+        return self.members[index].disk.get_report(index).stamp.disk_id
 
     async def wait_until_healthy(self):
         def is_healthy():

@@ -31,8 +31,8 @@ async def harness(tmp_path):
 
 async def wait_for_marker_write(harness, index):
     """Commit until the server's marker covers everything that was committed before the call."""
-    last_count = harness.members[index].get_report(index).stamp.write_count + 2
-    while harness.members[index].get_report(index).stamp.write_count < last_count:
+    last_count = harness.members[index].disk.get_report(index).stamp.write_count + 2
+    while harness.members[index].disk.get_report(index).stamp.write_count < last_count:
         await harness.commit()
         await asyncio.sleep(0.05)
 
@@ -106,10 +106,10 @@ async def test_peers_notice_a_rollback_that_keeps_the_file_identity(
         disk_identity.write_marker(copy, replace(marker, watermark=disk_identity.WalWatermark()))
     harness.start(1)
     await wait_for_marker_write(harness, 1)
-    write_count = harness.members[1].get_report(1).stamp.write_count
+    write_count = harness.members[1].disk.get_report(1).stamp.write_count
 
     def is_remembered():
-        stamp = harness.members[0].get_report(1).remembered_stamp
+        stamp = harness.members[0].disk.get_report(1).remembered_stamp
         return stamp and stamp.write_count >= write_count
 
     await wait_until(is_remembered)
@@ -240,7 +240,7 @@ async def test_member_with_a_slow_disk_gives_up_the_leadership(harness, monkeypa
     await harness.move_leadership_to_first_member()
     monkeypatch.setattr(disk_identity, "write_marker", write_marker_slowly)
     async with asyncio.timeout(60):
-        while not harness.members[0].has_slow_disk or await harness.is_leader(0):
+        while not harness.members[0].disk.is_slow or await harness.is_leader(0):
             await harness.commit()
 
 
@@ -287,7 +287,7 @@ async def test_initial_members_start_after_the_first_one_answers(tmp_path, monke
 
     async def run_etcd(arguments):
         if "--name=0" in arguments:
-            await wait_until(lambda: harness.members[2].get_report(0).state == "founding")
+            await wait_until(lambda: harness.members[2].disk.get_report(0).state == "founding")
             await asyncio.sleep(1)
         else:
             probe = harness.gateway.probe_peer_port(0, 30)
@@ -337,7 +337,7 @@ async def test_wiped_majority_forms_no_new_cluster(harness):
     await wait_until(
         lambda: all("no quorum" in harness.members[i].unavailable_reason for i in (0, 1))
     )
-    assert harness.members[0].get_report(0).state == "empty"
+    assert harness.members[0].disk.get_report(0).state == "empty"
     assert harness.find_process(0) is None
 
 

@@ -5,7 +5,7 @@
     any state with a fault ──quorum without this server──> joining
 
 etcd never starts on a disk with a fault, and that disk's data stays until the other servers have
-committed a write. See docs/recovery.md and journal/disk-loss.md.
+committed a write. See docs/recovery.md.
 """
 
 import asyncio
@@ -17,13 +17,12 @@ from collections.abc import Awaitable, Callable, Mapping, Sequence
 from pathlib import Path
 from typing import Any, NoReturn
 
-import msgspec
-
 from cutlayer.deployment.directories import ServerDirectory
 from cutlayer.etcd import disk_identity
 from cutlayer.etcd import wal as etcd_wal
 from cutlayer.etcd.cluster import EtcdCluster, build_peer_url
-from cutlayer.etcd.disk_identity import DiskStamp, DiskState
+from cutlayer.etcd.disk_identity import DiskMarker, DiskState
+from cutlayer.etcd.disk_tracker import DiskReport, DiskTracker
 from cutlayer.etcd.gateway import EtcdError, EtcdGateway
 from cutlayer.etcd.process import EtcdExit, build_flags, find_etcd_command, run_etcd
 from cutlayer.etcd.wal import WalWatermark
@@ -32,25 +31,13 @@ from cutlayer.protocol.records import ServerAddress
 logger = logging.getLogger(__name__)
 
 _POLL_INTERVAL_SECONDS = 0.05
-_MARKER_INTERVAL_SECONDS = 0.25
 _MONITOR_INTERVAL_SECONDS = 1.0
 _PROBE_INTERVAL_SECONDS = 3.0
 _STABLE_RUN_SECONDS = 30.0
 _CRASH_LIMIT = 3
 _STALL_REPORT_SECONDS = 6.0
 _STALL_TIMEOUT_SECONDS = 20.0
-_SLOW_WRITE_SECONDS = 0.2
-_SLOW_WRITE_COUNT = 3
 _YIELD_INTERVAL_SECONDS = 30.0
-
-
-class DiskReport(msgspec.Struct, frozen=True):
-    """A server's durable state, and the latest stamp that it remembers of the asking server."""
-
-    stamp: DiskStamp
-    state: DiskState
-    initial_member_ids: tuple[str, ...]
-    remembered_stamp: DiskStamp | None
 
 
 class EtcdMember:
@@ -83,29 +70,16 @@ class EtcdMember:
         self._gateway = EtcdGateway(servers, server_directory.create_peer_client_context())
         self._cluster = EtcdCluster(self._gateway, self._index)
         self._crash_count = 0
-        self._slow_write_count = 0
-        self._marker_lock = asyncio.Lock()
-        data_directory.mkdir(parents=True, exist_ok=True)
         server_name = f"server {self._index} of cluster {server_directory.config.cluster_id}"
-        self._marker = disk_identity.inspect_disk(data_directory, server_name)
-        self._peer_stamps = dict(self._marker.peer_stamps)
-        disk_identity.write_marker(data_directory, self._marker)
+        self.disk = DiskTracker(data_directory, server_name)
 
     @property
-    def has_slow_disk(self) -> bool:
-        """Such a member should not lead etcd, because every swap waits for the leader's disk."""
-        return self._slow_write_count >= _SLOW_WRITE_COUNT
+    def _marker(self) -> DiskMarker:
+        return self.disk.marker
 
     def set_servers(self, servers: Sequence[ServerAddress]) -> None:
         """Use new addresses for the same number of servers."""
         self._gateway.servers = servers
-
-    def get_report(self, asking_index: int) -> DiskReport:
-        marker = self._marker
-        stamp = DiskStamp(marker.disk_id, marker.write_count)
-        return DiskReport(
-            stamp, marker.state, marker.initial_member_ids, self._peer_stamps.get(asking_index)
-        )
 
     async def run(self) -> NoReturn:
         """Supervise until cancelled. Raises OSError if the disk fails."""
@@ -143,7 +117,7 @@ class EtcdMember:
         reports = await self._collect_reports()
         for report in reports.values():
             if self._marker.disk_id in report.initial_member_ids:
-                await self._update_marker(
+                await self.disk.update_marker(
                     state="founding", initial_member_ids=report.initial_member_ids
                 )
                 await self._cluster.wait_for_first_member()
@@ -161,7 +135,7 @@ class EtcdMember:
         # Two equal rounds of reports prove that all disks were empty at one instant.
         elif self._index == 0 and _list_disks(reports) == _list_disks(await self._query_peers()):
             disk_ids = [report.stamp.disk_id for _, report in sorted(reports.items())]
-            await self._update_marker(
+            await self.disk.update_marker(
                 state="founding", initial_member_ids=(self._marker.disk_id, *disk_ids)
             )
 
@@ -181,7 +155,7 @@ class EtcdMember:
             await asyncio.to_thread(shutil.rmtree, self._etcd_directory)
         logger.warning("rejoining etcd as a learner: %s", self._marker.fault or "the disk is empty")
         self._crash_count = 0
-        await self._update_marker(
+        await self.disk.update_marker(
             state="joining",
             disk_id=disk_identity.generate_disk_id(),
             initial_member_ids=(),
@@ -201,7 +175,7 @@ class EtcdMember:
             return
         if self._marker.state != "member" and etcd_wal.is_header_only(self._wal_directory):
             # etcd would restart without any members, and wait for ever.
-            await self._update_marker(watermark=WalWatermark())
+            await self.disk.update_marker(watermark=WalWatermark())
             await asyncio.to_thread(shutil.rmtree, self._etcd_directory)
             return
         # etcd ignores the initial cluster once it has a WAL.
@@ -225,12 +199,12 @@ class EtcdMember:
             f"--initial-cluster={','.join(f'{index}={url}' for index, url in peer_urls.items())}",
             f"--initial-cluster-state={'new' if is_bootstrapping else 'existing'}",
         ]
-        await self._update_marker()
+        await self.disk.update_marker()
         started_at = time.monotonic()
         process = asyncio.create_task(run_etcd(arguments))
         tasks: list[asyncio.Task[Any]] = [
             process,
-            asyncio.create_task(self._refresh_marker()),
+            asyncio.create_task(self.disk.track_wal()),
             asyncio.create_task(self._watch_peers()),
             asyncio.create_task(self._monitor_member()),
         ]
@@ -284,7 +258,7 @@ class EtcdMember:
                 committed_at = time.monotonic()
                 deadline = committed_at + _STALL_TIMEOUT_SECONDS
                 if self._marker.state != "member":
-                    await self._update_marker(state="member")
+                    await self.disk.update_marker(state="member")
                 if await self._has_diverged():
                     await self._record_fault("its etcd database differs from the majority's")
                     return
@@ -328,56 +302,22 @@ class EtcdMember:
             await self._collect_reports()
             with contextlib.suppress(EtcdError):
                 await self._cluster.reclaim_space()
-                if self.has_slow_disk and time.monotonic() >= next_yield_at:
+                if self.disk.is_slow and time.monotonic() >= next_yield_at:
                     has_yielded = await self._cluster.yield_leadership()
                     next_yield_at = time.monotonic() + _YIELD_INTERVAL_SECONDS * has_yielded
-
-    async def _refresh_marker(self) -> None:
-        """Make every copy of the marker out of date as soon as etcd has written after it."""
-        while not self._marker.fault:
-            await asyncio.sleep(_MARKER_INTERVAL_SECONDS)
-            started_at = time.monotonic()
-            watermark = await asyncio.to_thread(
-                etcd_wal.advance_watermark, self._wal_directory, self._marker.watermark
-            )
-            if watermark != self._marker.watermark:
-                await self._update_marker(watermark=watermark)
-                is_slow = time.monotonic() - started_at > _SLOW_WRITE_SECONDS
-                self._slow_write_count = self._slow_write_count + 1 if is_slow else 0
 
     async def _collect_reports(self) -> Mapping[int, DiskReport]:
         reports = await self._query_peers()
         for index, report in reports.items():
-            if not _is_later(self._peer_stamps.get(index), report.stamp):
-                self._peer_stamps[index] = report.stamp
-            if _is_later(report.remembered_stamp, self.get_report(index).stamp):
+            self.disk.remember_stamp(index, report.stamp)
+            if self.disk.is_rolled_back(report):
                 await self._record_fault(f"server {index} remembers a later state of it")
         return reports
 
     async def _record_fault(self, fault: str) -> None:
         self.is_ready = self.is_verified = False
         self._set_unavailable(f"this server's disk cannot vote, because {fault}")
-        await self._update_marker(fault=fault)
-
-    async def _update_marker(self, **changes: object) -> None:
-        """Write the marker, and only then let reports show it. Cancellation does not interrupt."""
-
-        async def write() -> None:
-            async with self._marker_lock:
-                marker = msgspec.structs.replace(
-                    self._marker,
-                    write_count=self._marker.write_count + 1,
-                    peer_stamps=dict(self._peer_stamps),
-                    **changes,
-                )
-                await asyncio.to_thread(disk_identity.write_marker, self._data_directory, marker)
-                self._marker = marker
-
-        task = asyncio.create_task(write())
-        try:
-            await asyncio.shield(task)
-        finally:
-            await task
+        await self.disk.update_marker(fault=fault)
 
     def _build_peer_url(self, index: int, disk_id: str) -> str:
         return build_peer_url(index, disk_id, self._gateway.servers[index])
@@ -387,14 +327,6 @@ class EtcdMember:
             level = logging.WARNING if self._marker.state == "member" else logging.INFO
             logger.log(level, "etcd member: %s", reason)
         self.unavailable_reason = reason
-
-
-def _is_later(stamp: DiskStamp | None, other: DiskStamp) -> bool:
-    return (
-        stamp is not None
-        and stamp.disk_id == other.disk_id
-        and stamp.write_count > other.write_count
-    )
 
 
 def _list_disks(reports: Mapping[int, DiskReport]) -> dict[int, tuple[str, DiskState]]:

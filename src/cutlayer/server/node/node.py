@@ -17,8 +17,9 @@ from cutlayer.commit.machine import CommitMachine
 from cutlayer.commit.messages import Message
 from cutlayer.commit.timeouts import create_timeouts
 from cutlayer.deployment.directories import ServerDirectory
+from cutlayer.etcd.disk_tracker import DiskReport
 from cutlayer.etcd.log import EtcdLog
-from cutlayer.etcd.member import DiskReport, EtcdMember
+from cutlayer.etcd.member import EtcdMember
 from cutlayer.model.layout import Layout, build_tail
 from cutlayer.protocol.errors import ConfigurationError, CutlayerError
 from cutlayer.protocol.task import Task
@@ -256,7 +257,7 @@ class Node:
             leader = status.coordinator
             if leader is not None and leader in status.slow_servers:
                 leader = status.successor if status.slow_servers[leader].has_slow_disk else None
-            if leader == self.index and not member.has_slow_disk:
+            if leader == self.index and not member.disk.is_slow:
                 await log.prefer_local_leader()
                 await asyncio.sleep(LEADER_CHECK_SECONDS)
 
@@ -270,4 +271,4 @@ class Node:
 
 
 async def _answer_disk_report(member: EtcdMember, sender: int, payload: bytes) -> bytes:
-    return msgspec.msgpack.encode(member.get_report(sender))
+    return msgspec.msgpack.encode(member.disk.get_report(sender))
