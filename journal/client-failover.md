@@ -124,3 +124,25 @@ Three faults looked like a lost connection, and were retried until the timeout.
   clock is wrong, and renewing after every disconnect would add a commit to each link drop. So after
   8 disconnects from one server the client reads that server's time without a certificate, and
   renews there if the time explains them.
+
+## The rules and values of 0.5.0
+
+A client uses one server at a time. It picks that server at random by the advertised weights. A
+connection opens with a health request. If that is not answered within 0.3 s, the client tries the
+other servers as well, 60 ms apart, and uses the first available one. On a slow link, both delays
+stretch up to 5 times.
+
+Steps travel on one connection, and other requests use a second one to the same server. When the
+server asks the client to move, the client opens the new connection in the background and switches
+once no step is pending. If that takes over 1 s, it holds new steps back until the switch.
+
+During a step the server sends a progress frame every 0.2 s, or [less often](../docs/protocol.md#results) during a long
+wait. After 0.6 s without a byte the client
+probes the other servers, and resends only if one is available while its own is still silent. If
+none answers, the link is at fault and the attempt stays open. The silence limit grows to half of
+the time that the transfer or the wait has taken so far, and doubles with each failover of a call, up to 20 s.
+Retries back off with jitter from 50 ms to 1 s.
+
+A reply is used only if its step ID, its version and its gradient's shape are right. Otherwise the
+client fails over. Once one server has sent three malformed replies or internal errors, the call
+raises an error that names them: `OutcomeUnknownError` for a step, and `CutlayerError` for a prediction.

@@ -117,3 +117,59 @@ In one run of release 0.3.0 or earlier, with 3 servers of 2 workers at 2,000 sam
 virtual machine, replacing the workers took 8 s. No step failed, and the p99 was 222 ms meanwhile, against 150
 before and 187 after. In three leaves under load with release 0.4.0, the cache process exited 1.2 s after the call,
 and its successor ran 0.4 to 0.5 s later. It took about 60 MiB.
+
+## The evidence up to 0.5.0
+
+### Marker activations
+
+```sh
+python -m experiments.erasure --servers 5 --seed 0
+```
+
+A client sends 32 rows of random markers. A recovery that shares no code with the server then reads
+every file and log of every server, tries every combination of shares on every block, and searches
+for the markers in the clear. It also holds hard links to the shares, so a share that was only
+unlinked would still count.
+
+| Rows recovered, of 32 | 5 servers | 4 servers |
+|---|---|---|
+| Before the leave | 32 | 32 |
+| After a leave with the largest minority off | 0 | 0 |
+| After that minority returned | 0 | 0 |
+| With its disks restored from before the leave, and after it started on them | 0 | 0 |
+| Another client's, at the end | 32 | 32 |
+| **Seconds** | | |
+| `leave()` | 0.34 | 0.42 |
+| From starting the minority until it has erased and confirmed | 5.2 | 4.7 |
+
+No file held a key, and a resent and a new step were both refused. This table is from release 0.4.0 or earlier, and
+`tests/server/cache/test_erasure.py` repeats the search in every test run. The servers ran on one 32-core
+AMD EPYC virtual machine that was busy with other work.
+
+### Memory
+
+```sh
+pytest tests/server/cache/test_memory_erasure.py tests/server/cache/test_failure.py
+```
+
+A client trains on marked activations, which another client's steps replay. The test searches all
+writable memory of a server's processes for the markers, as float32, as int8 and as compressed rows. Before the leave it
+finds them in the worker and not in the node; afterwards it finds none.
+
+A second test searches three servers for a client's key and each of its shares. It finds them in the
+worker and the cache process, never in the node, and nowhere after a leave or on a server that has
+lost the majority. A third prevents the cache process from starting, and finds no key in the node's
+files in memory. These tests need root.
+
+### What never leaves the clinic
+
+```sh
+pytest tests/server/test_privacy.py
+```
+
+With two seeds, this runs `train`, `evaluate`, `predict` and `doctor` on marked PNG and DICOM files,
+and records everything that they send before TLS encrypts it. The markers are the pixels, the head's
+inputs, its convolution weights at every step, file names and patient names. None appears in that
+traffic, or in the server's files, log, status, metrics, export or backup. A control that copies
+weights into the activations is detected. The test finds copies, not inversion: see
+[security](../docs/security.md) for what activations reveal.

@@ -182,3 +182,21 @@ under different background load.
 | Read, decrypt and mix 32 rows | Every fourth step | 2.0 to 3.4 ms |
 | Mix a block's views, without the tail's 128 forward rows | Per block | 3.3 to 4.1 ms |
 | Apply the quota to 10,000 clients | Per merge that lists a block | 0.005 ms |
+
+### Fairness over a year
+
+```sh
+python -m experiments.cache_year --seed 0 --plot cache-year.png
+```
+
+The servers' quota code runs over 365 simulated days. 600 clinics with 5,000 to 80,000 scans join
+through the year, half of them go absent for 2 to 10 months, and a tenth leave. The budget is 512
+MiB, and binds from the fourth month. A clinic is below its share if it holds fewer rows than it
+supplied, less what smaller quotas evicted since. The results are from release 0.3.0 or earlier, with uncompressed rows.
+
+| Seed | Peak size | Days over budget | Clinic-days below share | Last day's quota | Mean rows: small, large, absent clinics |
+|---|---|---|---|---|---|
+| 0 | 510.9 MiB | 0 | 0 | 59 | 58.7, 58.8, 58.0 |
+| 1 | 511.3 MiB | 0 | 0 | 57 | 56.8, 56.7, 55.7 |
+
+![Cache size and rows per clinic over the simulated year](plots/cache-year.png)

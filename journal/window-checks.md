@@ -38,3 +38,24 @@ cores were oversubscribed up to four times.
   resends its lost steps one after another, and each waits in the worker's queue.
 - **A suspension or a leave with pending steps voids its server's contribution**, so the other
   clients of that server resend theirs. Two suspensions right after a failover made a step take 2.5 s.
+
+## The checker's rules in 0.5.0
+
+| Promise | Checked on every task | Also on the counting tail |
+|---|---|---|
+| P1, P2 | The ledger counts each acknowledged batch once, a refused one never, and one with an unknown outcome at most once. No batch has two step IDs, and no step ID two batches. | The same holds for each exported counter. The tail is exported every second, and must hold exactly the steps of its version. |
+| P3 | The gradient has the batch's shape and is finite. A conflict is refused. | The gradient belongs to these activations and labels, in this order. |
+| P4 | Versions never decrease. | The weights hold every step in the version that the client saw before, and no count decreases. |
+| P8 | No batch that is sent while the majority is down is acknowledged before the majority returns. No call outlasts its timeout by 3 s, and every client finishes. During a hang, no client goes 10 s without a final answer. | |
+| P9 | All servers become healthy after each fault. | One digest for each version, in statuses and exports. The ledger equals the weights. No gradient shows a step that cannot be committed yet. |
+
+Pending steps have these checks too, with one exception: an early gradient may show other clients'
+steps that are later voided. In addition:
+
+- Steps commit in order and without gaps. The final ledger therefore decides which steps of a crashed
+  client's window were applied, and the counters must agree. A step in an error's
+  `unapplied_step_ids` must not count.
+- An early gradient's weights hold each of the client's earlier steps exactly once, and every version
+  that came with an earlier gradient or acknowledgement.
+- No call that starts over 3 s into a loss of the majority gets a gradient during it.
+- A client's ledger entry does not advance once its suspension or leave is confirmed.

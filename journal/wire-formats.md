@@ -162,3 +162,26 @@ leave zero. The client therefore reads the autograd graph. A restarted program m
 detached tensor, so the mask flag is outside the digest. The kernels use no fast math, and a test pins
 one digest; it also passed with code compiled for a generic x86-64 CPU. A new version of Zstandard could
 still change the compressed bytes, and with them the digest of a step that is unresolved across the upgrade.
+
+## Accuracy with release 0.4.0
+
+Each cell is `float32` / `int4`, the mean of seeds 1 to 3 on a loopback server with release 0.4.0.
+Single pairs
+of runs differ by up to 0.8 points in either direction, so a mean difference is uncertain by about 0.2.
+
+| Data | Score | Joiners' score | Absent clients' mean loss | Worst client's loss |
+|---|---|---|---|---|
+| Synthetic, accuracy | 91.3 / 91.5 | 94.0 / 93.9 | 0.05 / 0.19 | 1.4 / 1.4 |
+| Fashion-MNIST, accuracy | 87.9 / 88.0 | 84.7 / 84.5 | -0.09 / -0.19 | 1.7 / 1.7 |
+| Synthetic multi-label, AUROC | 93.1 / 93.4 | 93.5 / 93.8 | 0.30 / 0.14 | 0.7 / 0.6 |
+| ResNet-18 example on the same, AUROC | 90.1 / 90.2 | | | |
+
+In the first three rows, 24 clients train at once for 200 steps each on 4 replicas, and then 8 joiners
+train alone for 200 steps. In the last, 2 clinics train for 100 steps of 32 samples. The formats have
+not been compared with hundreds of clients.
+
+```sh
+python -m experiments.learning forgetting short-synthetic-replay --seed 1 \
+  --set clinic.wire_format '"float32"' --output-directory float32
+python -m experiments.learning resnet-example --seed 1 --output-directory int4
+```
