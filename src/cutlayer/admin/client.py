@@ -30,7 +30,7 @@ from cutlayer.protocol.invitation import (
     generate_secret,
 )
 from cutlayer.protocol.settings import ConfigureRequest, SettingsReply, format_value, parse_value
-from cutlayer.transport.blocking import BlockingWrapper, run_blocking
+from cutlayer.transport.blocking import BlockingWrapper, make_blocking
 from cutlayer.transport.call import logger
 from cutlayer.transport.channel import Channel, create_caller_context
 from cutlayer.transport.connection import LinkOptions
@@ -179,39 +179,8 @@ class Admin(BlockingWrapper[AsyncAdmin]):
         """For other control requests: pass its coroutines to `run_blocking`."""
         return self._get_instance()
 
-    def invite(
-        self,
-        names: Iterable[str],
-        *,
-        lifetime_seconds: float = DEFAULT_INVITATION_SECONDS,
-        replaces_key: bool = False,
-        timeout: float | None = COMMAND_TIMEOUT_SECONDS,
-    ) -> dict[str, str]:
-        return run_blocking(
-            self.async_admin.invite(
-                names, lifetime_seconds=lifetime_seconds, replaces_key=replaces_key, timeout=timeout
-            )
-        )
-
-    def get_status(self, *, timeout: float | None = STATUS_TIMEOUT_SECONDS) -> StatusReply:
-        return run_blocking(self.async_admin.get_status(timeout=timeout))
-
-    def get_settings(self, *, timeout: float | None = COMMAND_TIMEOUT_SECONDS) -> dict[str, object]:
-        return run_blocking(self.async_admin.get_settings(timeout=timeout))
-
-    def configure(
-        self,
-        changes: Mapping[str, object],
-        *,
-        confirm: bool = False,
-        allow_eviction: bool = False,
-        timeout: float | None = COMMAND_TIMEOUT_SECONDS,
-    ) -> int:
-        return run_blocking(
-            self.async_admin.configure(
-                changes, confirm=confirm, allow_eviction=allow_eviction, timeout=timeout
-            )
-        )
-
-    def export(self, *, timeout: float | None = COMMAND_TIMEOUT_SECONDS) -> bytes:
-        return run_blocking(self.async_admin.export(timeout=timeout))
+    invite = make_blocking(AsyncAdmin.invite)
+    get_status = make_blocking(AsyncAdmin.get_status)
+    get_settings = make_blocking(AsyncAdmin.get_settings)
+    configure = make_blocking(AsyncAdmin.configure)
+    export = make_blocking(AsyncAdmin.export)

@@ -14,13 +14,12 @@ import torch
 from cutlayer.client.async_client import AsyncClient, ClientOptions
 from cutlayer.client.steps.pending_step import AsyncPendingStep, PendingStep, StepResult
 from cutlayer.client.steps.sender import SendMode
-from cutlayer.protocol.api import SessionReply
-from cutlayer.protocol.cache_records import ErasureReport
 from cutlayer.protocol.tensors import compute_batch_digest
 from cutlayer.transport.background_loop import start_coroutine
 from cutlayer.transport.blocking import (
     BlockingWrapper,
     InterruptibleCall,
+    make_blocking,
     preserve_interrupt,
     run_blocking,
 )
@@ -147,10 +146,6 @@ class Client(BlockingWrapper[AsyncClient]):
         submission = client.submit_batch(batch, step_id=step_id, timeout=math.inf, mode=mode)
         return start_coroutine(submission)
 
-    def flush(self, timeout: float | None = None) -> None:
-        """Return once every pending step is acknowledged."""
-        run_blocking(self._get_instance().flush(timeout))
-
     def close(self, timeout: float | None = None) -> None:
         """Flush or raise, and close the connection. See AsyncClient.close."""
         is_failing = is_failure(sys.exception())
@@ -167,14 +162,7 @@ class Client(BlockingWrapper[AsyncClient]):
         batch = client.encode(activations, None)
         return run_blocking(client.send_prediction(batch, timeout=timeout))
 
-    def leave(self, *, timeout: float | None = None) -> ErasureReport:
-        """Leave for good. Returns once this client's cached activations are unrecoverable."""
-        return run_blocking(self._get_instance().leave(timeout=timeout))
-
-    def get_session(self, *, timeout: float | None = None) -> SessionReply:
-        """Return the task and this client's ledger entry, as of now."""
-        return run_blocking(self._get_instance().get_session(timeout=timeout))
-
-    def download_file(self, digest: str, *, timeout: float | None = None) -> bytes:
-        """Return the verified content of one of a session's `public_files`."""
-        return run_blocking(self._get_instance().download_file(digest, timeout=timeout))
+    flush = make_blocking(AsyncClient.flush)
+    leave = make_blocking(AsyncClient.leave)
+    get_session = make_blocking(AsyncClient.get_session)
+    download_file = make_blocking(AsyncClient.download_file)

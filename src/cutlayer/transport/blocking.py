@@ -7,7 +7,7 @@ import os
 import sys
 from collections.abc import Callable, Coroutine
 from concurrent.futures import Future
-from typing import Any, Generic, Protocol, Self, TypeVar
+from typing import Any, Concatenate, Generic, ParamSpec, Protocol, Self, TypeVar
 
 from cutlayer.protocol.errors import CutlayerError
 from cutlayer.transport.background_loop import get_loop, start_coroutine
@@ -18,6 +18,7 @@ CLOSE_TIMEOUT_SECONDS = 1.0
 _INTERRUPT_POLL_SECONDS = 0.5
 
 ResultT = TypeVar("ResultT")
+Parameters = ParamSpec("Parameters")
 
 
 class _Closeable(Protocol):
@@ -126,3 +127,17 @@ class BlockingWrapper(Generic[AsyncT]):
     def __exit__(self, *exception_info: object) -> None:
         with preserve_interrupt():
             self.close()
+
+
+def make_blocking(
+    method: Callable[Concatenate[AsyncT, Parameters], Coroutine[Any, Any, ResultT]],
+) -> Callable[Concatenate[BlockingWrapper[AsyncT], Parameters], ResultT]:
+    """Return a BlockingWrapper's form of `method`, with the same signature and docstring."""
+
+    @functools.wraps(method)
+    def run_method(
+        self: BlockingWrapper[AsyncT], /, *args: Parameters.args, **kwargs: Parameters.kwargs
+    ) -> ResultT:
+        return run_blocking(method(self._get_instance(), *args, **kwargs))
+
+    return run_method
