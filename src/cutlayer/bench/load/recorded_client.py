@@ -5,18 +5,21 @@ import contextlib
 import functools
 import itertools
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Awaitable, Callable, Sequence
+from typing import TypeVar
 
 from msgspec.structs import replace
 
 from cutlayer.bench.history.events import ABANDONED, Intent, Participant, Recorder, StepCall
 from cutlayer.bench.load.workload import BatchFactory, GradientInspector, NumberedBatch
 from cutlayer.client.async_client import AsyncClient
-from cutlayer.client.steps.pending_step import AsyncPendingStep
+from cutlayer.client.steps.pending_step import AsyncPendingStep, StepResult
 from cutlayer.protocol.errors import CutlayerError, OutcomeUnknownError, UnavailableError
 from cutlayer.protocol.records import ServerAddress
 
 RETRYABLE_OUTCOMES = (UnavailableError.code, OutcomeUnknownError.code)
+
+ResultT = TypeVar("ResultT")
 
 
 class RecordedClient:
@@ -71,29 +74,15 @@ class RecordedClient:
     ) -> StepCall:
         """Call `train_step` once."""
         create_call = self._start_call(batch, intent)
-        try:
-            result = await self.client.train_step(
-                batch.activations, batch.labels, step_id=step_id, timeout=self.participant.timeout
-            )
-        except asyncio.CancelledError:
-            self._record(create_call(finished_at=time.time(), outcome=ABANDONED))
-            raise
-        except CutlayerError as error:
-            call = create_call(finished_at=time.time(), outcome=error.code, problem=str(error))
-        else:
-            finished_at = time.time()
-            problem, view = self._inspector.inspect_gradient(batch, result.gradient)
-            self._seen_version = max(self._seen_version, result.version)
-            call = create_call(
-                finished_at=finished_at,
-                step_id=result.step_id,
-                version=result.version,
-                duplicate=result.duplicate,
-                problem=problem,
-                view=view,
-            )
-        self._record(call)
-        return call
+        result = await self._try_step(self.client.train_step, batch, step_id, create_call)
+        if isinstance(result, StepCall):
+            return result
+        finished_at = time.time()
+        problem, view = self._inspector.inspect_gradient(batch, result.gradient)
+        call = create_call(
+            finished_at=finished_at, step_id=result.step_id, problem=problem, view=view
+        )
+        return self._record_result(call, result)
 
     async def abandon_batch(
         self, batch: NumberedBatch, seconds: float, step_id: int | None = None
@@ -122,17 +111,9 @@ class RecordedClient:
     ) -> AsyncPendingStep | StepCall:
         """Return the failed call, or the step, whose outcome a background task records."""
         create_call = self._start_call(batch, "train")
-        try:
-            pending = await self.client.submit_step(
-                batch.activations, batch.labels, step_id=step_id, timeout=self.participant.timeout
-            )
-        except asyncio.CancelledError:
-            self._record(create_call(finished_at=time.time(), outcome=ABANDONED))
-            raise
-        except CutlayerError as error:
-            call = create_call(finished_at=time.time(), outcome=error.code, problem=str(error))
-            self._record(call)
-            return call
+        pending = await self._try_step(self.client.submit_step, batch, step_id, create_call)
+        if isinstance(pending, StepCall):
+            return pending
         gradient_at = time.time()
         self._seen_version = max(self._seen_version, self.client.version)
         problem, view = self._inspector.inspect_gradient(batch, pending.gradient, is_early=True)
@@ -168,12 +149,32 @@ class RecordedClient:
                 if pending.step_id not in self.client.pending_step_ids:
                     return
                 call = replace(call, started_at=time.time())
-        self._seen_version = max(self._seen_version, result.version)
-        self._record(
-            replace(
-                call, finished_at=time.time(), version=result.version, duplicate=result.duplicate
+        self._record_result(replace(call, finished_at=time.time()), result)
+
+    async def _try_step(
+        self,
+        send_step: Callable[..., Awaitable[ResultT]],
+        batch: NumberedBatch,
+        step_id: int | None,
+        create_call: Callable[..., StepCall],
+    ) -> ResultT | StepCall:
+        """Return the result of `send_step`, or record and return its failed call."""
+        try:
+            return await send_step(
+                batch.activations, batch.labels, step_id=step_id, timeout=self.participant.timeout
             )
-        )
+        except asyncio.CancelledError:
+            self._record(create_call(finished_at=time.time(), outcome=ABANDONED))
+            raise
+        except CutlayerError as error:
+            call = create_call(finished_at=time.time(), outcome=error.code, problem=str(error))
+            self._record(call)
+            return call
+
+    def _record_result(self, call: StepCall, result: StepResult) -> StepCall:
+        self._seen_version = max(self._seen_version, result.version)
+        self._record(call := replace(call, version=result.version, duplicate=result.duplicate))
+        return call
 
     def _start_call(self, batch: NumberedBatch, intent: Intent) -> Callable[..., StepCall]:
         return functools.partial(
