@@ -7,6 +7,14 @@ from cutlayer.protocol.errors import FormatVersionError
 _CHECKSUM_SIZE = 4
 
 
+def check_format_version(source: object, version: int, min_version: int, max_version: int) -> None:
+    if not min_version <= version <= max_version:
+        readable = f"{min_version} to {max_version}" if min_version < max_version else max_version
+        raise FormatVersionError(
+            f"{source} has format version {version}; this release reads {readable}"
+        )
+
+
 def encode_checked(content: bytes, format_version: int) -> bytes:
     body = bytes([format_version]) + content
     return zlib.crc32(body).to_bytes(_CHECKSUM_SIZE, "little") + body
@@ -17,8 +25,5 @@ def decode_checked(encoded: bytes, format_version: int, source: object) -> bytes
     checksum, body = encoded[:_CHECKSUM_SIZE], encoded[_CHECKSUM_SIZE:]
     if not body or int.from_bytes(checksum, "little") != zlib.crc32(body):
         return None
-    if body[0] != format_version:
-        raise FormatVersionError(
-            f"{source} has format version {body[0]}; this release reads {format_version}"
-        )
+    check_format_version(source, body[0], format_version, format_version)
     return body[1:]

@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from cutlayer.commit.log import CommitRecord
 from cutlayer.deployment.directories import ServerDirectory
 from cutlayer.deployment.membership import Membership
+from cutlayer.protocol.checked_format import check_format_version
 from cutlayer.protocol.errors import FormatVersionError, InvalidRequestError
 from cutlayer.protocol.records import ServerAddress
 from cutlayer.protocol.task import Task
@@ -61,11 +62,7 @@ class Backup(msgspec.Struct, frozen=True):
         magic, format_version, digest = _HEADER.unpack(header)
         if magic != _MAGIC:
             raise InvalidRequestError("the file is not a backup; pass one from `cutlayer backup`")
-        if not 1 <= format_version <= FORMAT_VERSION:
-            raise FormatVersionError(
-                f"the backup has format version {format_version}; "
-                f"this release reads 1 to {FORMAT_VERSION}"
-            )
+        check_format_version("the backup", format_version, 1, FORMAT_VERSION)
         content = memoryview(encoded)[_HEADER.size :]
         if blake3(content).digest() != digest:
             raise InvalidRequestError("the backup is truncated or damaged; use another copy")

@@ -10,6 +10,7 @@ import msgspec
 import xxhash
 
 from cutlayer.commit.actions import Write, WriteDelta
+from cutlayer.protocol.checked_format import check_format_version
 from cutlayer.protocol.errors import FormatVersionError
 from cutlayer.state.version import Candidate, Version, is_intact
 from cutlayer.system.buffers import Buffer, encode_parts
@@ -62,11 +63,7 @@ class VersionStore:
         content = memoryview(stored)[_HEADER.size :]
         value = None
         if checksum == xxhash.xxh3_64_intdigest(content, seed=format_version):
-            if not MIN_FORMAT_VERSION <= format_version <= FORMAT_VERSION:
-                raise FormatVersionError(
-                    f"{path} has format version {format_version}; "
-                    f"this release reads {MIN_FORMAT_VERSION} to {FORMAT_VERSION}"
-                )
+            check_format_version(path, format_version, MIN_FORMAT_VERSION, FORMAT_VERSION)
             try:
                 value = decode(content)
             except msgspec.ValidationError as error:

@@ -9,7 +9,8 @@ from typing import Any, Literal, TypeVar
 
 import msgspec
 
-from cutlayer.protocol.errors import ConfigurationError, FormatVersionError
+from cutlayer.protocol.checked_format import check_format_version
+from cutlayer.protocol.errors import ConfigurationError
 
 FORMAT_VERSION = 2
 
@@ -246,11 +247,7 @@ def read_events(paths: Iterable[Path]) -> Iterator[Event]:
         try:
             with gzip.open(path) as file:
                 format_version = msgspec.json.decode(file.readline(), type=Header).format_version
-                if not 1 <= format_version <= FORMAT_VERSION:
-                    raise FormatVersionError(
-                        f"history file {path} has format version {format_version}; "
-                        f"this release reads 1 to {FORMAT_VERSION}"
-                    )
+                check_format_version(f"history file {path}", format_version, 1, FORMAT_VERSION)
                 yield from map(decode, file)
         except (OSError, EOFError, msgspec.DecodeError) as error:
             raise ConfigurationError(f"history file {path} is unreadable: {error}") from error
