@@ -6,7 +6,7 @@ from cutlayer.protocol.invitation import check_client_name
 
 
 async def remove_client(admin: AsyncAdmin, name: str, timeout: float | None) -> ErasureReport:
-    """Do as if the client `name` had called `request_leave`."""
+    """Commit the leave of the client `name`, and wait until its keys are unrecoverable."""
     return await _request_report(admin, "/admin/remove", name, timeout)
 
 

@@ -5,7 +5,6 @@ from collections.abc import Mapping
 
 from msgspec.structs import replace
 
-from cutlayer.client.erasure import request_leave
 from cutlayer.client.renewal import Renewal
 from cutlayer.client.state import ClientConfig, Observation, StateDirectory
 from cutlayer.client.steps.acknowledged import store_session_digests
@@ -101,8 +100,11 @@ class Session:
         return reply
 
     async def leave(self, timeout: float | None) -> ErasureReport:
-        """Leave for good, and record that in the state directory. This takes `channel.lock`."""
-        report = await request_leave(self.channel, timeout)
+        """Retry until the cache keys are unrecoverable, and record the leave in `state`.
+
+        Repeating the call is safe. It takes `channel.lock`.
+        """
+        report = await self.channel.call("POST", "/leave", None, ErasureReport, timeout)
         async with self.channel.lock:
             self.reply = None
             await self._store_config(replace(self.config, has_left=True))
