@@ -22,7 +22,9 @@ def describe_task(clinic=None, **changes):
 def create_classifier(label_counts, **changes):
     """The tail's logits are all 0."""
     description = describe_task(class_count=3, **changes)
-    return Classifier(description, nn.Linear(1, 3), torch.zeros_like, label_counts)
+    return Classifier(
+        description, nn.Linear(1, 3), torch.zeros_like, label_counts, lambda: "version 7"
+    )
 
 
 def test_learning_rate_decays_to_its_floor():
@@ -54,10 +56,14 @@ def test_logits_of_one_row_need_no_row_axis():
 def test_finding_that_was_always_unknown_has_no_prediction(tmp_path):
     classifier = create_classifier((0, 1, 0, 3, 1, 0), loss="multilabel")
     probabilities = classifier.predict(torch.zeros(2, 1))
-    write_predictions(tmp_path / "out.csv", classifier.description, ["a", "b"], probabilities)
-    assert (tmp_path / "out.csv").read_text().splitlines()[1] == '"a","1",0.2,0.5,""'
-    labels = torch.tensor([[0.0] * 3, [1.0] * 3])
-    assert classifier.score(probabilities, labels).auroc == {"0": 0.5, "1": 0.5, "2": None}
+    write_predictions(tmp_path / "out.csv", classifier, None, ["a", "b"], probabilities)
+    assert (tmp_path / "out.csv").read_text().splitlines()[1] == '"a","1",0.2,0.5,"","version 7"'
+    labels = torch.tensor([[0.0] * 3, [1.0] * 3]).repeat(10, 1)
+    assert classifier.score(probabilities.repeat(10, 1), labels).auroc == {
+        "0": 0.5,
+        "1": 0.5,
+        "2": None,
+    }
 
 
 def test_accuracy():
@@ -82,19 +88,24 @@ def test_labels_that_do_not_fit_the_task_are_not_scored(loss, labels, message):
 def test_auroc_ignores_unknown_labels_and_findings_with_one_value():
     probabilities = torch.tensor([0.1, 0.2, 0.3, 0.4])[:, None].expand(4, 3)
     labels = torch.tensor([[0.0, 0, 0], [1, 1, 0], [0, -1, 0], [1, -1, -1]])
-    evaluation = create_classifier((), loss="multilabel").score(probabilities, labels)
+    evaluation = create_classifier((), loss="multilabel").score(
+        probabilities.repeat(10, 1), labels.repeat(10, 1)
+    )
     assert (evaluation.auroc, evaluation.mean_auroc) == ({"0": 0.75, "1": 1.0, "2": None}, 0.875)
 
 
 def test_prediction_file_holds_no_formula(tmp_path):
     description = describe_task(class_count=2, class_names=("=1+1", "b"))
+    classifier = Classifier(description, nn.Identity(), torch.clone, (), lambda: "=tail")
     names = ["=A1.png", " @x", "\t-2", 'zoë,"1"\n.png']
-    write_predictions(tmp_path / "out.csv", description, names, torch.tensor([[0.75, 0.25]] * 4))
+    write_predictions(
+        tmp_path / "out.csv", classifier, None, names, torch.tensor([[0.75, 0.25]] * 4)
+    )
     with open(tmp_path / "out.csv", encoding="utf-8-sig", newline="") as file:
         header, *rows = csv.reader(file)
-    assert header == ["image", "prediction", "'=1+1", "b"]
+    assert header == ["image", "prediction", "'=1+1", "b", "tail"]
     assert [row[0] for row in rows] == ["'=A1.png", "' @x", "'\t-2", names[3]]
-    assert rows[0][1:] == ["'=1+1", "0.75", "0.25"]
+    assert rows[0][1:] == ["'=1+1", "0.75", "0.25", "'=tail"]
 
 
 def test_names_from_the_servers_are_never_imported(tmp_path, monkeypatch):

@@ -6,6 +6,7 @@ import subprocess
 import sys
 from pathlib import Path
 
+import numpy as np
 import torch
 from click.testing import CliRunner
 from safetensors.torch import load_file, save_file
@@ -43,7 +44,7 @@ def test_example_trains_from_initial_weights_and_scores_14_findings(tmp_path):
         (state,) = cluster.join_clients(["clinic"])
         dataset = ["--state", state, "--images", images, "--labels", labels]
         run("train", *dataset, "--epochs", 2, "--head-weights", example / "head.safetensors")
-        online = json.loads(run("evaluate", *dataset, "--json"))
+        online = json.loads(run("evaluate", *dataset, "--json", "--output", tmp_path / "online"))
         run("export", tmp_path / "tail", "--admin", cluster.admin_directory)
 
     tail = load_file(tmp_path / "tail")
@@ -52,7 +53,7 @@ def test_example_trains_from_initial_weights_and_scores_14_findings(tmp_path):
     assert not torch.equal(tail[weight], source[weight])
     assert torch.equal(tail[mean], source[mean])
     assert len(online["auroc"]) == 14
-    assert [name for name, auroc in online["auroc"].items() if auroc is not None] == [
+    assert [name for name, score in online["findings"].items() if score["positives"]] == [
         "Edema",
         "Mass",
     ]
@@ -60,4 +61,11 @@ def test_example_trains_from_initial_weights_and_scores_14_findings(tmp_path):
     offline = [*dataset, "--tail", f"{example}/resnet18_tail.py:build_tail"]
     model = tmp_path / "model"
     run("finetune", *offline, "--tail-weights", tmp_path / "tail", "--epochs", 0, "--output", model)
-    assert json.loads(run("evaluate", *offline, "--model", model, "--json")) == online
+    evaluate = ["evaluate", *offline, "--model", model, "--json", "--output", tmp_path / "offline"]
+    assert json.loads(run(*evaluate)) == online
+    online_rows, offline_rows = (
+        np.genfromtxt(tmp_path / name, delimiter=",", skip_header=1)
+        for name in ("online", "offline")
+    )
+    assert np.isfinite(online_rows).any()
+    np.testing.assert_allclose(offline_rows, online_rows, atol=1e-4)

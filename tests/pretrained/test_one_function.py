@@ -183,7 +183,7 @@ def measure_errors(case_name, directory):
         output = directory / "predictions.csv"
         run("predict", *dataset[:2], "--output", output, *options)
         rows = sorted(csv.reader(output.read_text().splitlines()[1:]))
-        return torch.tensor([list(map(float, row[2:])) for row in rows])
+        return torch.tensor([list(map(float, row[2:-1])) for row in rows])
 
     with LocalCluster(directory / "cluster", task_file=case.task_file) as cluster:
         (state,) = cluster.join_clients(["clinic"])

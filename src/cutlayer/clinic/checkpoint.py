@@ -20,6 +20,7 @@ from cutlayer.clinic.tensor_file import (
     read_tensor_file,
     write_tensor_file,
 )
+from cutlayer.clinic.thresholds import Thresholds
 from cutlayer.protocol.errors import ConfigurationError
 from cutlayer.protocol.records import InputScaling
 
@@ -39,6 +40,13 @@ class Checkpoint(msgspec.Struct, frozen=True):
     input_scaling: InputScaling | None = None
     is_scaling_current: bool = False
     optimizer: OptimizerName = "adam"
+
+
+class _ThresholdsHeader(msgspec.Struct, frozen=True):
+    """`thresholds` fit the head as it was after `step_id`."""
+
+    step_id: int
+    thresholds: Thresholds
 
 
 class _HeadHeader(msgspec.Struct, frozen=True):
@@ -68,6 +76,7 @@ class CheckpointStore:
         self._directory = state_directory / "training"
         self._head_path = self._directory / "head.safetensors"
         self._schedule_path = self._directory / "schedule.safetensors"
+        self._thresholds_path = self._directory / "thresholds.safetensors"
 
     @contextlib.contextmanager
     def lock(self) -> Iterator[None]:
@@ -123,6 +132,16 @@ class CheckpointStore:
         version = FORMAT_VERSION if checkpoint.optimizer == "adam" else MUON_FORMAT_VERSION
         write_tensor_file(self._head_path, checkpoint, sections, version)
         return self._head_path.stat().st_size
+
+    def read_thresholds(self, step_id: int) -> Thresholds | None:
+        """Return None unless they were fitted for the head of `step_id`."""
+        if not self._thresholds_path.exists():
+            return None
+        header, _ = read_tensor_file(self._thresholds_path, _ThresholdsHeader)
+        return header.thresholds if header.step_id == step_id else None
+
+    def save_thresholds(self, step_id: int, thresholds: Thresholds) -> None:
+        write_tensor_file(self._thresholds_path, _ThresholdsHeader(step_id, thresholds), {})
 
     def read_schedule(self) -> Schedule | None:
         if not self._schedule_path.exists():

@@ -1,36 +1,49 @@
-"""A head with a tail, on the servers or in a file: probabilities, accuracy and AUROC."""
+"""A head with a tail, on the servers or in a file: probabilities and their scores."""
 
 import math
-import statistics
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from typing import Any
 
-import msgspec
+import numpy as np
 import torch
+from msgspec.structs import replace
 from torch import Tensor, nn
 from torch.func import functional_call
 from torch.utils.data import DataLoader, Dataset
 from tqdm import tqdm
 
+from cutlayer.client.client import Client
 from cutlayer.clinic.head_rules import adjust_logits
+from cutlayer.clinic.scoring import Evaluation, Predictions
 from cutlayer.clinic.task_description import TaskDescription
+from cutlayer.clinic.thresholds import Flags, complete_thresholds
 from cutlayer.model.losses import MultilabelLoss
 from cutlayer.protocol.errors import ConfigurationError
 from cutlayer.protocol.formats.masking import is_relu_output
 
 
-class Evaluation(msgspec.Struct, frozen=True, omit_defaults=True):
-    """Accuracy for a single-label task, or AUROC for a multilabel one.
+class LatestTail:
+    """The servers' tail, which may change between two batches."""
 
-    `auroc` is None for a finding that lacks a positive sample, a negative one or a prediction.
-    """
+    def __init__(self, client: Client) -> None:
+        self._client = client
+        self._first_version: int | None = None
 
-    sample_count: int
-    accuracy: float | None = None
-    balanced_accuracy: float | None = None
-    auroc: dict[str, float | None] | None = None
-    mean_auroc: float | None = None
+    def __call__(self, activations: Tensor) -> Tensor:
+        outputs = self._client.predict(activations)
+        self._last_version = self._client.version
+        if self._first_version is None:
+            self._first_version = self._last_version
+        return outputs
+
+    def get_name(self) -> str:
+        """Name the versions that have answered so far."""
+        if self._first_version is None:
+            return "the latest version"
+        if self._first_version == self._last_version:
+            return f"version {self._first_version}"
+        return f"versions {self._first_version} to {self._last_version}"
 
 
 @dataclass(frozen=True)
@@ -41,6 +54,7 @@ class Classifier:
     head: nn.Module
     run_tail: Callable[[Tensor], Tensor]
     label_counts: Sequence[int]
+    get_tail_name: Callable[[], str] = str
 
     def predict(self, images: Tensor) -> Tensor:
         """Return each image's probability of each class or finding, as (N, class_count).
@@ -73,20 +87,38 @@ class Classifier:
         probabilities, labels = zip(*results, strict=True)
         return torch.cat(probabilities), torch.cat(labels)
 
-    def score(self, probabilities: Tensor, labels: Tensor) -> Evaluation:
-        """Compare `probabilities` with `labels`. Unknown findings (-1) are left out."""
+    def score(
+        self, probabilities: Tensor, labels: Tensor, patients: Sequence[object] | None = None
+    ) -> Evaluation:
+        """Fit thresholds to `labels`, and score them by cross-validation.
+
+        `patients` has each image's patient ID. Without it, each image counts as its own patient.
+        """
+        predictions = self.pair_labels(probabilities, labels, patients)
+        values = predictions.fit_thresholds() if self.description.is_multilabel else ()
+        return self.score_predictions(predictions, values, np.ones(len(labels), bool))
+
+    def pair_labels(
+        self, probabilities: Tensor, labels: Tensor, patients: Sequence[object] | None
+    ) -> Predictions:
         self._check_labels(labels, len(probabilities))
-        if not self.description.is_multilabel:
-            is_correct = (probabilities.argmax(dim=1) == labels).double()
-            recalls = [is_correct[labels == label].mean().item() for label in set(labels.tolist())]
-            return Evaluation(len(labels), is_correct.mean().item(), statistics.fmean(recalls))
-        auroc = {
-            name: _compute_auroc(probabilities[:, index], labels[:, index])
-            for index, name in enumerate(self.description.class_names)
-        }
-        defined = [value for value in auroc.values() if value is not None]
-        mean_auroc = statistics.fmean(defined) if defined else None
-        return Evaluation(len(labels), auroc=auroc, mean_auroc=mean_auroc)
+        ids = np.arange(len(labels)) if patients is None else np.array(list(map(str, patients)))
+        if len(ids) != len(labels):
+            raise ConfigurationError(f"patients has {len(ids)} IDs; there are {len(labels)} images")
+        indices = np.unique(ids, return_inverse=True)[1]
+        return Predictions(probabilities.double().numpy(), labels.long().numpy(), indices)
+
+    def score_predictions(
+        self, predictions: Predictions, fitted_values: Sequence[float | None], is_fitted: Flags
+    ) -> Evaluation:
+        """`is_fitted` marks the images on which the thresholds `fitted_values` were fitted."""
+        names = self.description.class_names
+        if self.description.is_multilabel:
+            thresholds = complete_thresholds(fitted_values, self.label_counts, len(names))
+            evaluation = predictions.score_findings(names, thresholds, is_fitted)
+        else:
+            evaluation = predictions.score_classes(names)
+        return replace(evaluation, tail=self.get_tail_name())
 
     def _compute_logits(self, images: Tensor) -> Tensor:
         logits = self.run_tail(run_head(self.head, images))
@@ -129,12 +161,3 @@ def run_head(head: nn.Module, images: Tensor, weights: dict[str, Tensor] | None 
     if not activations.is_cpu and is_relu_output(activations):
         return activations.cpu().relu()  # Only a ReLU's direct output gets a masked gradient.
     return activations.cpu()
-
-
-def _compute_auroc(probabilities: Tensor, labels: Tensor) -> float | None:
-    from sklearn.metrics import roc_auc_score  # Importing scikit-learn takes a second.
-
-    is_known = labels >= 0
-    if len(set(labels[is_known].tolist())) < 2 or probabilities.isnan().any():
-        return None
-    return float(roc_auc_score(labels[is_known], probabilities[is_known]))

@@ -6,6 +6,7 @@ from pathlib import Path
 from typing import Any
 
 import msgspec
+import safetensors
 import torch
 from torch import nn
 from torch.utils.data import DataLoader, Dataset
@@ -16,11 +17,14 @@ from cutlayer.clinic.head_rules import create_head_optimizer, step_head_optimize
 from cutlayer.clinic.models import build_head, build_tail, load_weights
 from cutlayer.clinic.task_description import TaskDescription
 from cutlayer.clinic.tensor_file import read_safetensors, read_tensor_file, write_tensor_file
+from cutlayer.clinic.thresholds import Thresholds
 from cutlayer.model.input_scaling import InputScaler
 from cutlayer.model.layout import EXPORT_FORMAT_KEY, EXPORT_FORMAT_VERSION, INPUT_GAIN_KEY
 from cutlayer.protocol.errors import ConfigurationError, FormatVersionError
 from cutlayer.protocol.records import InputScaling
 from cutlayer.tail.input_folding import attach_scaling
+
+UNKNOWN_TAIL_NAME = "an export of unknown version"
 
 _logger = logging.getLogger("cutlayer.client")
 
@@ -32,6 +36,8 @@ class ModelHeader(msgspec.Struct, frozen=True):
     label_counts: tuple[int, ...]
     trained_ids: frozenset[int]
     layer_types: tuple[str, ...] = ()
+    tail_name: str = UNKNOWN_TAIL_NAME
+    thresholds: Thresholds | None = None
 
 
 @dataclass(frozen=True)
@@ -64,7 +70,13 @@ class OfflineModel:
 
     def create_classifier(self) -> Classifier:
         header = self.header
-        return Classifier(header.description, self.head, self._run_tail, header.label_counts)
+        return Classifier(
+            header.description,
+            self.head,
+            self._run_tail,
+            header.label_counts,
+            lambda: header.tail_name,
+        )
 
     def _run_tail(self, activations: torch.Tensor) -> torch.Tensor:
         loss = self.header.description.create_loss()
@@ -92,6 +104,12 @@ def load_export(tail: nn.Module, path: Path, description: TaskDescription) -> bo
         return True
     # Release 0.4.0 made all running means nonzero when it folded a scaling.
     return not InputScaler(tail, description.task.activation_shape).has_trained_statistics()
+
+
+def read_export_name(path: Path) -> str:
+    with safetensors.safe_open(path, "pt") as file:
+        version = (file.metadata() or {}).get("version")
+    return f"version {version}" if version else UNKNOWN_TAIL_NAME
 
 
 def finetune_head(

@@ -8,32 +8,40 @@ from pathlib import Path
 
 from torch import Tensor
 
-from cutlayer.clinic.task_description import TaskDescription
+from cutlayer.clinic.classifier import Classifier
+from cutlayer.clinic.thresholds import Thresholds, complete_thresholds
 from cutlayer.system.files import write_atomically
 
 _FORMULA_PREFIXES = ("=", "+", "-", "@")
-_FINDING_THRESHOLD = 0.5
 _HEADER_START = '"image","prediction",'
 
 
 def write_predictions(
-    path: Path, description: TaskDescription, image_names: Sequence[str], probabilities: Tensor
+    path: Path,
+    classifier: Classifier,
+    thresholds: Thresholds | None,
+    image_names: Sequence[str],
+    probabilities: Tensor,
 ) -> None:
-    """Write the columns `image`, `prediction`, and one probability per class or finding."""
-    class_names = description.class_names
+    """Write the columns `image`, `prediction`, one probability per class or finding, and `tail`."""
+    class_names, tail_name = classifier.description.class_names, classifier.get_tail_name()
+    limits: list[float] = []
+    if classifier.description.is_multilabel:
+        values = thresholds.values if thresholds else ()
+        limits = complete_thresholds(values, classifier.label_counts, len(class_names))
     output = io.StringIO()
     writer = csv.writer(output, quoting=csv.QUOTE_NONNUMERIC)
-    writer.writerow(map(_escape_formula, ["image", "prediction", *class_names]))
+    writer.writerow(map(_escape_formula, ["image", "prediction", *class_names, "tail"]))
     for image_name, row in zip(image_names, probabilities.tolist(), strict=True):
-        if description.is_multilabel:
-            findings = zip(class_names, row, strict=True)
-            positives = [name for name, value in findings if value >= _FINDING_THRESHOLD]
+        if limits:
+            findings = zip(class_names, row, limits, strict=True)
+            positives = [name for name, value, limit in findings if value >= limit]
             prediction = "|".join(positives) or "No Finding"
         else:
             prediction = class_names[row.index(max(row))]
         text_cells = map(_escape_formula, [image_name, prediction])
         numbers = ("" if math.isnan(value) else round(value, 6) for value in row)
-        writer.writerow([*text_cells, *numbers])
+        writer.writerow([*text_cells, *numbers, _escape_formula(tail_name)])
     text = output.getvalue()
     # Excel reads UTF-8 only after a byte-order mark, which some other readers trip over.
     encoding = "ascii" if text.isascii() else "utf-8-sig"

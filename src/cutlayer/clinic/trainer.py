@@ -16,7 +16,7 @@ from tqdm import tqdm
 
 from cutlayer.client.client import Client
 from cutlayer.clinic.checkpoint import Checkpoint, CheckpointStore
-from cutlayer.clinic.classifier import Classifier, Evaluation
+from cutlayer.clinic.classifier import Classifier, LatestTail
 from cutlayer.clinic.head_rules import (
     OptimizerName,
     choose_head_optimizer,
@@ -25,6 +25,7 @@ from cutlayer.clinic.head_rules import (
 )
 from cutlayer.clinic.models import list_layer_types
 from cutlayer.clinic.schedule import Fence, Schedule, compute_sample_ids, split_into_batches
+from cutlayer.clinic.scoring import Evaluation
 from cutlayer.clinic.step_pipeline import StepPipeline
 from cutlayer.clinic.task_download import fetch_description, load_public_weights
 from cutlayer.clinic.whitened_muon import WhitenedMuon
@@ -137,15 +138,17 @@ class Trainer:
         """Return class or finding probabilities, as (N, class_count). It trains nothing."""
         return self.create_classifier().predict(images)
 
-    def evaluate(self, dataset: Dataset[Any]) -> Evaluation:
-        """Score the head with the latest tail on (image, label) pairs. It trains nothing."""
+    def evaluate(
+        self, dataset: Dataset[Any], patients: Sequence[object] | None = None
+    ) -> Evaluation:
+        """Score the head with the latest tail on (image, label) pairs. See Classifier.score."""
         classifier = self.create_classifier()
-        return classifier.score(*classifier.predict_dataset(dataset))
+        return classifier.score(*classifier.predict_dataset(dataset), patients)
 
     def create_classifier(self) -> Classifier:
         """Pair the head with the servers' tail, for many predictions."""
-        label_counts = self._client.get_session().label_counts
-        return Classifier(self._description, self.head, self._client.predict, label_counts)
+        label_counts, tail = self._client.get_session().label_counts, LatestTail(self._client)
+        return Classifier(self._description, self.head, tail, label_counts, tail.get_name)
 
     def _check_arguments(self, size: int, batch_size: int, keys: Sequence[str] | None) -> None:
         if size == 0:

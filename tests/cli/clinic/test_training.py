@@ -264,7 +264,7 @@ def test_all_commands_select_and_preprocess_the_same_images(tmp_path, dataset):
         run("evaluate", *options, *dataset, "--all", "--output", tmp_path / "evaluated.csv")
         run("predict", *options, "--images", images, "--output", tmp_path / "predicted.csv")
         evaluated, predicted = (
-            {row[0]: list(map(float, row[2:])) for row in csv.reader(text.splitlines()[1:])}
+            {row[0]: list(map(float, row[2:-1])) for row in csv.reader(text.splitlines()[1:])}
             for text in ((tmp_path / f"{n}.csv").read_text() for n in ("evaluated", "predicted"))
         )
         torch.testing.assert_close(predicted, evaluated, atol=0.01, rtol=0)

@@ -1,9 +1,11 @@
 """The commands that use a trained head: `evaluate` and `predict`. They train nothing."""
 
 import contextlib
+import functools
 import itertools
 from collections import Counter
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
+from dataclasses import dataclass
 from pathlib import Path
 
 import click
@@ -12,23 +14,36 @@ import torch
 
 from cutlayer.cli.clinic import input as clinic_input
 from cutlayer.cli.clinic.input import EXISTING_FILE, DatasetSource
+from cutlayer.cli.clinic.scores import format_evaluation
 from cutlayer.cli.options import json_option, proxy_option
 from cutlayer.clinic.checkpoint import CheckpointStore
-from cutlayer.clinic.classifier import Classifier
+from cutlayer.clinic.classifier import Classifier, LatestTail
 from cutlayer.clinic.offline_model import OfflineModel
 from cutlayer.clinic.prediction_file import is_prediction_file, write_predictions
-from cutlayer.clinic.scans.dataset import ScanDataset, preprocess_pixels
+from cutlayer.clinic.scans.dataset import preprocess_pixels
 from cutlayer.clinic.scans.decoder_pool import decode_images, read_headers
 from cutlayer.clinic.scans.image_directory import ImageDirectory
 from cutlayer.clinic.scans.images import DecodeFailure
+from cutlayer.clinic.scans.predicted_samples import PredictedSamples
 from cutlayer.clinic.scans.training_record import TrainingRecord
 from cutlayer.clinic.scans.views import ViewSelection
 from cutlayer.clinic.task_description import TaskDescription
 from cutlayer.clinic.task_download import fetch_description
+from cutlayer.clinic.thresholds import MIN_PATIENT_COUNT, Thresholds
 
 model_option = click.option(
     "--model", type=EXISTING_FILE, help="Work offline, with the file from `finetune`."
 )
+
+
+@dataclass(frozen=True)
+class _OpenModel:
+    """`trained_ids` are the head's samples. `save_thresholds` is None if they must not change."""
+
+    classifier: Classifier
+    trained_ids: frozenset[int]
+    thresholds: Thresholds | None
+    save_thresholds: Callable[[Thresholds], None] | None = None
 
 
 @click.command("evaluate")
@@ -55,28 +70,36 @@ def evaluate_command(
     as_json: bool,
     proxy: str | None,
 ) -> None:
-    """Print accuracy, or AUROC per finding, on the patients that were never trained on."""
+    """Score each finding on the patients that were never trained on, and fit its threshold."""
     clinic_input.refuse_overwrite(output, is_prediction_file, source.labels)
     with (
-        _open_classifier(state, model, head, tail, device, proxy) as (classifier, trained_ids),
-        source.open(state, classifier.description) as (inventory, cache),
+        _open_classifier(state, model, head, tail, device, proxy) as opened,
+        source.open(state, opened.classifier.description) as (inventory, cache),
     ):
+        classifier, thresholds = opened.classifier, opened.thresholds
         source.require_samples(inventory, classifier.description)
         samples = inventory.samples
         if not includes_trained:
-            samples = TrainingRecord(state).select_untrained(samples, trained_ids)
+            samples = TrainingRecord(state).select_untrained(samples, opened.trained_ids)
             skipped_count = len(inventory.samples) - len(samples)
             click.echo(f"{skipped_count} images of training patients are left out", err=True)
         if not samples:
             raise click.ClickException(
                 f"every patient in {source.labels} was trained on; pass other --labels, or --all"
             )
-        dataset = ScanDataset(samples, cache, classifier.description.clinic)
-        probabilities, labels = classifier.predict_dataset(dataset)
+        predicted = PredictedSamples(classifier, samples, cache)
+    # Other patients than most of those that fitted the thresholds are a test of the thresholds.
+    fitted_ids = thresholds.image_ids if thresholds else frozenset()
+    is_repeated = 2 * len(fitted_ids.intersection(predicted.image_ids)) >= len(fitted_ids)
+    may_fit = is_repeated and not includes_trained
+    if opened.save_thresholds and may_fit and (fitted := predicted.fit_thresholds()):
+        opened.save_thresholds(thresholds := fitted)
+    _describe_thresholds(classifier.description, thresholds)
     if output:
         names = [sample.name for sample in samples]
-        write_predictions(output, classifier.description, names, probabilities)
-    clinic_input.print_report(msgspec.to_builtins(classifier.score(probabilities, labels)), as_json)
+        write_predictions(output, classifier, thresholds, names, predicted.probabilities)
+    evaluation = predicted.score(thresholds)
+    click.echo(msgspec.json.encode(evaluation) if as_json else format_evaluation(evaluation))
 
 
 @click.command("predict")
@@ -135,7 +158,8 @@ def predict_command(
                 names.append(name)
                 yield preprocess_pixels(result.pixels, description.clinic)
 
-    with _open_classifier(state, model, head, tail, device, proxy) as (classifier, _):
+    with _open_classifier(state, model, head, tail, device, proxy) as opened:
+        classifier = opened.classifier
         inputs = generate_inputs(classifier.description)
         probabilities = []
         while batch := list(itertools.islice(inputs, classifier.description.default_batch_size)):
@@ -144,9 +168,31 @@ def predict_command(
         raise click.ClickException(
             f"--images {images} has no readable DICOM, PNG or JPEG file of the task's views"
         )
-    write_predictions(output, classifier.description, names, torch.cat(probabilities))
+    _describe_thresholds(classifier.description, opened.thresholds)
+    write_predictions(output, classifier, opened.thresholds, names, torch.cat(probabilities))
     report = {"predicted_images": len(names), "skipped": skipped, "output": str(output)}
-    clinic_input.print_report(report, as_json)
+    clinic_input.print_report(report | {"tail": classifier.get_tail_name()}, as_json)
+
+
+def _describe_thresholds(description: TaskDescription, thresholds: Thresholds | None) -> None:
+    if not description.is_multilabel:
+        return
+    unfitted_names = "any finding"
+    if thresholds:
+        click.echo(
+            f"The thresholds were fitted on {len(thresholds.image_ids)} held-out images, "
+            f"with {thresholds.tail}",
+            err=True,
+        )
+        pairs = zip(description.class_names, thresholds.values, strict=True)
+        unfitted_names = ", ".join(name for name, value in pairs if value is None)
+    if unfitted_names:
+        click.echo(
+            f"No fitted threshold for {unfitted_names}, so a default is used. "
+            f"`evaluate` and `finetune` fit one from {MIN_PATIENT_COUNT} held-out patients with "
+            "a finding and as many without",
+            err=True,
+        )
 
 
 @contextlib.contextmanager
@@ -157,12 +203,12 @@ def _open_classifier(
     tail: str | None,
     device: torch.device,
     proxy: str | None,
-) -> Iterator[tuple[Classifier, frozenset[int]]]:
-    """Yield the offline or the online classifier, and the IDs of the samples it was trained on."""
+) -> Iterator[_OpenModel]:
     if model:
         offline_model = OfflineModel.load(model, head, tail)
         offline_model.head.to(device)
-        yield offline_model.create_classifier(), offline_model.header.trained_ids
+        header = offline_model.header
+        yield _OpenModel(offline_model.create_classifier(), header.trained_ids, header.thresholds)
         return
     if state is None:
         raise click.UsageError("pass --state, or --model to work offline")
@@ -172,6 +218,12 @@ def _open_classifier(
     with clinic_input.connect(state, proxy=proxy) as (client, session):
         description = fetch_description(client, session)
         head_module = store.build_head(description, head)
-        store.load_head(head_module.to(device))
-        classifier = Classifier(description, head_module, client.predict, session.label_counts)
-        yield classifier, store.read_trained_ids()
+        checkpoint = store.load_head(head_module.to(device))
+        assert checkpoint
+        latest = LatestTail(client)
+        yield _OpenModel(
+            Classifier(description, head_module, latest, session.label_counts, latest.get_name),
+            store.read_trained_ids(),
+            store.read_thresholds(checkpoint.step_id),
+            functools.partial(store.save_thresholds, checkpoint.step_id),
+        )

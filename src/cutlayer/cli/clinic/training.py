@@ -14,6 +14,7 @@ from torch import nn
 
 from cutlayer.cli.clinic import input as clinic_input
 from cutlayer.cli.clinic.input import EXISTING_FILE, DatasetSource
+from cutlayer.cli.clinic.scores import format_evaluation
 from cutlayer.cli.options import json_option, proxy_option
 from cutlayer.client.async_client import ClientOptions
 from cutlayer.client.client import Client
@@ -26,8 +27,10 @@ from cutlayer.clinic.offline_model import (
     finetune_head,
     is_model_file,
     load_export,
+    read_export_name,
 )
 from cutlayer.clinic.scans.dataset import ScanDataset
+from cutlayer.clinic.scans.predicted_samples import PredictedSamples
 from cutlayer.clinic.scans.preview import render_preview
 from cutlayer.clinic.scans.samples import Sample
 from cutlayer.clinic.scans.training_record import TrainingRecord
@@ -249,16 +252,16 @@ def finetune_command(
             input_scaling=input_scaling,
         )
         trained_ids = store.read_trained_ids().union(compute_sample_ids(s.key for s in samples))
-        header = ModelHeader(description, label_counts, trained_ids, list_layer_types(head_module))
-        model = OfflineModel(header, head_module, tail_module)
-        model.save(output)
+        layer_types, tail_name = list_layer_types(head_module), read_export_name(tail_weights)
+        header = ModelHeader(description, label_counts, trained_ids, layer_types, tail_name)
         # A low score reveals a tail that belongs to another network.
         if held_out := TrainingRecord(state).select_untrained(inventory.samples, trained_ids):
-            classifier = model.create_classifier()
-            dataset = ScanDataset(held_out, cache, description.clinic)
-            evaluation = classifier.score(*classifier.predict_dataset(dataset))
+            classifier = OfflineModel(header, head_module, tail_module).create_classifier()
+            predicted = PredictedSamples(classifier, held_out, cache)
+            header = msgspec.structs.replace(header, thresholds=predicted.fit_thresholds())
             click.echo("On the held-out patients:")
-            clinic_input.print_report(msgspec.to_builtins(evaluation), as_json=False, indent="  ")
+            click.echo(format_evaluation(predicted.score(header.thresholds)))
+        OfflineModel(header, head_module, tail_module).save(output)
     click.echo(f"Wrote {output}. Pass it to `evaluate` or `predict` as --model.")
 
 

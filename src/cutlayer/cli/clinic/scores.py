@@ -1,0 +1,40 @@
+"""An evaluation as text."""
+
+from collections import defaultdict
+
+from cutlayer.cli.tables import format_table
+from cutlayer.clinic.scoring import Estimate, Evaluation
+
+_HEADER = ("POSITIVES", "NEGATIVES", "AUROC", "SENSITIVITY", "SPECIFICITY", "THRESHOLD", "FINDING")
+
+
+def format_evaluation(evaluation: Evaluation) -> str:
+    lines = [
+        f"tail: {evaluation.tail}",
+        f"sample_count: {evaluation.sample_count}",
+        f"patient_count: {evaluation.patient_count}",
+    ]
+    if evaluation.accuracy_interval:
+        low, high = evaluation.accuracy_interval
+        lines.append(f"accuracy: {evaluation.accuracy:.4f} ({low:.2f}-{high:.2f})")
+        lines.append(f"balanced_accuracy: {evaluation.balanced_accuracy:.4f}")
+    if evaluation.mean_auroc is not None:
+        count = sum(bool(score.auroc) for score in evaluation.findings.values())
+        lines.append(f"mean_auroc: {evaluation.mean_auroc:.4f} (of {count} findings)")
+    rows, withheld_names = [], defaultdict(list)
+    for name, score in evaluation.findings.items():
+        estimates = map(_format_estimate, (score.auroc, score.sensitivity, score.specificity))
+        threshold = "-" if score.threshold is None else f"{score.threshold:.3g}"
+        rows.append((score.positives, score.negatives, *estimates, threshold, name))
+        if score.withheld_reason:
+            withheld_names[score.withheld_reason].append(name)
+    lines += ["", format_table(_HEADER, rows), "", "Ranges are 95% confidence intervals."]
+    for reason, names in withheld_names.items():
+        lines.append(f"Withheld, because {reason}: {', '.join(names)}.")
+    return "\n".join(lines)
+
+
+def _format_estimate(estimate: Estimate | None) -> str:
+    if estimate is None:
+        return "withheld"
+    return f"{estimate.value:.2f} ({estimate.low:.2f}-{estimate.high:.2f})"
