@@ -52,7 +52,7 @@ class _LazyGroup(click.Group):
             return _refuse_server_command
         if _MODULE_BY_COMMAND[cmd_name].startswith("clinic"):
             # Read when torch is imported. Threads that spin halve a head's speed on a machine
-            # that runs other programs too (journal/clinic-input.md).
+            # that runs other programs too.
             os.environ.setdefault("OMP_WAIT_POLICY", "PASSIVE")
         module = importlib.import_module(f"cutlayer.cli.{_MODULE_BY_COMMAND[cmd_name]}")
         command: click.Command = getattr(module, f"{cmd_name.replace('-', '_')}_command")

@@ -1,7 +1,7 @@
 """Which samples come next: a pure function of the ledger's count of this client's samples.
 
 The ledger commits that count together with the last step ID, so the data position survives any
-crash of the clinic and any change of the batch size. See journal/resume.md.
+crash of the clinic and any change of the batch size.
 """
 
 from collections import Counter

@@ -53,7 +53,7 @@ class StepPipeline:
     """With overlap, batch k+1 is computed and sent before gradient k is applied.
 
     It then uses a prediction of the head's next weights. Overlap is on with `overlap_steps`, and
-    while gradients keep taking longer than `overlap_above_seconds` (journal/pending-client.md).
+    while gradients keep taking longer than `overlap_above_seconds`.
     """
 
     def __init__(self, client: Client, head: nn.Module, settings: ClinicSettings) -> None:

@@ -1,4 +1,4 @@
-"""An optimizer for heads that start from random weights. See journal/head-optimizer.md."""
+"""An optimizer for heads that start from random weights."""
 
 import math
 import weakref

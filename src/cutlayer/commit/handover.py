@@ -1,4 +1,4 @@
-"""When this node takes the role from a live but slow coordinator. See journal/slow-servers.md."""
+"""When this node takes the role from a live but slow coordinator."""
 
 from collections.abc import Mapping
 

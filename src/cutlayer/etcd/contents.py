@@ -2,7 +2,6 @@
 
 Raft replicates requests, not results. Each member evaluates a transaction on its own database,
 which has no checksums, so a damaged member can decide a comparison differently from all others.
-See journal/disk-loss.md.
 """
 
 import asyncio

@@ -2,7 +2,7 @@
 
 etcd replays only the WAL entries after the database's `consistent_index`, and the database has no
 checksums. As leader, such a member would copy its stale commit record to lagging members in a Raft
-snapshot (journal/disk-loss.md). The file is a bbolt B+ tree, whose layout is the same in every
+snapshot. The file is a bbolt B+ tree, whose layout is the same in every
 release that `etcd_process.find_etcd_command` accepts.
 """
 
@@ -49,7 +49,7 @@ class _Database(NamedTuple):
 def has_lost_swap(database_file: Path, wal_directory: Path) -> bool:
     """Return whether the applied WAL entries cannot have resulted in the database's record.
 
-    Missing evidence and unknown formats give False. journal/etcd.md has the argument.
+    Missing evidence and unknown formats give False.
     """
     try:
         applied_index, applied_term, record, has_alarm = _read_database(database_file)

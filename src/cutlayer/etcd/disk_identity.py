@@ -2,7 +2,7 @@
 
 Every write creates a new file that contains its own creation time. A copy has another creation
 time, and old content written over the current file names an earlier one. A rename, a reboot,
-`chown` and a clock jump change neither. See journal/disk-loss.md.
+`chown` and a clock jump change neither.
 """
 
 import contextlib

@@ -1,4 +1,4 @@
-"""The commit log of a replicated cluster: one key in etcd. See journal/etcd.md."""
+"""The commit log of a replicated cluster: one key in etcd."""
 
 import asyncio
 import contextlib

@@ -17,7 +17,7 @@ from cutlayer.system.processes import start_child, stop_child
 
 QUOTA_BYTES = 1 << 30
 
-# etcd 3.4 to 3.7 accept all of these. journal/etcd.md has the measurements behind the values.
+# etcd 3.4 to 3.7 accept all of these.
 _FIXED_FLAGS = (
     "--pre-vote=true",
     "--strict-reconfig-check=false",

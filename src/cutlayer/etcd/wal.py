@@ -1,7 +1,7 @@
 """Detects an etcd write-ahead log (WAL) that has lost synced records.
 
 etcd takes a truncated or partly zeroed last segment for a torn write, drops the rest and starts.
-It would then vote without entries that it has acknowledged (journal/disk-loss.md).
+It would then vote without entries that it has acknowledged.
 """
 
 import os

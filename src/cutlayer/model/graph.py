@@ -1,7 +1,7 @@
 """A network described as data: standard layers, and operators from a fixed list.
 
 A description can name no other code, so a clinic may build one that it receives. `cutlayer split`
-writes them. See journal/model-splitting.md.
+writes them.
 """
 
 import operator
@@ -83,8 +83,7 @@ class GraphOperation(msgspec.Struct, frozen=True, omit_defaults=True):
 class Graph(msgspec.Struct, frozen=True):
     """The last operation's result is the output. The weights are stored separately.
 
-    With `has_frozen_statistics`, BatchNorm uses its stored statistics in training too
-    (journal/fine-tuning.md).
+    With `has_frozen_statistics`, BatchNorm uses its stored statistics in training too.
     """
 
     layers: dict[str, Layer]

@@ -1,4 +1,4 @@
-"""Fits each client's activations to a tail's frozen statistics (journal/input-gain.md).
+"""Fits each client's activations to a tail's frozen statistics.
 
 A batch's level is its root mean square (RMS) after the client's gain, divided by the RMS that the
 statistics expect.

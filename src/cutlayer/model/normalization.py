@@ -1,4 +1,4 @@
-"""Normalization layers with running statistics (journal/normalization.md).
+"""Normalization layers with running statistics.
 
 Their statistics are frozen, so that no batch changes another client's outputs through them. Frozen
 layers do not cancel the scale of a head, so `input_scaling` does.

@@ -69,9 +69,9 @@ def write_task(
 def _choose_merge_settings(
     model: SplitModel, weight_size: float, is_multilabel: bool, sample_count: int
 ) -> dict[str, Any]:
-    """Scale the settings of journal/fine-tuning.md to the size of the weights and the features.
+    """Scale the fine-tuning settings to the size of the weights and the features.
 
-    Each differs more than tenfold among common models (journal/model-splitting.md).
+    Each differs more than tenfold among common models.
     """
     tail, layers = model.tail, model.tail.graph.layers
     *names, classifier_name = (name for name in layers if f"{name}.weight" in tail.weights)

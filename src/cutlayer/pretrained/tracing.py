@@ -1,4 +1,4 @@
-"""Converts a model to a Graph, through torch.export (journal/model-splitting.md)."""
+"""Converts a model to a Graph, through torch.export."""
 
 from typing import Any
 

@@ -1,7 +1,7 @@
 """The safetensors format, written and read without copying the tensors' data.
 
 The `safetensors` package copies every body that it writes or reads, which costs 8% of a machine's
-throughput (journal/step-cpu-time.md). The tests compare this module with that package.
+throughput. The tests compare this module with that package.
 """
 
 import functools

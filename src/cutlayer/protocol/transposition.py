@@ -1,4 +1,4 @@
-"""Converts between the channels-first and channels-last layouts (journal/step-path.md).
+"""Converts between the channels-first and channels-last layouts.
 
 NumPy and torch copy one element at a time. Interleaving the quarters of an array moves the first
 base-4 digit of each index to the end, and is vectorized. A few such passes transpose a matrix.

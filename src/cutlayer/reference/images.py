@@ -2,7 +2,7 @@
 
 An image is a sum of separable blobs, so a batch costs one small matrix product. Every patient has
 their own pose and anatomy, every finding its own position and severity, and every clinic its own
-label mix and scanner. See journal/synthetic-images.md for the calibration.
+label mix and scanner.
 """
 
 from collections.abc import Sequence

@@ -54,6 +54,6 @@ def build_head() -> nn.Module:
 def convert_to_channels_last(head: nn.Module) -> nn.Module:
     """Change the memory format of the convolutions' weights in place, and return `head`."""
     for parameter in head.parameters():
-        if parameter.ndim == 4:  # A quarter faster on a CPU (journal/clinic-input.md).
+        if parameter.ndim == 4:  # A quarter faster on a CPU.
             parameter.data = parameter.data.to(memory_format=torch.channels_last)
     return head

@@ -1,4 +1,4 @@
-"""The stored forms of a cached row's activations (journal/compact-cache-rows.md).
+"""The stored forms of a cached row's activations.
 
 A payload's first byte is its version, and any bytes may follow its end. Version 1 holds float32
 minimums and scales, and then a level from 0 to 255 for each value. Version 2 is one Zstandard

@@ -1,4 +1,4 @@
-"""The checks of new settings in `init` and `configure`. See journal/setting-checks.md.
+"""The checks of new settings in `init` and `configure`.
 
 They are not part of the settings' types, because a stored task must open with any value that an
 earlier release accepted.

@@ -1,4 +1,4 @@
-"""The tail's code and files as a node read them at start-up. See journal/replicated-task.md."""
+"""The tail's code and files as a node read them at start-up."""
 
 import importlib.util
 from pathlib import Path

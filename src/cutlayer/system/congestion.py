@@ -1,4 +1,4 @@
-"""The congestion control of a step stream. See journal/pending-client.md."""
+"""The congestion control of a step stream."""
 
 import asyncio
 import contextlib

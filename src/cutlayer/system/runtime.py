@@ -20,7 +20,7 @@ def tune_process(*, uses_one_arena: bool = False, max_heap_buffer_bytes: int = 1
     """Use one torch thread, and keep freed batch-sized buffers in glibc's heap.
 
     With the default thresholds every batch is mapped, faulted in and unmapped again, which costs
-    a third of a core's throughput (journal/transport.md). Only the main arena keeps more than
+    a third of a core's throughput. Only the main arena keeps more than
     64 MiB, so pass `uses_one_arena` if another thread moves the batches.
     """
     torch.set_num_threads(1)
@@ -39,7 +39,7 @@ class HeapTrimmer:
     """Keeps resident memory in proportion to the most that was ever in use.
 
     A long-lived object, such as a connection, splits the free block of a batch. The next batch
-    then takes new pages, and glibc would keep the old ones (journal/flow-control.md).
+    then takes new pages, and glibc would keep the old ones.
     Another `transient_bytes` stay resident, because each pass would fault them in again.
     """
 

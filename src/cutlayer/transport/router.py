@@ -1,4 +1,4 @@
-"""Finds an available server by racing staggered health probes. See journal/client-failover.md."""
+"""Finds an available server by racing staggered health probes."""
 
 import asyncio
 import contextlib

@@ -1,4 +1,4 @@
-"""The default load: activations of trained reference heads (journal/default-load.md)."""
+"""The default load: activations of trained reference heads."""
 
 import math
 from pathlib import Path

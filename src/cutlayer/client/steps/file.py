@@ -1,7 +1,7 @@
 """The state directory's `steps` file: a header, then fixed-size slots with one step each.
 
 A slot has its own checksum, lies within one disk sector and is overwritten in place, so a crash
-damages no other slot. See journal/unresolved-steps.md.
+damages no other slot.
 """
 
 import contextlib

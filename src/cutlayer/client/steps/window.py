@@ -1,7 +1,6 @@
 """A client's pending steps, and the task that sends them until each is acknowledged.
 
 The steps have consecutive IDs. While there is one, only that task uses the channel.
-See journal/pending-client.md.
 """
 
 import asyncio

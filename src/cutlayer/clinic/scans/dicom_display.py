@@ -9,7 +9,7 @@ from pydicom.pixels.processing import apply_windowing
 
 _DECIMAL_KEYWORDS = ("RescaleSlope", "RescaleIntercept", "WindowCenter", "WindowWidth")
 _TRANSFORM_DEFAULTS = {"RescaleSlope": 1, "RescaleIntercept": 0, "VOILUTFunction": "LINEAR"}
-# Fractions of the pixels that a transform clips to black or white (journal/silent-misreads.md).
+# Fractions of the pixels that a transform clips to black or white.
 _SUSPECT_CLIPPED_FRACTION = 0.3
 _MAX_CLIPPED_FRACTION = 0.85
 _CLIPPING_TOLERANCE = 1e-5

@@ -1,4 +1,4 @@
-"""A pydicom decoder plugin for JPEG and JPEG-LS, on imagecodecs (journal/pacs-exports.md)."""
+"""A pydicom decoder plugin for JPEG and JPEG-LS, on imagecodecs."""
 
 import imagecodecs
 import pydicom

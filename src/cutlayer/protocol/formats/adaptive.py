@@ -1,6 +1,6 @@
 """The lossy encoding "adaptive": it bounds each value's error, with as many bits as that takes.
 
-It assumes nothing about what the axes mean (journal/bounded-wire-error.md). Importing this module
+It assumes nothing about what the axes mean. Importing this module
 loads its compiled kernels, or compiles them on a machine's first use.
 """
 

@@ -1,4 +1,4 @@
-"""The lossy encoding "int4": 4-bit codes for rectified feature maps (journal/wire-formats.md).
+"""The lossy encoding "int4": 4-bit codes for rectified feature maps.
 
 Importing this module loads its compiled kernels, or compiles them on a machine's first use.
 """
@@ -26,7 +26,7 @@ ACTIVATION_SCALE_RATIO = 0.35
 MAX_CHANNEL_SCALE_RATIO = 2.0
 # The gradient's scale, relative to its root mean square. The relative error is at most half of it.
 GRADIENT_SCALE_RATIO = 0.45
-# Limits of the mean absolute error, relative to the spread (journal/bounded-wire-error.md).
+# Limits of the mean absolute error, relative to the spread.
 MAX_CHANNEL_ERROR_RATIO = 0.3
 MAX_ROW_OR_POSITION_ERROR_RATIO = 0.45
 

@@ -1,4 +1,4 @@
-"""The statistics that bound the error of the lossy encodings (journal/bounded-wire-error.md).
+"""The statistics that bound the error of the lossy encodings.
 
 A slice of a three-dimensional array is all values with one index on one axis. Each result has one
 float64 for each slice: those of axis 0, the rows, and then those of axes 1 and 2.

@@ -10,7 +10,7 @@ from cutlayer.state.registry import SetEscrowKey
 
 
 class EscrowManager:
-    """The methods raise CutlayerError. See journal/cache-durability.md."""
+    """The methods raise CutlayerError."""
 
     def __init__(self, peers: CachePeers, local: LocalCache) -> None:
         self._peers = peers

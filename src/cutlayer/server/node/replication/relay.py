@@ -7,7 +7,7 @@ relay is slow.
 
 A recipient whose pieces stop arriving, or slow down, requests the rest from the origin. A relay
 whose pieces most of its group requested is not used for a while. Delivery is best effort, as for
-any message between nodes. See journal/merge-path.md and journal/scale-out.md.
+any message between nodes.
 """
 
 import asyncio

@@ -1,7 +1,7 @@
 """Equalizes the workers' queues while clients always wait, so that all get equal shares. No I/O.
 
 The router predicts latencies from the last seconds, but a saturated worker of a large tail ends
-hardly one step in that time. Its number of clients is known at once (journal/flow-control.md).
+hardly one step in that time. Its number of clients is known at once.
 """
 
 import math

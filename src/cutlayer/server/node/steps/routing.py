@@ -1,7 +1,7 @@
 """Spreads the clients over the servers, and over each server's workers. No I/O.
 
 At each step, a client's predicted gradient latency on its worker is compared with that on each
-peer and on this server's average worker. See journal/load-balancing.md.
+peer and on this server's average worker.
 """
 
 import math

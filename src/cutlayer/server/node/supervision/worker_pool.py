@@ -135,7 +135,7 @@ class WorkerPool:
     def replace_workers(self, workers: Iterable[WorkerHandle] | None = None) -> None:
         """Replace `workers`, by default all, with new processes, without an interruption.
 
-        Only its exit erases all that a process has seen of a client (journal/erasure.md).
+        Only its exit erases all that a process has seen of a client.
         """
         deadline = time.monotonic() + ERASURE_TIMEOUT_SECONDS
         for worker in self.workers.values() if workers is None else workers:

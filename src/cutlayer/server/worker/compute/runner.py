@@ -2,7 +2,7 @@
 
 Handing a short computation to another thread costs a tenth of its duration. But any computation can
 be slow, and then the loop must send progress frames. So the loop stops for each computation, and a
-standby thread runs it until a slow one ends (journal/slow-batches.md).
+standby thread runs it until a slow one ends.
 """
 
 import asyncio
