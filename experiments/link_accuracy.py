@@ -26,7 +26,7 @@ from cutlayer.reference.model import build_tail
 from cutlayer.system.runtime import tune_process
 from experiments.learning.learner import Learner, create_learners
 
-FOUNDER_COUNT, JOINER_COUNT = 4, 2
+INITIAL_CLIENT_COUNT, JOINER_COUNT = 4, 2
 EPOCH_SAMPLE_COUNT = 4800
 TEST_COUNT = 3000
 VARIANTS = {
@@ -45,7 +45,7 @@ def train_clinic(state_directory: Path, learner: Learner, epochs: int) -> None:
 
 
 def score_clinics(dataset: str, variant: str, seed: int, directory: Path) -> list[float]:
-    learners = create_learners(dataset, seed, range(FOUNDER_COUNT + JOINER_COUNT))
+    learners = create_learners(dataset, seed, range(INITIAL_CLIENT_COUNT + JOINER_COUNT))
     changes, tail = {"clinic": VARIANTS[variant]}, build_tail()
     task_file = write_task_variant(REFERENCE_TASK_FILE, directory / "task", changes)
     with (
@@ -53,7 +53,7 @@ def score_clinics(dataset: str, variant: str, seed: int, directory: Path) -> lis
         ThreadPoolExecutor(len(learners), initializer=torch.init_num_threads) as threads,
     ):
         states = cluster.join_clients(str(learner.seed) for learner in learners)
-        for epochs, group in enumerate((learners[:FOUNDER_COUNT], learners), 1):
+        for epochs, group in enumerate((learners[:INITIAL_CLIENT_COUNT], learners), 1):
             list(threads.map(partial(train_clinic, epochs=epochs), states, group))
         tail.load_state_dict(safetensors.torch.load(cluster.admin.export()))
     return [learner.score_tails([tail], TEST_COUNT)[0] for learner in learners]
@@ -68,7 +68,10 @@ def main(dataset: str, seed_count: int) -> None:
         for variant in VARIANTS:
             with tempfile.TemporaryDirectory(prefix="cutlayer-") as directory:
                 scores = score_clinics(dataset, variant, seed, Path(directory))
-            groups = {"founders": scores[:FOUNDER_COUNT], "joiners": scores[FOUNDER_COUNT:]}
+            groups = {
+                "founders": scores[:INITIAL_CLIENT_COUNT],
+                "joiners": scores[INITIAL_CLIENT_COUNT:],
+            }
             means = {name: round(fmean(values), 2) for name, values in groups.items()}
             click.echo(json.dumps({"variant": variant, "seed": seed} | means))
 

@@ -3,7 +3,7 @@
     python -m experiments.faults.interference slow-link stalled-connections every-server
     python -m experiments.faults.interference storm-minute storm-second --rate 2000
 
-Quiet and disturbed intervals alternate within one run, and each disturbed one is compared with the
+Baseline and disturbed intervals alternate in one run, and each disturbed one is compared with the
 mean of its two neighbors. Every reply and the ledger are checked.
 """
 
@@ -32,11 +32,11 @@ from cutlayer.bench.run import ClusterSettings, start_local_cluster
 from experiments.faults.output import exit_with_violations, print_table
 
 WARMUP_SECONDS = 20.0
-AFTERMATH_SECONDS = 2.0
+RECOVERY_SECONDS = 2.0
 
 
 class Interval(NamedTuple):
-    """The others are measured during the disturbance and `AFTERMATH_SECONDS` after it."""
+    """The others are measured during the disturbance and `RECOVERY_SECONDS` after it."""
 
     disturbance: str | None
     seconds: float
@@ -49,7 +49,7 @@ CLIENT_COUNTS = {
     "stalled-connections": 500 // STALLED_CONNECTIONS_PER_CLIENT,
     "reconnect-storm": 200,
 }
-QUIET_INTERVAL = Interval(None, 10)
+BASELINE_INTERVAL = Interval(None, 10)
 INTERVALS = {
     "slow-link": Interval("slow-link", 45),
     "stalled-connections": Interval("stalled-connections", 10, STALL_SETUP_SECONDS),
@@ -84,7 +84,7 @@ def run_schedule(
         for number, interval in enumerate(schedule):
             end += interval.gap_seconds
             phases.append(Phase(number, end, end + interval.seconds))
-            end += interval.seconds + AFTERMATH_SECONDS
+            end += interval.seconds + RECOVERY_SECONDS
         for kind, load in loads.items():
             own_phases = [phase for phase in phases if schedule[phase.number].disturbance == kind]
             load.start(start, own_phases if kind else [Phase(0, start, end, *settings.rates)])
@@ -97,18 +97,18 @@ def print_results(
     histories: dict[str | None, History], schedule: list[Interval], phases: list[Phase]
 ) -> None:
     steps = {kind: Steps(history) for kind, history in histories.items()}
-    bounds = [(phase.started_at, phase.finished_at + AFTERMATH_SECONDS) for phase in phases]
+    bounds = [(phase.started_at, phase.finished_at + RECOVERY_SECONDS) for phase in phases]
     others = [steps[None].measure_interval(*interval_bounds) for interval_bounds in bounds]
     results = defaultdict(list)
     for index, (kind, seconds, _) in enumerate(schedule):
         if kind:
             row = []
             for key in ("samples_per_second", "latency_p99_ms"):
-                quiet = (others[index - 1][key] + others[index + 1][key]) / 2
-                row += [quiet, 100 * others[index][key] / quiet]
+                baseline = (others[index - 1][key] + others[index + 1][key]) / 2
+                row += [baseline, 100 * others[index][key] / baseline]
             row.append(steps[kind].measure_interval(*bounds[index])["steps"])
             results[f"{kind}, {seconds} s"].append(row)
-    titles = ["Quiet samples/s", "Disturbed, %", "Quiet p99, ms", "Disturbed, %", "Own steps"]
+    titles = ["Baseline samples/s", "Disturbed, %", "Baseline p99, ms", "Disturbed, %", "Own steps"]
     columns = {name: zip(*rows, strict=True) for name, rows in results.items()}
     print_table(["Disturbance", *titles], columns, ",.0f")
 
@@ -130,9 +130,9 @@ def main(
     rate: float | None,
     repeats: int,
 ) -> None:
-    schedule = [QUIET_INTERVAL]
+    schedule = [BASELINE_INTERVAL]
     for name in names * repeats:
-        schedule += [INTERVALS[name], QUIET_INTERVAL]
+        schedule += [INTERVALS[name], BASELINE_INTERVAL]
     settings = LoadSettings(clients, rates=[rate])
     with contextlib.ExitStack() as stack:
         directory = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="cutlayer-")))

@@ -225,8 +225,8 @@ def main(names: tuple[str, ...]) -> None:
             is_expected = any(text in violation.message for violation in violations)
         wrong_count += not is_expected
         counts = dict(Counter(sorted(violation.promise for violation in violations)))
-        verdict = "as expected" if is_expected else "NOT AS EXPECTED"
-        print(f"{name}: {counts or 'no violation'}, {verdict}", flush=True)
+        outcome = "as expected" if is_expected else "NOT AS EXPECTED"
+        print(f"{name}: {counts or 'no violation'}, {outcome}", flush=True)
     sys.exit(1 if wrong_count else 0)
 
 

@@ -13,9 +13,9 @@ import click
 from cutlayer.bench.history.events import History, Phase, read_events
 from cutlayer.bench.history.summary import merge_phases
 from experiments.faults.interference import (
-    AFTERMATH_SECONDS,
+    BASELINE_INTERVAL,
     INTERVALS,
-    QUIET_INTERVAL,
+    RECOVERY_SECONDS,
     print_results,
 )
 from experiments.faults.output import exit_with_violations
@@ -32,16 +32,16 @@ def main(others_pattern: str, storm_pattern: str) -> None:
     interval = INTERVALS["storm-second"]
     schedule, phases = [], []
 
-    def add_quiet_interval(start: float) -> None:
-        schedule.append(QUIET_INTERVAL)
-        phases.append(Phase(len(phases), start, start + QUIET_INTERVAL.seconds))
+    def add_baseline_interval(start: float) -> None:
+        schedule.append(BASELINE_INTERVAL)
+        phases.append(Phase(len(phases), start, start + BASELINE_INTERVAL.seconds))
 
     for phase in merge_phases(storm.select(Phase)):
-        quiet_end = phase.started_at - interval.gap_seconds - AFTERMATH_SECONDS
-        add_quiet_interval(quiet_end - QUIET_INTERVAL.seconds)
+        baseline_end = phase.started_at - interval.gap_seconds - RECOVERY_SECONDS
+        add_baseline_interval(baseline_end - BASELINE_INTERVAL.seconds)
         schedule.append(interval._replace(seconds=round(phase.finished_at - phase.started_at)))
         phases.append(phase)
-    add_quiet_interval(phases[-1].finished_at + AFTERMATH_SECONDS + QUIET_INTERVAL.gap_seconds)
+    add_baseline_interval(phases[-1].finished_at + RECOVERY_SECONDS + BASELINE_INTERVAL.gap_seconds)
     print_results({None: others, interval.disturbance: storm}, schedule, phases)
     exit_with_violations([others, storm])
 

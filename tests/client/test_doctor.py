@@ -34,7 +34,7 @@ def state(state_directory):
 
 
 async def list_problems(state, proxy=None, timeout=30):
-    diagnoses = await doctor.diagnose(state, proxy, timeout)
+    diagnoses = await doctor.diagnose_client(state, proxy, timeout)
     assert "secret" not in repr(diagnoses)
     return [diagnosis.code for diagnosis in diagnoses if diagnosis.fix]
 

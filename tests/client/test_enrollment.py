@@ -99,7 +99,7 @@ async def test_expiry_ends_the_backoff_of_a_renewal_once(mock, monkeypatch, is_c
     router = Router([Route(mock.addresses[0], 1.0)], LinkOptions(False))
     certificate_renewal = renewal.Renewal(state, router)
     renew = AsyncMock(side_effect=[None if is_clock_ahead else TimeoutError(), None])
-    monkeypatch.setattr(certificate_renewal, "_renew", renew)
+    monkeypatch.setattr(certificate_renewal, "_renew_certificate", renew)
     attempt_counts = []
     for offset in (-20, -10, 10, 20):
         now = router.certificate_expires_at + offset + 1000 * is_clock_ahead

@@ -33,7 +33,7 @@ def start_follower():
     return chain, context
 
 
-def test_a_proposal_that_overtakes_its_parent_is_acknowledged():
+def test_a_proposal_that_arrives_before_its_parent_is_acknowledged():
     chain, context = start_follower()
     parent, child = create_candidates(2)
     chain.accept_proposal(0, child)

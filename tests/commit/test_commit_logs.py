@@ -52,11 +52,11 @@ async def test_contract(restart_log):
     # Every field takes part in the comparison.
     for change in ({"epoch": 2}, {"number": 9}, {"digest": b"other"}, {"coordinator": 1}):
         assert await swap_until_known(log, replace(first, **change), second) == first
-    # Exactly one of several concurrent swaps wins, and all of them learn which.
-    rivals = [replace(second, coordinator=index) for index in range(8)]
-    results = await asyncio.gather(*(swap_until_known(log, first, rival) for rival in rivals))
+    # Exactly one of several concurrent swaps succeeds, and all return its record.
+    other_records = [replace(second, coordinator=index) for index in range(8)]
+    results = await asyncio.gather(*(swap_until_known(log, first, each) for each in other_records))
     assert len(set(results)) == 1
-    assert results[0] in rivals
+    assert results[0] in other_records
     assert await swap_until_known(await restart_log(), INITIAL, INITIAL) == results[0]
 
 

@@ -41,5 +41,5 @@ def test_command_commits_at_once_and_ends_the_delay_of_an_earlier_limit(cluster,
         assert is_committed_after(cluster, request_id, 0.2)
 
 
-def test_cache_listing_obeys_the_limit(cluster):
+def test_cache_listing_is_within_the_limit(cluster):
     assert not is_committed_after(cluster, cluster.submit_command(1, CacheCommand("a")), 2)

@@ -92,8 +92,8 @@ async def test_damaged_member_decides_no_swap(harness, damage, stale_record):
     await harness.kill(2)
     disk_ids = [start_damaged_member(harness, damage), harness.get_disk_id(1)]
     await wait_until_serving(harness)
-    rival = replace(LATEST, digest=b"rival")
-    for new in (stale_record, rival):
+    other_record = replace(LATEST, digest=b"rival")
+    for new in (stale_record, other_record):
         try:
             result = await harness.log.compare_and_swap(stale_record, new)
         except OutcomeUnknownError:
@@ -108,7 +108,7 @@ async def test_damaged_member_decides_no_swap(harness, damage, stale_record):
     await harness.wait_until_healthy()
     assert harness.get_disk_id(1) == disk_ids[1]
     await harness.kill(1)
-    assert await swap_until_known(harness.log, stale_record, rival) == LATEST
+    assert await swap_until_known(harness.log, stale_record, other_record) == LATEST
 
 
 @pytest.mark.parametrize("damage", [rename_key, rename_key_of_latest_revision])

@@ -230,7 +230,7 @@ async def test_member_that_hangs_before_its_first_commit_is_restarted(harness, m
     assert harness.get_disk_id(0) == disk_id
 
 
-async def test_member_with_a_slow_disk_gives_up_the_leadership(harness, monkeypatch):
+async def test_member_with_a_slow_disk_transfers_the_leadership(harness, monkeypatch):
     write_marker = disk_identity.write_marker
 
     def write_marker_slowly(data_directory, marker):

@@ -38,7 +38,7 @@ class FaultInjector:
             self.slow_down_coordinator,
             self.race_commit_with_disk_loss,
             self.race_proposal_with_election,
-            self.depose_unnoticed,
+            self.replace_coordinator_silently,
         ]
         self._faults = self._random.sample(faults, self._random.randint(1, len(faults)))
         self._mean_gap = self._random.choice((0.15, 0.4, 1.0))
@@ -194,7 +194,7 @@ class FaultInjector:
     def race_proposal_with_election(self, _server):
         """Hold a proposal back until the next epoch begins. Its recipients may restart."""
         world = self._world
-        deposed = world.servers[world.log.record.coordinator]
+        old_coordinator = world.servers[world.log.record.coordinator]
 
         def release_proposal(server, action):
             is_swap = isinstance(action, actions.Swap)
@@ -203,15 +203,15 @@ class FaultInjector:
             world.trigger = None
             self._cut(self._list_links(server))
             for other in world.servers:
-                if other not in (server, deposed) and self._random.random() < 0.5:
+                if other not in (server, old_coordinator) and self._random.random() < 0.5:
                     world.kill_server(other)
                     world.start_server(other)
             world.network.deliver_lost_proposals()
 
-        self._cut(self._list_links(deposed), 1.2)
+        self._cut(self._list_links(old_coordinator), 1.2)
         world.trigger = release_proposal
 
-    def depose_unnoticed(self, _server):
+    def replace_coordinator_silently(self, _server):
         """Pause the coordinator, and let it resume without hearing of its successor."""
         coordinator = self._world.servers[self._world.log.record.coordinator]
         self.pause(coordinator)

@@ -107,10 +107,10 @@ class World:
         self.network.cut_links.clear()
         self.network.send_delays.clear()
         self.log.isolated_nodes.clear()
-        spare_count = (len(self.servers) - 1) // 2
+        tolerated_count = (len(self.servers) - 1) // 2
         intact_servers = [server for server in self.servers if not server.has_lost_disk]
-        spare_count -= len(self.servers) - len(intact_servers)
-        faulty_servers = self.random.sample(intact_servers, self.random.randint(0, spare_count))
+        tolerated_count -= len(self.servers) - len(intact_servers)
+        faulty_servers = self.random.sample(intact_servers, self.random.randint(0, tolerated_count))
         faulty_servers += [
             server for server in self.servers if server.has_lost_disk and self.random.random() < 0.3
         ]
@@ -133,7 +133,7 @@ class World:
             )
 
         def is_current(process):
-            # One bad link deposes no coordinator, so the node at its other end refuses requests.
+            # One bad link replaces no coordinator, so the node at its other end refuses requests.
             link = (process.index, self.log.record.coordinator)
             machine = process.machine
             return bool({link, link[::-1]} & self.network.cut_links) or (

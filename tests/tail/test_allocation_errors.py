@@ -1,4 +1,4 @@
-"""Which errors of a device are blamed on the batch."""
+"""Which errors of a device are attributed to the batch."""
 
 import pytest
 import torch

@@ -35,7 +35,7 @@ def train_with_error(monkeypatch, message):
         ("mat1 and mat2 shapes cannot be multiplied", True),
     ],
 )
-def test_library_failure_is_not_blamed_on_the_batch(monkeypatch, message, is_batch_at_fault):
+def test_library_failure_is_not_attributed_to_the_batch(monkeypatch, message, is_batch_at_fault):
     with pytest.raises(InvalidBatchError if is_batch_at_fault else torch.OutOfMemoryError) as info:
         train_with_error(monkeypatch, message)
     assert message in str(info.value)

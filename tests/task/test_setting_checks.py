@@ -70,7 +70,7 @@ def test_invalid_value_is_refused_by_init_and_configure(cluster, tmp_path, key, 
         ("task.max_activation", "1000000.0", "6.0", "falls from 1e+06 to 6"),
     ],
 )
-def test_risky_change_needs_confirmation(cluster, key, old, new, expected_message):
+def test_harmful_change_needs_confirmation(cluster, key, old, new, expected_message):
     def run_configure(*arguments):
         admin_option = ["--admin", str(cluster.admin_directory)]
         return CliRunner().invoke(main, ["configure", *arguments, *admin_option])

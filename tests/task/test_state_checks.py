@@ -86,8 +86,8 @@ def test_only_addresses_ignore_unknown_fields_in_replicated_state():
     """Clients and hellos decode a ServerAddress too, and must accept a later release's fields."""
     _, schemas = msgspec.json.schema_components([Version, Delta, Contribution])
     limits = {"additionalProperties", "maxItems"}
-    lenient_names = {name for name, schema in schemas.items() if limits.isdisjoint(schema)}
-    assert lenient_names == {"ServerAddress"}
+    unlimited_names = {name for name, schema in schemas.items() if limits.isdisjoint(schema)}
+    assert unlimited_names == {"ServerAddress"}
 
 
 def test_delayed_commands_undo_neither_the_task_nor_the_feature_level():

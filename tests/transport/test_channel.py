@@ -116,7 +116,7 @@ async def test_outage_warns_once_and_training_resumes(mock, make_batch, caplog):
     assert [record.levelname for record in caplog.records] == ["WARNING"]
 
 
-async def test_move_to_is_obeyed(mock, make_batch):
+async def test_move_to_changes_the_server(mock, make_batch):
     client = await mock.join()
     await client.get_session()
     target = (client.server_index + 1) % 3

@@ -106,13 +106,13 @@ class AsyncAdmin(Channel):
         except (CutlayerError, OSError) as error:
             logger.warning("cannot update %s, which `cutlayer recover` reads: %s", path, error)
 
-    def create_failed_status(self, problem: str) -> StatusReply:
+    def create_failed_status(self, unavailable_reason: str) -> StatusReply:
         """Return the status of a cluster of which no server answers."""
         servers = tuple(
             ServerStatus(str(address), False, False, 0, "", 0, {})
             for address in self.directory.config.servers
         )
-        return StatusReply(False, problem, 0, 0, 0, servers, ())
+        return StatusReply(False, unavailable_reason, 0, 0, 0, servers, ())
 
     def _store_addresses(self, status: StatusReply) -> None:
         directory = self.directory

@@ -66,7 +66,9 @@ def run_load(
             if load.is_counting and settings.first_client == 0:
                 watcher = Admin(admin.async_admin.directory.path)
                 stack.callback(watcher.close)
-                stack.enter_context(observe_periodically(lambda: _observe(watcher), events))
+                stack.enter_context(
+                    observe_periodically(lambda: _observe_versions(watcher), events)
+                )
             start, phases = settings.plan_phases()
             load.start(start, phases)
             events += phases
@@ -75,7 +77,7 @@ def run_load(
         return events + load.collect_events()
 
 
-def _observe(admin: Admin) -> list[Event]:
+def _observe_versions(admin: Admin) -> list[Event]:
     return observe_digests(admin) + export_counts(admin, timeout=2.0)[1]
 
 

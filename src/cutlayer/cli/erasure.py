@@ -79,7 +79,7 @@ def _print_report(
 def leave_command(
     state_directory: Path, proxy: str | None, timeout: float, is_confirmed: bool, as_json: bool
 ) -> None:
-    """Leave for good, and print the receipt of the erasure. Repeating this is safe."""
+    """Leave permanently, and print the receipt of the erasure. Repeating this is safe."""
     session = Session(StateDirectory(state_directory), LinkOptions(False, proxy), {})
     _confirm_erasure(session.config.name, is_confirmed)
     _print_report(session.channel, partial(session.leave, timeout), as_json)

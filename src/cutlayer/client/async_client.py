@@ -216,8 +216,8 @@ class AsyncClient:
         """Like `train_step`, but return with the gradient, which is no acknowledgement.
 
         It first waits while the window is full. `timeout` ends with the call: the client then
-        resends the step until it commits. If it fails for good, the next step, `flush`, `close` or
-        its `wait` raises an error with `unapplied_step_ids` and `unknown_step_ids`.
+        resends the step until it commits. If it fails permanently, the next step, `flush`, `close`
+        or its `wait` raises an error with `unapplied_step_ids` and `unknown_step_ids`.
         """
         batch = self.encode_step(activations, labels)
         return await self.submit_batch(batch, step_id=step_id, timeout=timeout)
@@ -234,7 +234,7 @@ class AsyncClient:
         return await self.send_prediction(self.encode(activations, None), timeout=timeout)
 
     async def leave(self, *, timeout: float | None = None) -> ErasureReport:
-        """Leave for good. Returns once this client's cached activations are unrecoverable."""
+        """Leave permanently. Returns once this client's cached activations are unrecoverable."""
         return await self._session.leave(timeout)
 
     def encode(self, activations: torch.Tensor, labels: torch.Tensor | None) -> EncodedBatch:

@@ -48,7 +48,7 @@ class Diagnosis(msgspec.Struct, frozen=True):
     fix: str = ""
 
 
-async def diagnose(
+async def diagnose_client(
     state: StateDirectory, proxy: str | None = None, timeout: float = 10.0
 ) -> list[Diagnosis]:
     """Check every server, the clock and the certificate. `timeout` is per request, in seconds.
@@ -135,7 +135,7 @@ class _ServerProbe:
     async def check_identity(self, context: ssl.SSLContext) -> Diagnosis | None:
         """Return a problem with this clinic's certificate, given that `check_health` passed."""
         try:
-            session = decode_message(await self._fetch("/session", context), SessionReply)
+            session = decode_message(await self._fetch_body("/session", context), SessionReply)
         except AuthenticationError as error:
             return Diagnosis("certificate", "rejected_certificate", str(error), _REJOIN_FIX)
         except (CutlayerError, TimeoutError) as error:
@@ -155,7 +155,7 @@ class _ServerProbe:
             return Diagnosis("clinic", "left", "this clinic has left the network", fix)
         return None
 
-    async def _fetch(self, path: str, context: ssl.SSLContext | bool) -> bytes:
+    async def _fetch_body(self, path: str, context: ssl.SSLContext | bool) -> bytes:
         connection = Connection(0, self.address, LinkOptions(context, self.proxy))
         try:
             async with asyncio.timeout(self.timeout):
@@ -165,7 +165,7 @@ class _ServerProbe:
             await connection.close()
 
     async def _fetch_health(self, context: ssl.SSLContext | bool) -> HealthReply:
-        health = decode_message(await self._fetch("/health", context), HealthReply)
+        health = decode_message(await self._fetch_body("/health", context), HealthReply)
         self.clock_offset = time.time() - health.time
         return health
 
@@ -182,7 +182,7 @@ class _ServerProbe:
             getattr(error.certificate_error, "verify_code", None) in _VALIDITY_VERIFY_CODES
         )
         try:
-            served_ca = await self._fetch("/ca", False)
+            served_ca = await self._fetch_body("/ca", False)
         except _REQUEST_ERRORS:
             served_ca = b""
         is_own_cluster = served_ca.split() == self.state.server_ca_file.read_bytes().split()

@@ -54,7 +54,7 @@ class Renewal:
         is_expired = self._is_expired()
         try:
             async with asyncio.timeout(None if is_expired else _EARLY_RENEWAL_TIMEOUT_SECONDS):
-                await self._renew(call)
+                await self._renew_certificate(call)
         except (CutlayerError, OSError) as error:
             if is_expired:
                 raise AuthenticationError(
@@ -70,7 +70,7 @@ class Renewal:
         reason = f"is expired or not yet valid by the clock of server {server_index}"
         logger.warning("the certificate %s; renewing it", reason)
         try:
-            await self._renew(call, server_index)
+            await self._renew_certificate(call, server_index)
         except (CutlayerError, OSError) as error:
             message = f"cannot renew the certificate, which {reason}: {error}"
             raise AuthenticationError(message) from error
@@ -90,7 +90,7 @@ class Renewal:
         router.certificate_expires_at = certificate.not_valid_after_utc.timestamp()
         self._renew_at = router.certificate_expires_at - self._lifetime / 3
 
-    async def _renew(self, call: Call, server_index: int | None = None) -> None:
+    async def _renew_certificate(self, call: Call, server_index: int | None = None) -> None:
         key = certificates.load_key(self._state.identity_file)
         body = RenewalRequest(self._name, certificates.create_certificate_request(key))
         headers = {"Content-Type": "application/json"}

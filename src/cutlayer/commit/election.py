@@ -41,7 +41,7 @@ class Election:
 
     @property
     def connected(self) -> dict[int, Heartbeat]:
-        """The latest heartbeats of the peers that this node hears, and that hear this node."""
+        """The latest heartbeats of the peers whose links to this node work in both directions."""
         return self._connected
 
     @property
@@ -81,7 +81,7 @@ class Election:
             self._last_message_at[peer] = min(self._context.now, last_message_at + seconds)
 
     def retire(self) -> None:
-        """Stop leading and voting for good, so that the peers need not wait for a timeout."""
+        """Stop leading and voting permanently, so that the peers need not wait for a timeout."""
         self.is_retired = True
         self.is_voting = False
         self.leading_epoch = None
@@ -120,14 +120,14 @@ class Election:
             self._swap(record if is_read else replace(record, epoch=record.epoch + 1))
 
     def _should_campaign(self) -> bool:
-        """Campaign only when a majority lacks a coordinator, so one bad link deposes nobody."""
+        """Campaign only when a majority lacks a coordinator, so one bad link changes nothing."""
         context, record = self._context, self._chain.record
         voters = [peer for peer, heartbeat in self._connected.items() if heartbeat.voting]
         is_recorded_coordinator = record.coordinator == context.index
-        supporter_count = 1 + sum(
+        vote_count = 1 + sum(
             is_recorded_coordinator or not self._connected[peer].has_coordinator for peer in voters
         )
-        if self.coordinator is not None or supporter_count < context.majority or self._chain.alarm:
+        if self.coordinator is not None or vote_count < context.majority or self._chain.alarm:
             self._leaderless_since = None
             return False
         if self._leaderless_since is None or self._leaderless_since[0] != record.epoch:

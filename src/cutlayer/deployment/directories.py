@@ -176,7 +176,7 @@ class ServerDirectory(CredentialDirectory):
         self.config_file = self.path / "server.json"
         self.recovery_file = self.path / "recovery"
         self.default_data_directory = self.path / "data"
-        self.identify = functools.lru_cache(maxsize=4096)(self._identify)
+        self.identify = functools.lru_cache(maxsize=4096)(self._identify_caller)
 
     @functools.cached_property
     def config(self) -> ServerConfig:
@@ -221,7 +221,7 @@ class ServerDirectory(CredentialDirectory):
             ca_files, self.certificate_file, self.key_file, server_side=server_side
         )
 
-    def _identify(self, certificate_der: bytes | None) -> Identity:
+    def _identify_caller(self, certificate_der: bytes | None) -> Identity:
         """Return the identity in a TLS peer's certificate. The CA that signed it is the role."""
         if certificate_der:
             certificate = x509.load_der_x509_certificate(certificate_der)

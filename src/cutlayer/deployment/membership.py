@@ -21,7 +21,7 @@ class Membership(ConfigFile, frozen=True, kw_only=True):
     retiring_keys: frozenset[str] = frozenset()
 
     def merge(self, other: "Membership") -> "Membership":
-        """Return the newest record of each client. A tombstone outranks every other record."""
+        """Return the newest record of each client. A tombstone has priority over any other."""
         older, newer = sorted((self, other), key=lambda membership: membership.version)
         return replace(newer, clients=merge_records(older.clients, newer.clients))
 

@@ -62,7 +62,7 @@ class EtcdCluster:
     async def wait_for_first_member(self) -> None:
         """Return once server 0's member answers its peers, or after a timeout.
 
-        A founding etcd listens at once, but answers only after it has asked its peers in turn,
+        A bootstrapping etcd listens at once, but answers only after it has asked its peers in turn,
         server 0 first, whether the cluster exists. Members that start together therefore wait
         1 s for each of the others.
         """

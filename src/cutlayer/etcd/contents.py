@@ -75,7 +75,7 @@ async def run_confirmed_transaction(
     """
     put_nonce = {"request_put": {"key": BARRIER_KEY, "value": secrets.token_bytes(16)}}
     contents = await run_transaction(gateway, index, [*operations, put_nonce])
-    contents.decode_record()  # A Raft snapshot can copy damage, so agreement does not excuse it.
+    contents.decode_record()  # A Raft snapshot can copy damage, so peers can agree on it.
     other_indexes = set(range(len(gateway.servers))) - {index}
     if not await _is_confirmed(gateway, other_indexes, contents):
         raise EtcdError(

@@ -86,7 +86,7 @@ class EtcdMember:
         try:
             while True:
                 try:
-                    await self._advance()
+                    await self._advance_state()
                 except EtcdError as error:
                     reason = self._marker.fault or "it is empty"
                     self._set_unavailable(
@@ -97,11 +97,11 @@ class EtcdMember:
             self.is_ready = False
             await self._gateway.close()
 
-    async def _advance(self) -> None:
+    async def _advance_state(self) -> None:
         if self._marker.fault:
             await self._discard_member()
         elif self._marker.state == "empty":
-            await self._found_or_join_cluster()
+            await self._bootstrap_or_join_cluster()
         elif self._marker.state == "joining" and not etcd_wal.find_last_segment(
             self._wal_directory
         ):
@@ -112,8 +112,8 @@ class EtcdMember:
         else:
             await self._restart_member()
 
-    async def _found_or_join_cluster(self) -> None:
-        """Server 0 names the founding disks. A disk that is not among them must join."""
+    async def _bootstrap_or_join_cluster(self) -> None:
+        """Server 0 names the initial disks. A disk that is not among them must join."""
         reports = await self._collect_reports()
         for report in reports.values():
             if self._marker.disk_id in report.initial_member_ids:
@@ -174,7 +174,7 @@ class EtcdMember:
             await self._record_fault(fault)
             return
         if self._marker.state != "member" and etcd_wal.is_header_only(self._wal_directory):
-            # etcd would restart without any members, and wait for ever.
+            # etcd would restart without any members, and wait indefinitely.
             await self.disk.update_marker(watermark=WalWatermark())
             await asyncio.to_thread(shutil.rmtree, self._etcd_directory)
             return
@@ -245,7 +245,7 @@ class EtcdMember:
             await self._record_fault(fault)
 
     async def _monitor_member(self) -> None:
-        """Complete the founding or joining. Return if the member is stuck or has diverged."""
+        """Complete the bootstrap or join. Return if the member stalls or has diverged."""
         join_timeout = self._cluster.join_timeout if self._marker.state == "joining" else 0.0
         deadline = time.monotonic() + _STALL_TIMEOUT_SECONDS + join_timeout
         committed_at: float | None = None

@@ -101,7 +101,7 @@ class Layout:
             tensors[id(tensor)] = tensor
 
         def take_entries(selected: list[Tensor]) -> tuple[TensorEntry, ...]:
-            return tuple(self._append(tensors.pop(id(tensor))) for tensor in selected)
+            return tuple(self._append_entry(tensors.pop(id(tensor))) for tensor in selected)
 
         trainable = [parameter for parameter in module.parameters() if parameter.requires_grad]
         layers = [layer for layer in module.modules() if isinstance(layer, MATRIX_LAYERS)]
@@ -122,7 +122,7 @@ class Layout:
         self.constants = take_entries(list(tensors.values()))
         self.entries = self.parameters + self.buffers + self.constants
 
-    def _append(self, tensor: Tensor) -> TensorEntry:
+    def _append_entry(self, tensor: Tensor) -> TensorEntry:
         start, shape = self.size, tuple(tensor.shape)
         self.size += math.prod(shape) * (1 if tensor.dtype == torch.float32 else tensor.itemsize)
         names = tuple(self._names_by_id[id(tensor)])

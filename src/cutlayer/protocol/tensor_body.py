@@ -144,5 +144,5 @@ def _parse_header(header: bytes) -> list[tuple[str, _HeaderEntry]]:
     return sorted(entries.items(), key=lambda item: item[1].data_offsets)
 
 
-def _create_format_error(problem: str) -> InvalidBatchError:
-    return InvalidBatchError(f"the body is not valid safetensors: {problem}")
+def _create_format_error(reason: str) -> InvalidBatchError:
+    return InvalidBatchError(f"the body is not valid safetensors: {reason}")

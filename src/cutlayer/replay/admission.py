@@ -55,7 +55,7 @@ class Selection(NamedTuple):
 
 
 @dataclass
-class _Candidate:
+class _OpenBlock:
     rows: deque[Rows]
     step_id: int = 0
     seen_at: float = 0.0
@@ -72,7 +72,7 @@ class RowCollector:
         self._codec = codec
         self._is_multilabel = is_multilabel
         self._generator = generator
-        self._candidates: dict[str, _Candidate] = {}
+        self._candidates: dict[str, _OpenBlock] = {}
 
     def list_clients(self) -> list[str]:
         return list(self._candidates)
@@ -101,7 +101,7 @@ class RowCollector:
 
         `sample_count` is the client's total, this step included. The collector is unchanged.
         """
-        candidate = self._candidates.get(client) or _Candidate(deque())
+        candidate = self._candidates.get(client) or _OpenBlock(deque())
         probability = min(1, max(REFRESH_PROBABILITY, WARMUP_SAMPLE_COUNT / sample_count))
         capacity = _get_capacity(demand)
         missing_count = min(capacity, demand.missing_row_count) - len(candidate.rows)
@@ -128,7 +128,7 @@ class RowCollector:
         """Keep the selected rows of a committed step."""
         if demand.row_limit == 0:
             return
-        candidate = self._candidates.setdefault(client, _Candidate(deque()))
+        candidate = self._candidates.setdefault(client, _OpenBlock(deque()))
         candidate.step_id, candidate.seen_at = step_id, now
         capacity = _get_capacity(demand)
         if selection.rows:
@@ -175,7 +175,7 @@ class RowCollector:
         rows = list({id(row): row for row in (*rare, *reversed(recent))}.values())
         return candidate.step_id, np.concatenate(rows[:block_size])
 
-    def _get_memory_capacity(self, candidate: _Candidate, demand: Demand) -> int:
+    def _get_memory_capacity(self, candidate: _OpenBlock, demand: Demand) -> int:
         """Return how many rows MAX_COLLECTED_BYTES lets `candidate` hold."""
         max_count = MAX_COLLECTED_BYTES // self._codec.uncompressed_row_size
         own_count = len(candidate.rows)
@@ -184,7 +184,7 @@ class RowCollector:
         reserved_count = min(_get_block_size(demand), own_count + free_count) * has_no_block
         return max(own_count, reserved_count, own_count + free_count - max_count // 2)
 
-    def _select_rare_rows(self, candidate: _Candidate) -> list[Rows]:
+    def _select_rare_rows(self, candidate: _OpenBlock) -> list[Rows]:
         """Return the latest positives of the rare findings, newest and then rarest first."""
         ranked = [
             (age, candidate.positive_counts[finding], row)
@@ -194,7 +194,7 @@ class RowCollector:
         return [row for *_, row in sorted(ranked, key=lambda item: item[:2])]
 
 
-def _find_rare_findings(candidate: _Candidate, labels: NDArray[Any]) -> NDArray[np.bool_]:
+def _find_rare_findings(candidate: _OpenBlock, labels: NDArray[Any]) -> NDArray[np.bool_]:
     """Return which findings a block would often miss, with the new `labels` counted."""
     positive_counts: NDArray[np.int64] = candidate.positive_counts + (labels == 1).sum(axis=0)
     return positive_counts <= 1 + RARE_PREVALENCE * (candidate.sample_count + len(labels))

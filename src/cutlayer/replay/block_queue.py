@@ -1,4 +1,4 @@
-"""The encrypted blocks that wait at a node for their turn on the network. No I/O."""
+"""The encrypted blocks that wait in a cache process for replication. No I/O."""
 
 from dataclasses import dataclass
 

@@ -36,7 +36,7 @@ def get_quota(settings: ReplaySettings, clients: Mapping[str, ClientRecord]) -> 
 def is_budget_binding(settings: ReplaySettings, quota: Quota, row_size: int) -> bool:
     """Return whether bytes limit a client's rows of `row_size`, now or once more clients join.
 
-    It anticipates the joins, since an absent client's rows cannot be replaced with smaller ones.
+    It allows for future joins, since an absent client's rows cannot be replaced with smaller ones.
     """
     byte_count = min(quota.byte_count, settings.budget_mib * 2**20 / EXPECTED_CLIENT_COUNT)
     return quota.row_count * row_size > byte_count
@@ -47,7 +47,7 @@ class QuotaPolicy:
 
     def __init__(self, settings: ReplaySettings) -> None:
         self._settings = settings
-        # One value, since a deposed round's merge can overlap the next in another thread.
+        # One value, since a cancelled round's merge can overlap the next in another thread.
         self._enforced: tuple[Mapping[str, ClientRecord] | None, ReplaySettings, Quota]
         self._enforced = (None, settings, Quota(0, 0))
 

@@ -13,7 +13,7 @@ from cutlayer.protocol.task import Task, TaskSettings
 from cutlayer.protocol.views import KNOWN_VIEWS, check_views, expand_views
 from cutlayer.replay.quota import QuotaPolicy
 from cutlayer.state.version import Version
-from cutlayer.tail.merge.schedule import find_scale_problem, get_parameter_scale
+from cutlayer.tail.merge.schedule import find_scale_error, get_parameter_scale
 
 MIN_CONFIRMED_FACTOR = 10
 MAX_MERGE_INTERVAL_SECONDS = 30
@@ -59,8 +59,8 @@ def list_invalid_values(task: Task, layout: Layout) -> Iterator[str]:
         if not minimum <= (value := operator.attrgetter(key)(task)) <= maximum:
             bound = f"at least {minimum:g}" if value < minimum else f"at most {maximum:g}"
             yield f"{key} is {value:g}; use {bound}"
-    if problem := find_scale_problem(merge, layout):
-        yield problem
+    if error := find_scale_error(merge, layout):
+        yield error
     if merge.learning_rate_scales and (rate := max(_list_merge_rates(task, layout))) > 1:
         yield (
             f"merge.learning_rate times merge.learning_rate_scales is up to {rate:g}; use at most 1"

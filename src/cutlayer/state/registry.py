@@ -107,7 +107,7 @@ class RegistryChanges:
             case RevokeInvitations():
                 self._revoke_invitations(command.name)
             case Enroll():
-                self._enroll(command)
+                self._enroll_client(command)
             case RenewCertificate():
                 record = self._all_clients.get(command.name)
                 if record and record.key_fingerprint == command.key_fingerprint:
@@ -152,7 +152,7 @@ class RegistryChanges:
             if invitation.name == name:
                 self.invitations[digest] = None
 
-    def _enroll(self, command: Enroll) -> None:
+    def _enroll_client(self, command: Enroll) -> None:
         digest = command.secret_digest
         invitation = self.invitations.get(digest, self._version.invitations.get(digest))
         if invitation is None or invitation.expires_at <= command.time:

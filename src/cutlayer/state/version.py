@@ -107,7 +107,7 @@ class Version(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 class Delta(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """What one round changed. A mapping holds changed entries only, and None deletes one.
 
-    `update` goes through the merge rule; `tensors` replaces the tail outright. `checksum` covers
+    `update` goes through the merge rule; `tensors` replaces the whole tail. `checksum` covers
     the resulting tensors, so that a node cannot compute other weights unnoticed.
     """
 

@@ -39,13 +39,13 @@ class EmbeddedLog:
 
     async def compare_and_swap(self, expected: CommitRecord, new: CommitRecord) -> CommitRecord:
         """See CommitLog. After one failed write or fsync, every call raises OSError."""
-        return await asyncio.wrap_future(self._executor.submit(self._swap, expected, new))
+        return await asyncio.wrap_future(self._executor.submit(self._swap_record, expected, new))
 
     async def close(self) -> None:
         await asyncio.to_thread(self._executor.shutdown)
         self._file.close()
 
-    def _swap(self, expected: CommitRecord, new: CommitRecord) -> CommitRecord:
+    def _swap_record(self, expected: CommitRecord, new: CommitRecord) -> CommitRecord:
         if self._write_error is not None:
             raise self._write_error
         if self._record == expected != new:

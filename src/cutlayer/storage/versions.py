@@ -42,9 +42,11 @@ class VersionStore:
             path.unlink()
         snapshot = None
         if self._snapshot_file.exists():
-            snapshot = self._read(self._snapshot_file, _decode_snapshot)
+            snapshot = self._read_file(self._snapshot_file, _decode_snapshot)
         paths = sorted(self._directory.glob("*.delta"))
-        return snapshot, [each for path in paths if (each := self._read(path, Candidate.decode))]
+        return snapshot, [
+            each for path in paths if (each := self._read_file(path, Candidate.decode))
+        ]
 
     def write(self, write: Write) -> None:
         if isinstance(write, WriteDelta):
@@ -57,7 +59,7 @@ class VersionStore:
             if bytes.fromhex(path.name.split(".")[1]) not in write.kept_digests:
                 path.unlink()
 
-    def _read(self, path: Path, decode: Callable[[Buffer], _Stored | None]) -> _Stored | None:
+    def _read_file(self, path: Path, decode: Callable[[Buffer], _Stored | None]) -> _Stored | None:
         stored = path.read_bytes().ljust(_HEADER.size, b"\0")
         format_version, checksum = _HEADER.unpack_from(stored)
         content = memoryview(stored)[_HEADER.size :]

@@ -172,12 +172,12 @@ class _Race:
                 cleanup.push_async_callback(connection.close)
                 await self._poll_health(connection)
             except Exception as error:
-                self._finish(error)
+                self._set_outcome(error)
             else:
-                if self._finish(connection):
+                if self._set_outcome(connection):
                     cleanup.pop_all()
 
-    def _finish(self, outcome: Connection | Exception) -> bool:
+    def _set_outcome(self, outcome: Connection | Exception) -> bool:
         """Return whether `outcome` is the first."""
         if self.is_over.is_set():
             return False

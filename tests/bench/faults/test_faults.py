@@ -1,4 +1,4 @@
-"""Faults on a real cluster with the counting tail. The checker judges each history."""
+"""Faults on a real cluster with the counting tail. The checker verifies each history."""
 
 import asyncio
 import contextlib

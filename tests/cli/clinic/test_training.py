@@ -91,7 +91,7 @@ def test_loss_of_a_class_stops_every_command(tmp_path, dataset, state_directory,
     assert not (tmp_path / "model").exists()
 
 
-def test_subset_excuses_only_missing_files(dataset, state_directory):
+def test_subset_allows_only_missing_files(dataset, state_directory):
     command = ["train", "--check", "--state", state_directory, *dataset]
     paths = sorted(dataset[1].iterdir())[:40:2]
     for path in paths:

@@ -161,7 +161,7 @@ def test_note_of_several_lines_is_one_cell(read):
     ]
 
 
-def test_sheet_with_a_distant_stray_cell_is_refused(read, monkeypatch):
+def test_sheet_with_a_distant_isolated_cell_is_refused(read, monkeypatch):
     monkeypatch.setattr(table, "MAX_CELL_COUNT", 100)
     workbook = openpyxl.Workbook()
     workbook.active["C40"] = "x"

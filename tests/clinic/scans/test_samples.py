@@ -86,7 +86,7 @@ def collect(tmp_path, cache, rows):
     return collect_samples(label_file, ImageDirectory(tmp_path), cache)
 
 
-def test_a_misspelled_row_discredits_the_other_rows_of_its_image(tmp_path, cache):
+def test_a_misspelled_row_invalidates_the_other_rows_of_its_image(tmp_path, cache):
     write_png(tmp_path / "a.png")
     inventory = collect(tmp_path, cache, ["a.png,x", "a,yy"])
     assert [problem.reason for problem in inventory.problems] == [

@@ -18,7 +18,7 @@ def list_workers(cluster):
     return list_processes(cluster, "worker")
 
 
-def test_steps_go_on_past_a_stuck_worker_and_a_dead_one(own_cluster, client_name, make_batch):
+def test_steps_continue_with_a_hung_worker_and_a_killed_one(own_cluster, client_name, make_batch):
     with Client(own_cluster.join_clients([client_name])[0]) as client:
         step_ids = [client.train_step(*make_batch()).step_id]
         for worker in list_workers(own_cluster):

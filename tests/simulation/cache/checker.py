@@ -1,4 +1,4 @@
-"""The cache's invariants, judged from the files on the disks and not from the servers' state."""
+"""The cache's invariants, checked on the files on the disks and not on the servers' state."""
 
 import functools
 import time

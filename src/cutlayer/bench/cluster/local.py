@@ -195,18 +195,18 @@ class LocalCluster:
         self, condition: Callable[[StatusReply], bool], timeout: float = 120.0
     ) -> StatusReply:
         deadline = time.monotonic() + timeout
-        problem = "no server is running"
+        reason = "no server is running"
         while time.monotonic() < deadline and any(map(self.is_running, self._processes)):
             try:
                 status = self.admin.get_status()
                 if status.can_commit and condition(status):
                     return status
-                problem = status.problem or str(status.servers)
+                reason = status.problem or str(status.servers)
             except CutlayerError as error:
-                problem = str(error)
+                reason = str(error)
             time.sleep(0.1)
         logs = "".join(
             f"\n{path}:\n{path.read_text(errors='replace')[-2000:]}"
             for path in map(self.get_log_file, self._processes)
         )
-        raise UnavailableError(f"the local cluster did not become ready: {problem}{logs}")
+        raise UnavailableError(f"the local cluster did not become ready: {reason}{logs}")

@@ -114,7 +114,7 @@ class Link:
     async def _forward_bytes(
         self, direction: Direction, reader: StreamReader, writer: StreamWriter
     ) -> tuple[LinkFault | None, bytes]:
-        """Forward until the stream ends, or return a fault that struck and the bytes behind it."""
+        """Forward until the stream ends, or return an injected fault and the bytes behind it."""
         loop = asyncio.get_running_loop()
         delayed: deque[bytes] = deque()
         with contextlib.suppress(OSError):

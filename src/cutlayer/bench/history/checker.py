@@ -31,7 +31,7 @@ from cutlayer.protocol.errors import (
     UnavailableError,
 )
 
-_TIMEOUT_SLACK_SECONDS = 3.0
+_TIMEOUT_TOLERANCE_SECONDS = 3.0
 _REFUSAL_SECONDS = 3.0
 _FAILOVER_SECONDS = 10.0
 """Less than any hang lasts, and more than a few client faults in a row cost."""
@@ -88,7 +88,7 @@ def _check_call(
 ) -> Iterator[Violation]:
     wait_started_at = max(call.started_at, call.gradient_at or 0)
     seconds = max(wait_started_at - call.started_at, call.finished_at - wait_started_at)
-    if timeout and seconds > timeout + _TIMEOUT_SLACK_SECONDS:
+    if timeout and seconds > timeout + _TIMEOUT_TOLERANCE_SECONDS:
         yield Violation("P8", f"the call outlasted its timeout of {timeout} s: {call}")
     if call.outcome == StepConflictError.code:
         if call.intent != "conflict":

@@ -30,10 +30,10 @@ def format_summary(summary: Figures) -> str:
     lines = _format_table(summary["faults"], _FAULT_COLUMNS)
     lines += _format_table(summary["phases"], _PHASE_COLUMNS)
     lines += [f"Load: {load}" for load in summary["loads"]]
-    verdict = "met" if summary["meets_latency_target"] else "missed"
+    outcome = "met" if summary["meets_latency_target"] else "missed"
     lines.append(
         f"{summary['clients']} clients: {summary['samples_per_second']:,.0f} samples/s; "
-        f"the p99 target of {LATENCY_TARGET_MS:.0f} ms was {verdict}"
+        f"the p99 target of {LATENCY_TARGET_MS:.0f} ms was {outcome}"
     )
     lines += [
         f"The load generator was the limit at {phase['samples_per_second']:,.0f} samples/s: "

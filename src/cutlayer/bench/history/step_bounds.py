@@ -60,11 +60,11 @@ class StepBounds:
             self._maximum[-1] = self._maximum[:-1].sum(axis=0)
 
     def get_minimum(self, row: int | None, version: int) -> float:
-        return self._look_up(self._minimum, row, version, default=0)
+        return self._get_bound(self._minimum, row, version, default=0)
 
     def get_maximum(self, row: int | None, version: int) -> float:
-        return self._look_up(self._maximum, row, version, default=np.inf)
+        return self._get_bound(self._maximum, row, version, default=np.inf)
 
-    def _look_up(self, table: np.ndarray, row: int | None, version: int, default: float) -> float:
+    def _get_bound(self, table: np.ndarray, row: int | None, version: int, default: float) -> float:
         index = -1 if row is None else self.rows.get(row)
         return default if index is None else float(table[index, self._columns[version]])

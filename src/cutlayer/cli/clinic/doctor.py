@@ -7,7 +7,7 @@ import click
 import msgspec
 
 from cutlayer.cli.options import json_option, proxy_option, state_option
-from cutlayer.client.doctor import Diagnosis, diagnose
+from cutlayer.client.doctor import Diagnosis, diagnose_client
 from cutlayer.client.state import StateDirectory
 
 
@@ -23,7 +23,7 @@ def format_diagnosis(diagnosis: Diagnosis) -> str:
 @json_option
 def doctor_command(state_directory: Path, proxy: str | None, as_json: bool) -> None:
     """Check the servers, the clock and the certificate. Exit 1 if anything needs a fix."""
-    diagnoses = asyncio.run(diagnose(StateDirectory(state_directory), proxy))
+    diagnoses = asyncio.run(diagnose_client(StateDirectory(state_directory), proxy))
     if as_json:
         click.echo(msgspec.json.encode(diagnoses))
     else:

@@ -42,7 +42,7 @@ class SendMode(enum.Enum):
 
 
 @dataclass(frozen=True)
-class _StepCall:
+class _StepSubmission:
     """Closing `held_lock` releases the channel's lock."""
 
     batch: EncodedBatch
@@ -92,7 +92,9 @@ class BatchSender:
         # After a power loss, a program that names its pending steps finds them in the ledger.
         needs_sync = step_id is None or mode is SendMode.ACKNOWLEDGED
         async with self._limit_call("the step", timeout) as call:
-            step = _StepCall(batch, digest, mode, needs_sync, call, contextlib.AsyncExitStack())
+            step = _StepSubmission(
+                batch, digest, mode, needs_sync, call, contextlib.AsyncExitStack()
+            )
             self._find_unresolved_step(step, step_id)
             async with step.held_lock:
                 await step.held_lock.enter_async_context(self._channel.lock)
@@ -118,7 +120,7 @@ class BatchSender:
         except PendingStepsError as wrapper:
             raise wrapper.error from wrapper.error.__cause__
 
-    def _find_unresolved_step(self, step: _StepCall, step_id: int | None) -> int | None:
+    def _find_unresolved_step(self, step: _StepSubmission, step_id: int | None) -> int | None:
         """Return the ID of the step that `step` repeats, and set its call's `may_be_applied`."""
         step_ids = (
             each for each in self._records.list_step_ids(step.digest) if step_id in (None, each)
@@ -127,7 +129,7 @@ class BatchSender:
         step.call.may_be_applied = repeated_id is not None
         return repeated_id
 
-    async def _send_next_step(self, step: _StepCall) -> AsyncPendingStep:
+    async def _send_next_step(self, step: _StepSubmission) -> AsyncPendingStep:
         call, is_ledger_known = step.call, False
         await self._session.get_reply(call)
         while True:
@@ -155,7 +157,7 @@ class BatchSender:
             await self._session.refresh(call)
             is_ledger_known = True
 
-    async def _send_numbered_step(self, step: _StepCall, step_id: int) -> AsyncPendingStep:
+    async def _send_numbered_step(self, step: _StepSubmission, step_id: int) -> AsyncPendingStep:
         batch, call, key = step.batch, step.call, StepKey(step_id, step.digest)
         call.description = f"step {step_id}"
         is_pipelined = step.mode is SendMode.PIPELINED

@@ -48,9 +48,9 @@ class ImageDirectory:
             raise RowError("outside_images", f"image {reference!r} is outside {self.root}")
         if (name := "/".join(parts)) in self.paths:
             return name
-        for leniency in range(3):
-            key = fold_case(name if leniency < 2 else _ZERO_FRACTION.sub(r"\1", name))
-            if matches := self._get_index(len(parts), leniency).get(key):
+        for normalization_level in range(3):
+            key = fold_case(name if normalization_level < 2 else _ZERO_FRACTION.sub(r"\1", name))
+            if matches := self._get_index(len(parts), normalization_level).get(key):
                 return _require_one_match(reference, matches)
         raise RowError("missing_image", f"image {reference!r} is not in {self.root}")
 
@@ -100,13 +100,13 @@ class ImageDirectory:
             elif entry.is_file(follow_symlinks=False) or os.path.isfile(path):
                 self.paths[name] = path
 
-    def _build_index(self, depth: int, leniency: int) -> dict[str, list[str]]:
+    def _build_index(self, depth: int, normalization_level: int) -> dict[str, list[str]]:
         index = defaultdict(list)
         for name, path in self.paths.items():
             key = fold_case("/".join(path.parts[-depth:]))
-            if leniency >= 1:
+            if normalization_level >= 1:
                 key = IMAGE_EXTENSION.sub("", key)
-            if leniency >= 2:
+            if normalization_level >= 2:
                 key = _LEADING_ZEROS.sub("", key)
             index[key].append(name)
         return index

@@ -165,7 +165,7 @@ def _describe_samples(samples: Sequence[Sample]) -> list[str]:
     if copies := [s for s in samples if first_names.setdefault(s.digest, s.name) != s.name]:
         notes.append(
             f"{len(copies)} images have the pixels of another, such as {copies[0].name!r} and "
-            f"{first_names[copies[0].digest]!r}. All are used; delete the rows of unwanted copies."
+            f"{first_names[copies[0].digest]!r}. All are used; delete the rows of extra copies."
         )
     return notes
 
@@ -191,7 +191,7 @@ def split_by_patient(
 def _group_rows(
     label_file: LabelFile, matches: Matches
 ) -> tuple[dict[str, list[LabelRow]], list[Problem]]:
-    """Return the valid rows by image. A row with an invalid label discredits its image's others."""
+    """Return the valid rows by image. An invalid label excludes all rows of its image."""
     rejected_numbers = {
         name: row.problem.row
         for row in label_file.rejected_rows

@@ -54,7 +54,7 @@ def read_table(
 ) -> Table:
     """Read the table whose header satisfies `is_header`, which also selects the delimiter.
 
-    If no row does, the widest of the first rows is the header, for the caller to complain about.
+    If no row does, the widest of the first rows is the header, for the caller's error message.
     `encoding` and `errors` are those of bytes.decode; a UTF-16 byte-order mark has priority.
     """
     try:

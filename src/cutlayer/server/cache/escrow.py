@@ -36,7 +36,7 @@ class EscrowManager:
     async def rotate_key(self) -> None:
         """Replace the key, which has two effects.
 
-        No share that was sealed to this server can be opened again, and no command that rests on
+        No share that was sealed to this server can be opened again, and no command that depends on
         an earlier reply of this server can commit.
         """
         async with self._lock:

@@ -20,7 +20,7 @@ from cutlayer.server.ipc.peer_listener import CACHE_PREAMBLE, HANDSHAKE_TIMEOUT_
 _MAX_IDLE_CONNECTION_COUNT = 8
 
 
-class _Handshake(msgspec.Struct, tag=True):
+class _CalleeHello(msgspec.Struct, tag="_Handshake"):
     """The callee's first message. It started from version `first_version_number`."""
 
     first_version_number: int
@@ -32,8 +32,8 @@ class _CacheCall(msgspec.Struct):
     payload: bytes
 
 
-class _Connection(NamedTuple):
-    channel: MessageChannel[_Handshake | CallReturn]
+class _PooledConnection(NamedTuple):
+    channel: MessageChannel[_CalleeHello | CallReturn]
     first_version_number: int
 
 
@@ -52,10 +52,12 @@ class PeerCalls:
     ) -> None:
         self.servers = servers
         self._index = directory.config.index
-        self._handshake = _Handshake(first_version_number)
+        self._handshake = _CalleeHello(first_version_number)
         self._client_context = directory.create_peer_client_context()
         self._server_context = directory.create_peer_server_context()
-        self._idle_connections: defaultdict[ServerAddress, list[_Connection]] = defaultdict(list)
+        self._idle_connections: defaultdict[ServerAddress, list[_PooledConnection]] = defaultdict(
+            list
+        )
 
     async def call_peer(
         self, index: int, payload: bytes, version_number: int, timeout: float
@@ -99,7 +101,7 @@ class PeerCalls:
                 sender = self.servers.index(call.sender)
                 channel.send(await answer_call(answer_peer(sender, call.payload)))
 
-    async def _acquire_connection(self, address: ServerAddress) -> _Connection:
+    async def _acquire_connection(self, address: ServerAddress) -> _PooledConnection:
         while self._idle_connections[address]:
             connection = self._idle_connections[address].pop()
             if connection.channel.is_open:
@@ -108,13 +110,15 @@ class PeerCalls:
         reader, writer = await asyncio.open_connection(
             address.host, address.peer_port, limit=STREAM_BUFFER_BYTES
         )
-        channel = MessageChannel[_Handshake | CallReturn](reader, writer, _Handshake | CallReturn)
+        channel = MessageChannel[_CalleeHello | CallReturn](
+            reader, writer, _CalleeHello | CallReturn
+        )
         with contextlib.ExitStack() as cleanup:
             cleanup.callback(channel.close)
             writer.write(CACHE_PREAMBLE)
             await writer.start_tls(self._client_context, server_hostname=SERVER_NAME)
             handshake = await channel.receive()
-            if not isinstance(handshake, _Handshake):
+            if not isinstance(handshake, _CalleeHello):
                 raise ConnectionResetError
             cleanup.pop_all()
-        return _Connection(channel, handshake.first_version_number)
+        return _PooledConnection(channel, handshake.first_version_number)

@@ -25,25 +25,25 @@ class CacheLink:
 
     def send(self, payload: bytes) -> None:
         self._unsent_payloads.append(payload)
-        self._flush()
+        self._flush_reports()
 
     def close(self) -> None:
         """Have `run` return once the cache process has read every report."""
         self._is_closing = True
-        self._flush()
+        self._flush_reports()
 
     async def run(self, version_number: int, on_message: Callable[[bytes], None]) -> None:
         """The worker gets no key of a client that has left in version `version_number`."""
         while self._unsent_payloads or not self._is_closing:
-            with contextlib.closing(await self._connect(version_number)) as channel:
+            with contextlib.closing(await self._open_channel(version_number)) as channel:
                 self._channel = channel
-                self._flush()
+                self._flush_reports()
                 while payload := await channel.receive():
                     on_message(payload)
                 self._channel = None
                 await channel.flush_and_close()
 
-    async def _connect(self, version_number: int) -> MessageChannel[bytes]:
+    async def _open_channel(self, version_number: int) -> MessageChannel[bytes]:
         own_end, cache_end = socket.socketpair()
         with cache_end:
             message = WorkerConnection(version_number)
@@ -53,7 +53,7 @@ class CacheLink:
         await serve_row_file(own_end, self._rows_descriptor)
         return await MessageChannel.open(own_end, bytes)
 
-    def _flush(self) -> None:
+    def _flush_reports(self) -> None:
         if self._channel:
             for payload in self._unsent_payloads:
                 self._channel.send(payload)

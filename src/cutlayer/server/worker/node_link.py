@@ -105,11 +105,11 @@ class NodeLink:
                 self.version = message
                 self._version_changed.set()
                 for request_id in message.request_ids:
-                    self._deliver(request_id, message)
+                    self._deliver_reply(request_id, message)
             else:
-                self._deliver(message.request_id, message)
+                self._deliver_reply(message.request_id, message)
 
-    def _deliver(self, request_id: int, reply: _Reply | Failed) -> None:
+    def _deliver_reply(self, request_id: int, reply: _Reply | Failed) -> None:
         if isinstance(reply, NewVersion | Failed):
             self.on_step_end(request_id)
         if request := self._requests.get(request_id):

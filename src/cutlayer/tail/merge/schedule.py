@@ -76,7 +76,7 @@ def get_parameter_scale(settings: MergeSettings, names: Sequence[str]) -> float:
     return math.prod(scales[pattern] for pattern in scales if _matches_any(pattern, names))
 
 
-def find_scale_problem(settings: MergeSettings, layout: Layout) -> str | None:
+def find_scale_error(settings: MergeSettings, layout: Layout) -> str | None:
     """Return an error message if a pattern of `learning_rate_scales` would have no effect."""
     names = sorted(name for entry in layout.parameters for name in entry.names)
     for pattern in settings.learning_rate_scales:

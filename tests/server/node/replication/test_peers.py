@@ -70,7 +70,7 @@ async def test_call_is_cancelled_even_as_its_reply_arrives(directories):
     call = asyncio.create_task(network.call(1, "report", b"", timeout=60))
     await asyncio.sleep(0)
     (call_id,) = network._calls._futures
-    network._dispatch(1, CallReturn(call_id))
+    network._dispatch_frame(1, CallReturn(call_id))
     call.cancel()
     with pytest.raises(asyncio.CancelledError):
         await call
@@ -114,6 +114,6 @@ async def test_commit_requests_the_rest_of_a_small_proposal(
     directories, frame_length, request_count
 ):
     network = create_network(directories[1])
-    network._dispatch(0, relay.Piece(0, 7, 0, 2, frame_length, memoryview(b"")))
-    network._dispatch(0, Committed(CommitRecord(1, 1, b"", 0)))
+    network._dispatch_frame(0, relay.Piece(0, 7, 0, 2, frame_length, memoryview(b"")))
+    network._dispatch_frame(0, Committed(CommitRecord(1, 1, b"", 0)))
     assert len(network._outboxes[0, "control"].frames) == request_count

@@ -108,7 +108,7 @@ async def test_excluded_relay_still_receives_and_is_used_again_later(monkeypatch
     assert network.sent_bytes[3] > 0
 
 
-async def test_recipient_that_hears_only_the_origin_excludes_no_relay():
+async def test_recipient_connected_only_to_the_origin_excludes_no_relay():
     network = Network(lambda sender, recipient: recipient == 3 and sender != 0)
     for _ in range(2):
         assert await network.broadcast(RECIPIENTS) < 2

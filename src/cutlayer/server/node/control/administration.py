@@ -44,7 +44,9 @@ class Administration:
                 directory.config_file, directory.config, version.servers, version.servers_revision
             )
 
-    async def _submit(self, command: registry.RegistryCommand, **details: object) -> Version:
+    async def _submit_command(
+        self, command: registry.RegistryCommand, **details: object
+    ) -> Version:
         version = await self._driver.submit(command)
         details |= {"command": type(command).__name__, "version": version.number}
         logger.info("committed an operator's command", extra=details)
@@ -55,7 +57,7 @@ class Administration:
     ) -> int:
         name = request.name
         command = registry.SetClientState(name, request.state, time.time(), request.seen_version)
-        version = await self._submit(command, client=name, state=request.state)
+        version = await self._submit_command(command, client=name, state=request.state)
         record = version.clients.get(name)
         if record is None:
             raise InvalidRequestError(f"no client is named {name!r}; `cutlayer status` lists them")
@@ -80,7 +82,9 @@ class Administration:
         self, identity: Identity, request: operations.RevokeRequest
     ) -> bool:
         """Return whether a client of that name has joined."""
-        version = await self._submit(registry.RevokeInvitations(request.name), client=request.name)
+        version = await self._submit_command(
+            registry.RevokeInvitations(request.name), client=request.name
+        )
         record, seen_version = version.clients.get(request.name), request.seen_version
         if record and seen_version is not None and record.changed_version > seen_version:
             raise InvalidRequestError(
@@ -109,7 +113,7 @@ class Administration:
         if not await self._wait_for_heartbeat_timeout(index):
             raise InvalidRequestError(f"server {index} is running at {servers[index]}; stop it")
         command = registry.SetServerAddress(index, address, request.seen_version)
-        version = await self._submit(command, index=index, address=str(address))
+        version = await self._submit_command(command, index=index, address=str(address))
         if version.servers[index] != address:
             raise InvalidRequestError("another request changed a server's address; try again")
         return version.number
@@ -136,7 +140,7 @@ class Administration:
         backup.check_task(directory.task, version.tensors)
         backup.check_history(version)
         command = registry.RestoreTail(backup.version.tensors, number, request.seen_version)
-        version = await self._submit(command, backup_version=number)
+        version = await self._submit_command(command, backup_version=number)
         for restore in version.restores:
             if restore.backup_number == number and restore.number > request.seen_version:
                 return operations.RestoreReply(number, restore.number)

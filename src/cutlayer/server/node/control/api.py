@@ -27,7 +27,7 @@ SLOW_LINK_BYTES_PER_SECOND = 250_000
 logger = logging.getLogger(__name__)
 
 
-class _Route(NamedTuple):
+class _ControlRoute(NamedTuple):
     role: Role
     handler: Handler
     request_type: type | None
@@ -43,7 +43,7 @@ class ControlApi:
     """Keeps each path's last binary reply, such as a backup, so that its download can resume."""
 
     def __init__(self) -> None:
-        self._routes: dict[tuple[str, str], _Route] = {}
+        self._routes: dict[tuple[str, str], _ControlRoute] = {}
         self._retained_replies: dict[tuple[Role, str], _RetainedReply] = {}
 
     def add_route(
@@ -55,7 +55,7 @@ class ControlApi:
         bytes. It returns bytes, text or a value for JSON. A client's handler checks the registry.
         A `request_type` that has a Buffer is MessagePack.
         """
-        self._routes[method, API_PREFIX + path] = _Route(role, handler, request_type)
+        self._routes[method, API_PREFIX + path] = _ControlRoute(role, handler, request_type)
 
     async def answer(self, request: ControlRequest) -> ControlReply | Failed:
         key, offset = (request.identity.role, request.path), request.offset

@@ -23,7 +23,7 @@ class Enrollment:
     def __init__(self, node: Node) -> None:
         self._node = node
         node.api.add_route("GET", "/ca", "anonymous", self._get_ca)
-        node.api.add_route("POST", "/join", "anonymous", self._join, api.JoinRequest)
+        node.api.add_route("POST", "/join", "anonymous", self._handle_join, api.JoinRequest)
         node.api.add_route("POST", "/renew", "anonymous", self._renew_certificate, RenewalRequest)
         node.api.add_route("GET", "/session", "client", self._get_session)
         node.api.add_route(
@@ -61,7 +61,9 @@ class Enrollment:
             if request.replaces_key and not record:
                 raise InvalidRequestError(f"client {name!r} has not joined; invite it instead")
 
-    async def _join(self, identity: Identity, request: api.JoinRequest) -> api.CertificateReply:
+    async def _handle_join(
+        self, identity: Identity, request: api.JoinRequest
+    ) -> api.CertificateReply:
         """Redeem an invitation. Repeating it with the same key gives a certificate again."""
         driver, directory = self._node.driver, self._node.directory
         fingerprint = get_request_fingerprint(request.certificate_request)

@@ -47,11 +47,11 @@ class ErasureApi:
 
     def __init__(self, api: ControlApi, host: VersionSource) -> None:
         self._host = host
-        api.add_route("POST", "/leave", "client", self._leave)
+        api.add_route("POST", "/leave", "client", self._handle_leave)
         api.add_route("POST", "/admin/remove", "admin", self._remove_client, ErasureRequest)
         api.add_route("POST", "/admin/audit", "admin", self._audit_client, ErasureRequest)
 
-    async def _leave(self, identity: Identity, body: bytes) -> ErasureReport:
+    async def _handle_leave(self, identity: Identity, body: bytes) -> ErasureReport:
         """Accept the registered key in any state, so that a leave can be repeated."""
         await self._host.read_version()
         authenticate_client(self._host.version, identity)

@@ -43,20 +43,20 @@ class Inspection:
         node = self._node
         if node.get_routing_weights()[node.index] > 0:
             return api.HealthReply(True, time.time())
-        problem = (
+        reason = (
             node.driver.get_status().unavailable_reason
             or "this server is stopping or has no worker"
         )
-        return api.HealthReply(False, time.time(), problem)
+        return api.HealthReply(False, time.time(), reason)
 
     async def _get_status(self, identity: Identity, body: bytes) -> api.StatusReply:
-        node, problem = self._node, ""
+        node, reason = self._node, ""
         try:
             await node.driver.read()
         except UnavailableError as error:
-            problem = str(error).removeprefix("not applied: ")
-        if not problem and node.driver.get_status().coordinator is None:
-            problem = "the servers are choosing a coordinator"
+            reason = str(error).removeprefix("not applied: ")
+        if not reason and node.driver.get_status().coordinator is None:
+            reason = "the servers are choosing a coordinator"
         reports = await self._collect_reports()
         version = node.driver.version
         servers = self._list_servers(reports)
@@ -68,8 +68,8 @@ class Inspection:
         required_count = estimate_required_servers([server.gauges for server in serving])
         rates = node.step_statistics.compute_learning_rates(version)
         return api.StatusReply(
-            can_commit=not problem,
-            problem=problem,
+            can_commit=not reason,
+            problem=reason,
             version=version.number,
             batch_count=version.batch_count,
             sample_count=version.sample_count,

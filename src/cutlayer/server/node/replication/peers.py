@@ -61,13 +61,13 @@ _QUEUE_LENGTHS: dict[Lane, int] = {
 logger = logging.getLogger(__name__)
 
 
-class _Call(msgspec.Struct, tag=True):
+class _NodeCall(msgspec.Struct, tag="_Call"):
     call_id: int
     method: str
     payload: bytes
 
 
-_Frame = Message | RelayMessage | Hello | _Call | CallReturn
+_Frame = Message | RelayMessage | Hello | _NodeCall | CallReturn
 
 
 class _Outbox:
@@ -121,7 +121,7 @@ class PeerNetwork:
             async with self._tasks:
                 for peer, lane in self._outboxes:
                     self._tasks.create_task(self._keep_connected(peer, lane))
-                await serve_peer_port(listener, context, self._accept, cache_inbox)
+                await serve_peer_port(listener, context, self._accept_connection, cache_inbox)
 
     def set_servers(self, servers: Sequence[ServerAddress]) -> None:
         for (peer, _), outbox in self._outboxes.items():
@@ -131,11 +131,11 @@ class PeerNetwork:
 
     def send(self, recipients: Collection[int], message: Message | RelayMessage) -> None:
         if isinstance(message, Piece):
-            self._enqueue(recipients, "relay", message)
+            self._enqueue_frame(recipients, "relay", message)
         elif not isinstance(message, BulkMessage):
-            self._enqueue(recipients, "control", message)
+            self._enqueue_frame(recipients, "control", message)
         elif not (isinstance(message, Proposal) and self._relay_proposal(recipients, message)):
-            self._enqueue(recipients, "bulk", message)
+            self._enqueue_frame(recipients, "bulk", message)
 
     def register(self, method: str, handler: CallHandler) -> None:
         """Answer calls of `method` with `handler(sender, payload)`. It may raise CutlayerError."""
@@ -143,12 +143,14 @@ class PeerNetwork:
 
     async def call(self, peer: int, method: str, payload: bytes, timeout: float) -> bytes:
         """Call a peer's handler once. Raises its error, or OutcomeUnknownError at `timeout`."""
+
+        def send_call(call_id: int) -> None:
+            self._enqueue_frame([peer], "call", _NodeCall(call_id, method, payload))
+
         try:
             # Python 3.11's wait_for drops a cancellation that coincides with the result.
             async with asyncio.timeout(timeout):
-                return await self._calls.call(
-                    lambda call_id: self._enqueue([peer], "call", _Call(call_id, method, payload))
-                )
+                return await self._calls.call(send_call)
         except TimeoutError:
             raise OutcomeUnknownError(f"server {peer} did not answer {method!r}") from None
 
@@ -180,11 +182,11 @@ class PeerNetwork:
     def _deliver_relayed(self, origin: int, frame: Buffer) -> None:
         self.on_message(origin, msgspec.msgpack.decode(frame, type=Proposal))
 
-    def _enqueue(self, recipients: Iterable[int], lane: Lane, message: _Frame) -> None:
+    def _enqueue_frame(self, recipients: Iterable[int], lane: Lane, message: _Frame) -> None:
         frame = encode_frame_parts(message)
         for peer in recipients:
             outbox = self._outboxes[peer, lane]
-            # A retransmission must not pile up behind its original on a slow link.
+            # A retransmission must not be queued behind its original on a slow link.
             if lane != "bulk" or (frame != outbox.sending and frame not in outbox.frames):
                 outbox.frames.append(frame)
                 outbox.has_frames.set()
@@ -241,16 +243,16 @@ class PeerNetwork:
                 writer.write(chunk)
                 await writer.drain()
 
-    def _accept(self, streams: Streams) -> None:
-        self._tasks.create_task(self._receive(MessageChannel(*streams, _Frame)))
+    def _accept_connection(self, streams: Streams) -> None:
+        self._tasks.create_task(self._receive_frames(MessageChannel(*streams, _Frame)))
 
-    async def _receive(self, channel: MessageChannel[_Frame]) -> None:
+    async def _receive_frames(self, channel: MessageChannel[_Frame]) -> None:
         with contextlib.closing(channel):
             try:
                 hello = await channel.receive()
                 if isinstance(hello, Hello) and self._register_inbound(hello, channel):
                     while frame := await channel.receive():
-                        self._dispatch(hello.sender, frame)
+                        self._dispatch_frame(hello.sender, frame)
                         del frame  # An idle connection must not keep a snapshot in memory.
             except msgspec.DecodeError as error:
                 logger.error("closed a peer connection after a malformed message: %s", error)
@@ -267,10 +269,10 @@ class PeerNetwork:
         self._inbound[hello.sender, hello.lane] = channel
         return True
 
-    def _dispatch(self, sender: int, frame: _Frame) -> None:
+    def _dispatch_frame(self, sender: int, frame: _Frame) -> None:
         self._received_at[sender] = time.monotonic()
-        if isinstance(frame, _Call):
-            self._tasks.create_task(self._answer(sender, frame))
+        if isinstance(frame, _NodeCall):
+            self._tasks.create_task(self._answer_call(sender, frame))
         elif isinstance(frame, CallReturn):
             self._calls.resolve(frame)
         elif isinstance(frame, Piece | PieceRequest):
@@ -280,10 +282,10 @@ class PeerNetwork:
                 self._relay.request_late_pieces(sender)
             self.on_message(sender, frame)
 
-    async def _answer(self, sender: int, call: _Call) -> None:
+    async def _answer_call(self, sender: int, call: _NodeCall) -> None:
         async def run_handler() -> bytes:
             if call.method not in self._handlers:
                 raise CutlayerError(f"server {self._index} has no method {call.method!r}")
             return await self._handlers[call.method](sender, call.payload)
 
-        self._enqueue([sender], "call", await answer_call(run_handler(), call.call_id))
+        self._enqueue_frame([sender], "call", await answer_call(run_handler(), call.call_id))

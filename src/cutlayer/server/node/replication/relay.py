@@ -1,6 +1,6 @@
 """Broadcasts a frame through its recipients, so that the origin sends few copies of it.
 
-The origin deals one copy, in pieces, to the relays of each group of recipients. Each relay forwards
+The origin sends one copy, in pieces, to the relays of each group of recipients. Each relay forwards
 its pieces to the rest of its group. A large frame has one group, which minimizes the origin's
 bytes. A small one has several, which takes fewer messages, and lets a majority complete while one
 relay is slow.
@@ -108,7 +108,7 @@ class Relay:
         max_group_count = min(len(relays), len(recipients) // MIN_GROUP_SIZE)
         group_count = max(1, min(max_group_count, SMALL_FRAME_BYTES // sum(map(len, parts))))
         members = relays + [peer for peer in recipients if peer not in relays]
-        _retain(self._broadcasts, broadcast_id := secrets.randbits(63), {})
+        _retain_entry(self._broadcasts, broadcast_id := secrets.randbits(63), {})
         for start in range(group_count):
             selection = slice(start, None, group_count)
             self._send_to_group(broadcast_id, members[selection], relays[selection], parts)
@@ -149,7 +149,7 @@ class Relay:
         assembly = self._assemblies.get(piece.broadcast_id)
         if assembly is None:
             assembly = _Assembly(set(range(piece.piece_count)), allocate_buffer(piece.frame_length))
-            _retain(self._assemblies, piece.broadcast_id, assembly)
+            _retain_entry(self._assemblies, piece.broadcast_id, assembly)
             self._watch_progress(piece.origin, piece.broadcast_id, assembly, peak_count=0)
         if piece.index in assembly.missing_indices:
             assembly.missing_indices.remove(piece.index)
@@ -194,7 +194,7 @@ class Relay:
                 self._excluded_until[relay] = time.monotonic() + EXCLUSION_SECONDS
 
 
-def _retain(entries: dict[int, _Value], broadcast_id: int, value: _Value) -> None:
+def _retain_entry(entries: dict[int, _Value], broadcast_id: int, value: _Value) -> None:
     entries[broadcast_id] = value
     if len(entries) > RETAINED_BROADCAST_COUNT:
         del entries[next(iter(entries))]

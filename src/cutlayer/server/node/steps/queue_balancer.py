@@ -94,7 +94,7 @@ class QueueBalancer:
         return worker
 
     def choose_move(self, client: str, worker: int) -> int | None:
-        """A worker gives up only its surplus, so moves that take long do not overshoot."""
+        """Only a worker's excess clients move, so moves that take long do not overshoot."""
         queue = self._queues[worker]
         if client not in queue.destinations and queue.length > MAX_IMBALANCE * self._fair_length:
             wait = queue.length / self._speeds[self._server_index]

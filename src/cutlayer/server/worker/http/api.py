@@ -44,7 +44,7 @@ class HttpApi:
                 await self._batches.verify_caller(Caller(identity, _get_receipt(request), False))
                 return self._create_file_response(file_match[1])
             if request.method != "POST" or not is_batch:
-                return await self._forward(request, identity)
+                return await self._forward_to_node(request, identity)
             require_role(identity, "client")
             was_acknowledged = request.headers.get(api.ACKNOWLEDGED_HEADER) == "true"
             caller = Caller(identity, _get_receipt(request), was_acknowledged)
@@ -90,7 +90,9 @@ class HttpApi:
         finally:
             self._batches.close_job(job)
 
-    async def _forward(self, request: web.BaseRequest, identity: Identity) -> web.StreamResponse:
+    async def _forward_to_node(
+        self, request: web.BaseRequest, identity: Identity
+    ) -> web.StreamResponse:
         limit = MAX_ADMIN_BODY_BYTES if identity.role == "admin" else MAX_CONTROL_BODY_BYTES
         if request.body_exists and (request.content_length or limit + 1) > limit:
             raise errors.InvalidRequestError(

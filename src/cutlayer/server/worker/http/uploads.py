@@ -57,7 +57,7 @@ class Upload:
                 raise EOFError
             try:
                 async with asyncio.timeout(CONTENDED_STALL_SECONDS) as timeout:
-                    # A larger read would raise the connection's buffer limit for good.
+                    # A larger read would raise the connection's buffer limit permanently.
                     chunk = await self.content.read(min(max_size, READ_BUFFER_BYTES))
             except TimeoutError:
                 is_late = time.monotonic() > received_at + UPLOAD_STALL_SECONDS
