@@ -3,7 +3,7 @@
 import asyncio
 import datetime
 import time
-from unittest.mock import AsyncMock, Mock
+from unittest.mock import Mock
 
 import pytest
 
@@ -98,15 +98,19 @@ async def test_expiry_ends_the_backoff_of_a_renewal_once(mock, monkeypatch, is_c
     state = (await mock.join()).state
     router = Router([Route(mock.addresses[0], 1.0)], LinkOptions(False))
     certificate_renewal = renewal.Renewal(state, router)
-    renew = AsyncMock(side_effect=[None if is_clock_ahead else TimeoutError(), None])
-    monkeypatch.setattr(certificate_renewal, "_renew_certificate", renew)
-    attempt_counts = []
+    attempt_offsets = []
+
+    async def renew_certificate(call):
+        attempt_offsets.append(offset)
+        if offset < 0 and not is_clock_ahead:
+            raise TimeoutError
+
+    monkeypatch.setattr(certificate_renewal, "_renew_certificate", renew_certificate)
     for offset in (-20, -10, 10, 20):
         now = router.certificate_expires_at + offset + 1000 * is_clock_ahead
         monkeypatch.setattr(renewal, "time", Mock(time=Mock(return_value=now), monotonic=lambda: 0))
         await certificate_renewal.renew_if_due(Call("step 1", 60))
-        attempt_counts.append(renew.call_count)
-    assert attempt_counts == ([1, 1, 1, 1] if is_clock_ahead else [1, 1, 2, 2])
+    assert attempt_offsets == ([-20] if is_clock_ahead else [-20, 10])
 
 
 def test_directory_that_never_joined_is_named(tmp_path):

@@ -5,8 +5,10 @@ import asyncio
 from cutlayer.commit.log import CommitRecord
 from cutlayer.etcd import log as etcd_log
 from cutlayer.protocol.records import ServerAddress
+from tests.virtual_time import use_virtual_time
 
 
+@use_virtual_time
 async def test_swaps_are_not_resent_once_all_are_slow(monkeypatch):
     record, attempt_counts = CommitRecord(0, 0, b"", -1), []
     log = etcd_log.EtcdLog(

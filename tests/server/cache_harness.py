@@ -1,4 +1,4 @@
-"""Real NodeCaches with real files, on fake nodes that commit instantly."""
+"""Real CacheServices with real files, on fake nodes that commit instantly."""
 
 import asyncio
 

@@ -1,4 +1,5 @@
-from unittest.mock import AsyncMock, Mock
+import io
+from types import SimpleNamespace
 
 import pytest
 
@@ -10,8 +11,12 @@ async def test_response_that_opens_after_an_abort_is_closed():
         stream.abort()
         return response
 
-    response, read_frame = Mock(), AsyncMock(side_effect=ConnectionResetError)
-    stream = StepStream(Mock(open_response=open_response, read_frame=read_frame), {}, 1)
+    async def read_frame(content, kinds):
+        assert content.closed, "the read would wait for a server that gets no step"
+        raise ConnectionResetError
+
+    content = io.BytesIO()
+    response = SimpleNamespace(content=content, close=content.close)
+    stream = StepStream(SimpleNamespace(open_response=open_response, read_frame=read_frame), {}, 1)
     with pytest.raises(ConnectionError):
         await stream.read_reply()
-    response.close.assert_called()

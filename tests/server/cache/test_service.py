@@ -1,6 +1,8 @@
 """Replication, key recovery and erasure under faults that a real cluster cannot time exactly."""
 
 import asyncio
+import functools
+import random
 import shutil
 import time
 
@@ -17,26 +19,44 @@ from cutlayer.server.cache import service as cache_service
 from cutlayer.server.node.control import erasure as erasure_api
 from cutlayer.state.registry import SetClientState
 from tests.server.cache_harness import ROW_SIZE, FakeCluster, wait_until
+from tests.simulation.cache.environment import run_simulated
+
+
+async def start_cluster(directory, server_count=3, client_names="ab", **settings):
+    cluster = FakeCluster(directory, server_count, ReplaySettings(**settings), client_names)
+    await asyncio.sleep(0.01)
+    if server_count > 1:
+        # A late commit of its first escrow key would bring a stale server up to date.
+        await wait_until(lambda: len(cluster.version.escrow_keys) == server_count)
+    return cluster
+
+
+def stop_cluster(cluster):
+    for node in cluster.nodes:
+        assert not node.task.done(), node.task.exception()
+        node.task.cancel()
 
 
 @pytest.fixture
 async def create_cluster(tmp_path):
     clusters = []
 
-    async def create(server_count=3, client_names="ab", **settings):
-        clusters.append(
-            FakeCluster(tmp_path, server_count, ReplaySettings(**settings), client_names)
-        )
-        await asyncio.sleep(0.01)
-        if server_count > 1:
-            # A late commit of its first escrow key would bring a stale server up to date.
-            await wait_until(lambda: len(clusters[0].version.escrow_keys) == server_count)
+    async def create(*arguments, **options):
+        clusters.append(await start_cluster(tmp_path, *arguments, **options))
         return clusters[0]
 
     yield create
-    for node in clusters[0].nodes:
-        assert not node.task.done(), node.task.exception()
-        node.task.cancel()
+    stop_cluster(clusters[0])
+
+
+def use_simulation(test):
+    """Run `test` in virtual time, with simulated disk threads."""
+
+    @functools.wraps(test)
+    def run_test(**fixtures):
+        run_simulated(test(**fixtures), random.Random(0))
+
+    return run_test
 
 
 async def test_block_is_listed_only_after_a_majority_has_stored_it(create_cluster):
@@ -114,20 +134,22 @@ async def test_block_is_unlisted_only_when_every_server_lacks_it(create_cluster,
     await cluster.wait_until_readable("a")
 
 
-async def test_server_without_a_majority_drops_its_keys(create_cluster, monkeypatch):
-    monkeypatch.setattr(cache_service, "KEY_RETENTION_SECONDS", 0.3)
-    monkeypatch.setattr(cache_service, "CONFIRMATION_INTERVAL_SECONDS", 0.1)
-    cluster = await create_cluster()
+@use_simulation
+async def test_server_without_a_majority_drops_its_keys(tmp_path):
+    cluster = await start_cluster(tmp_path)
     node = cluster.nodes[0]
     node.add_block("a")
     await cluster.wait_until_readable("a")
     node.is_connected = False
     node.add_block("b")
-    await wait_until(lambda: node.gauges["cache_keys"] == node.gauges["cache_queued_bytes"] == 0)
+    assert node.gauges["cache_keys"] == 1
+    await asyncio.sleep(cache_service.KEY_RETENTION_SECONDS + 1)
+    assert node.gauges["cache_keys"] == node.gauges["cache_queued_bytes"] == 0
     assert node.count_readable_blocks("a") == 0
     await asyncio.sleep(2 * cache_service.KEY_RETENTION_SECONDS)
     node.is_connected = True
     await cluster.wait_until_readable("a")
+    stop_cluster(cluster)
 
 
 async def test_leave_on_four_servers_needs_three_erasures(create_cluster, monkeypatch):

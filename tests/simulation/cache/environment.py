@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import os
-import selectors
 import stat
 from collections import deque
 from concurrent.futures import Future
@@ -11,15 +10,7 @@ from unittest import mock
 
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
 
-
-class VirtualClock(selectors.SelectSelector):
-    """A selector that advances the time instead of waiting."""
-
-    now = 0.0
-
-    def select(self, timeout=None):
-        self.now += timeout
-        return []
+from tests.virtual_time import run_in_virtual_time
 
 
 class PowerLossError(Exception):
@@ -71,9 +62,8 @@ class DiskThread:
 
 def run_simulated(coroutine, generator):
     """Run `coroutine` so that `generator` determines every event. Raises callbacks' errors too."""
-    clock, list_directory, errors = VirtualClock(), os.listdir, []
+    list_directory = os.listdir
     replacements = {
-        "time.monotonic": lambda: clock.now,
         "os.fsync": lambda descriptor: None,
         "os.listdir": lambda path: sorted(list_directory(path)),
         "secrets.token_bytes": generator.randbytes,
@@ -86,7 +76,4 @@ def run_simulated(coroutine, generator):
     with contextlib.ExitStack() as stack:
         for target, replacement in replacements.items():
             stack.enter_context(mock.patch(target, replacement))
-        with asyncio.Runner(loop_factory=lambda: asyncio.SelectorEventLoop(clock)) as runner:
-            runner.get_loop().set_exception_handler(lambda _, context: errors.append(context))
-            runner.run(coroutine)
-    assert not errors, errors
+        run_in_virtual_time(coroutine)

@@ -3,16 +3,15 @@
 import asyncio
 import itertools
 import random
-import time
 from collections import Counter, defaultdict
 from functools import partial
-from unittest.mock import Mock
 
 import msgspec
 import pytest
 
 from cutlayer.server.node.replication import relay
-from cutlayer.server.node.replication.relay import Piece, Relay, RelayMessage
+from cutlayer.server.node.replication.relay import Piece, PieceRequest, Relay, RelayMessage
+from tests.virtual_time import block_event_loop, use_virtual_time
 
 RECIPIENTS = range(1, 9)
 FRAME = random.Random(0).randbytes(5_000_003)
@@ -54,6 +53,7 @@ class Network:
 
 
 @pytest.mark.parametrize("size", [1, 9, 509_000, len(FRAME)])
+@use_virtual_time
 async def test_origin_sends_one_copy(size):
     assert await Network().broadcast(RECIPIENTS, FRAME[:size]) == 1
 
@@ -61,12 +61,14 @@ async def test_origin_sends_one_copy(size):
 @pytest.mark.parametrize(
     ("node_count", "size", "copy_count"), [(21, 390_001, 4), (33, 390_001, 5), (33, len(FRAME), 1)]
 )
+@use_virtual_time
 async def test_origin_sends_one_copy_to_each_group(node_count, size, copy_count):
     network = Network(recipients=range(1, node_count))
     assert await network.broadcast(network.recipients, FRAME[:size]) == copy_count
     assert all(0 < network.sent_bytes[index] < size for index in network.recipients)
 
 
+@use_virtual_time
 async def test_failed_relay_delays_only_its_group_and_only_until_the_commit(monkeypatch):
     monkeypatch.setattr(relay, "PROGRESS_INTERVAL_SECONDS", 60)
     network, frame = Network(lambda sender, recipient: sender == 3, range(1, 21)), FRAME[:390_000]
@@ -80,6 +82,7 @@ async def test_failed_relay_delays_only_its_group_and_only_until_the_commit(monk
 
 
 @pytest.mark.parametrize("seed", range(3))
+@use_virtual_time
 async def test_all_groups_complete_with_a_failed_minority(seed):
     failed = set(random.Random(seed).sample(range(1, 21), 10))
     network = Network(lambda sender, recipient: bool({sender, recipient} & failed), range(1, 21))
@@ -89,6 +92,7 @@ async def test_all_groups_complete_with_a_failed_minority(seed):
 
 
 @pytest.mark.parametrize("failed", [{3}, {1, 2, 5, 8}])
+@use_virtual_time
 async def test_failed_relays_are_bypassed_and_then_excluded(failed):
     network = Network(lambda sender, recipient: bool({sender, recipient} & failed))
     live = set(RECIPIENTS) - failed
@@ -96,18 +100,19 @@ async def test_failed_relays_are_bypassed_and_then_excluded(failed):
     assert await network.broadcast(live) == 1
 
 
-async def test_excluded_relay_still_receives_and_is_used_again_later(monkeypatch):
+@use_virtual_time
+async def test_excluded_relay_still_receives_and_is_used_again_later():
     network = Network(lambda sender, recipient: sender == 3)
     await network.broadcast(RECIPIENTS)
     network.is_lost = lambda sender, recipient: False
     await network.broadcast(RECIPIENTS)
     assert network.sent_bytes[3] == 0
-    later = time.monotonic() + relay.EXCLUSION_SECONDS
-    monkeypatch.setattr(relay, "time", type("Clock", (), {"monotonic": lambda: later}))
+    await asyncio.sleep(relay.EXCLUSION_SECONDS)
     await network.broadcast(RECIPIENTS)
     assert network.sent_bytes[3] > 0
 
 
+@use_virtual_time
 async def test_recipient_connected_only_to_the_origin_excludes_no_relay():
     network = Network(lambda sender, recipient: recipient == 3 and sender != 0)
     for _ in range(2):
@@ -115,6 +120,7 @@ async def test_recipient_connected_only_to_the_origin_excludes_no_relay():
         assert all(network.sent_bytes[index] for index in RECIPIENTS)
 
 
+@use_virtual_time
 async def test_repeated_pieces_deliver_one_frame():
     network = Network()
     send = network.nodes[0]._send
@@ -122,12 +128,14 @@ async def test_repeated_pieces_deliver_one_frame():
     assert await network.broadcast(RECIPIENTS) == 2
 
 
+@use_virtual_time
 async def test_too_few_recipients_leave_the_frame_to_the_caller():
     network = Network()
     assert not network.nodes[0].broadcast([1, 2], FRAME)
     assert not network.sent_bytes
 
 
+@use_virtual_time
 async def test_relay_that_trickles_its_pieces_is_bypassed():
     network, loop = Network(), asyncio.get_running_loop()
     delays = (0.9 * relay.PROGRESS_INTERVAL_SECONDS * index for index in range(1, 99))
@@ -136,6 +144,7 @@ async def test_relay_that_trickles_its_pieces_is_bypassed():
     assert await network.broadcast(RECIPIENTS, FRAME * 4) > 1
 
 
+@use_virtual_time
 async def test_stall_of_the_origin_excludes_no_relay():
     network, sent_counts = Network(), itertools.count()
     network.is_lost = lambda sender, recipient: sender == 0 and 3 <= next(sent_counts) < 16
@@ -143,6 +152,7 @@ async def test_stall_of_the_origin_excludes_no_relay():
     assert not network.nodes[0]._excluded_until
 
 
+@use_virtual_time
 async def test_exclusions_end_once_they_cover_most_relays():
     network = Network()
     for failed in ({1, 2, 3}, {4, 5}):
@@ -153,11 +163,13 @@ async def test_exclusions_end_once_they_cover_most_relays():
     assert all(network.sent_bytes[index] for index in RECIPIENTS)
 
 
-async def test_recipient_requests_nothing_after_its_own_stall():
-    send = Mock()
-    recipient = Relay(1, send, Mock())
+@pytest.mark.parametrize("has_stalled", [False, True])
+@use_virtual_time
+async def test_recipient_requests_nothing_after_its_own_stall(has_stalled):
+    requests = []
+    recipient = Relay(1, lambda recipients, message: requests.append(message), pytest.fail)
     recipient.receive(0, Piece(0, 7, 0, 2, 0, memoryview(b"")))
-    time.sleep(2 * relay.MAX_INTERVAL_SECONDS)
-    for _ in range(3):
-        await asyncio.sleep(0)
-    send.assert_not_called()
+    await asyncio.sleep(1.5 * relay.PROGRESS_INTERVAL_SECONDS)  # The first interval has a piece.
+    block_event_loop(2 * relay.MAX_INTERVAL_SECONDS * has_stalled)
+    await asyncio.sleep(0.75 * relay.PROGRESS_INTERVAL_SECONDS)
+    assert requests == ([] if has_stalled else [PieceRequest(7, (1,))])
