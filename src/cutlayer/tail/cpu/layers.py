@@ -28,6 +28,7 @@ from cutlayer.tail.cpu.winograd import (
     WinogradConvolution,
     is_winograd_candidate,
     is_winograd_faster,
+    load_transforms,
 )
 from cutlayer.tail.row_clipping import RowClipper
 from cutlayer.tail.segments import Segments
@@ -70,6 +71,8 @@ class Bfloat16Layers:
 
     def _replace_forward(self, layer: nn.Module, forward: Callable[[Any, Tensor], Tensor]) -> None:
         vars(layer)["forward"] = partial(forward, layer)
+        if isinstance(layer, nn.Conv2d) and is_winograd_candidate(layer):
+            load_transforms()
         self._replaced_layers.add(layer)
         if isinstance(layer, nn.Linear | nn.Conv2d):
             output_count, input_count, *kernel_size = layer.weight.shape
