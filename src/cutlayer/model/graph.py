@@ -135,6 +135,10 @@ class GraphModule(nn.Module):
                 del values[name]
         return result
 
+    def list_input_consumers(self) -> list[object]:
+        """Return the layers and operators that read the input."""
+        return [target for each, target, _ in self._calls if INPUT_NAME in each.list_inputs()]
+
     def train(self, mode: bool = True) -> Self:
         super().train(mode)
         for layer in self.modules():

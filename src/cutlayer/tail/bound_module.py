@@ -9,6 +9,7 @@ import torch
 from torch import Tensor, nn
 from torch.utils._pytree import tree_leaves, tree_map_only
 
+from cutlayer.model.graph import GraphModule
 from cutlayer.model.input_scaling import InputScaler
 from cutlayer.model.layer_graph import find_redundant_biases
 from cutlayer.model.layout import MATRIX_LAYERS, FlatArray, Layout, build_tail
@@ -259,4 +260,6 @@ def _starts_with_matrix_layer(module: nn.Module) -> bool:
     """Such a layer leaves its input unchanged, and autocast rounds that input anyway."""
     while type(module) is nn.Sequential and len(module):
         module = module[0]
+    if isinstance(module, GraphModule):
+        return all(type(each) in MATRIX_LAYERS for each in module.list_input_consumers())
     return type(module) in MATRIX_LAYERS
