@@ -18,7 +18,7 @@ from cutlayer.tail.bound_module import BoundModule
 
 MAX_GROUP_SIZE = 8
 MAX_GRADIENT_BYTES = 192 << 20
-"""A pass holds one gradient of the whole tail for each batch. This bounds them, as float32."""
+"""A pass holds one gradient of the whole tail for each batch. This bounds their total size."""
 MAX_RELATIVE_ERROR = 1e-4
 PROBE_SEED_COUNT = 10
 
@@ -49,7 +49,9 @@ class _ValueReadGuard(TorchFunctionMode):
 
 def find_group_limits(model: BoundModule, activation_shape: Sequence[int]) -> GroupLimits:
     """Probe `model` with grouped passes. A tail that fails in any way gets one batch per pass."""
-    max_size = min(MAX_GROUP_SIZE, MAX_GRADIENT_BYTES // max(1, model.flat.nbytes))
+    # The gradient of a packed weight is bfloat16.
+    gradient_bytes = model.flat.nbytes - sum(each.nbytes for each in model.packed_weights.values())
+    max_size = min(MAX_GROUP_SIZE, MAX_GRADIENT_BYTES // max(1, gradient_bytes))
     has_hooks = any(parameter._backward_hooks for parameter in model.parameters)
     if max_size < 2 or model.merged_buffer_names or has_hooks:
         return GroupLimits()

@@ -14,6 +14,10 @@ from cutlayer.protocol.bfloat16 import view_as_array
 from cutlayer.tail.bound_module import BoundModule
 from cutlayer.tail.cpu import kernels
 from cutlayer.tail.cpu.layers import pack_weight
+from cutlayer.tail.merge.quantization import split_span
+
+CACHED_SPAN_LENGTH = 1 << 16
+"""This many weights stay in the L2 cache while one slot after another is subtracted."""
 
 
 class Gradients(NamedTuple):
@@ -45,8 +49,8 @@ class LocalOptimizer(ABC):
         """Descend along `factors @ gradients`, and write or add that product to `slot`."""
 
     @abstractmethod
-    def repeat_steps(self, slot: FlatArray) -> None:
-        """Take the steps that `slot` sums again, directly after `BoundModule.load`."""
+    def repeat_steps(self, slots: Sequence[FlatArray]) -> None:
+        """Take the steps that `slots` sum again, directly after `BoundModule.load`."""
 
     @abstractmethod
     def flush_slot(self) -> None:
@@ -95,8 +99,11 @@ class CpuOptimizer(LocalOptimizer):
                 if packed is not None:
                     pack_weight(parameter, packed)
 
-    def repeat_steps(self, slot: FlatArray) -> None:
-        kernels.subtract_step(slot, self.learning_rate, self._weights.numpy())
+    def repeat_steps(self, slots: Sequence[FlatArray]) -> None:
+        weights = self._weights.numpy()
+        for span in split_span(slice(0, len(weights)), CACHED_SPAN_LENGTH):
+            for slot in slots:
+                kernels.subtract_step(slot[span], self.learning_rate, weights[span])
 
     def flush_slot(self) -> None:
         """Each step is written straight to its slot."""
@@ -123,11 +130,12 @@ class AcceleratorOptimizer(LocalOptimizer):
         self._sum = self._sum.add_(step) if accumulate else step
         self._open_slot = slot[: len(step)]
 
-    def repeat_steps(self, slot: FlatArray) -> None:
-        step = self._sum
-        if not np.may_share_memory(slot, self._open_slot):
-            step = torch.from_numpy(slot[: len(step)]).to(step.device)
-        self._weights.sub_(step, alpha=self.learning_rate)
+    def repeat_steps(self, slots: Sequence[FlatArray]) -> None:
+        for slot in slots:
+            step = self._sum
+            if not np.may_share_memory(slot, self._open_slot):
+                step = torch.from_numpy(slot[: len(step)]).to(step.device)
+            self._weights.sub_(step, alpha=self.learning_rate)
 
     def flush_slot(self) -> None:
         torch.from_numpy(self._open_slot).copy_(self._sum)

@@ -129,8 +129,7 @@ class Replica:
         self.should_group_batches = schedule.should_group_batches(
             self._task.merge, merged_sample_count
         )
-        for slot in unmerged_slots:
-            self._optimizer.repeat_steps(slot)
+        self._optimizer.repeat_steps(unmerged_slots)
 
     def load_committed(self, weights: FlatArray) -> None:
         """Copy the weights that `recompute` and `predict` use."""
