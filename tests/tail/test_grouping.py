@@ -12,7 +12,7 @@ from torch import nn
 
 from cutlayer.protocol.errors import InvalidBatchError
 from cutlayer.tail.bound_module import BoundModule
-from cutlayer.tail.cpu import operations, winograd
+from cutlayer.tail.cpu import convolution, winograd
 from cutlayer.tail.replica import StepInput
 from tests.tail.cpu.test_bfloat16_layers import HOOKED_TAILS
 from tests.tail.harness import Harness, create_batch, create_replay_batch, create_task
@@ -208,7 +208,7 @@ def assert_one_pass_matches_separate_passes(harness, pass_sizes, tolerance):
 def test_one_pass_gives_each_batch_its_own_gradient_and_clipping(
     tail, precision, tolerance, max_gradient_norm, pass_sizes, monkeypatch
 ):
-    monkeypatch.setattr(operations, "PATCHES_PER_PRODUCT", 100)
+    monkeypatch.setattr(convolution, "PATCHES_PER_PRODUCT", 100)
     monkeypatch.setattr(winograd, "MIN_CHANNEL_COUNT", 1)
     monkeypatch.setattr(winograd, "MIN_POSITION_COUNT", 1)
     harness = create_harness(

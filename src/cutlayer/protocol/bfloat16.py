@@ -21,3 +21,11 @@ def convert_to_float(value: Any) -> Any:
 def convert_to_bfloat16(value: Any) -> Any:
     """Round to nearest, with ties away from zero."""
     return np.uint32(np.float32(value).view(np.uint32) + 0x8000) >> 16
+
+
+@compile_kernel("f4(f4, f4)", "u2(f4, u2)")
+def convert_like(value: Any, element: Any) -> Any:
+    """Convert a float32 `value` to the type of `element`."""
+    if isinstance(element, np.uint16):
+        return convert_to_bfloat16(value)
+    return value

@@ -28,6 +28,9 @@ def _interleave_parts(source: Array, target: Array, part_count: int) -> None:
         for index in range(parts.shape[1]):
             for part in range(4):
                 target[4 * index + part] = parts[part, index]
+    elif part_count == 2:
+        for index in range(parts.shape[1]):
+            target[2 * index], target[2 * index + 1] = parts[0, index], parts[1, index]
     else:
         for index in range(parts.shape[1]):
             for part in range(part_count):

@@ -16,6 +16,8 @@ from cutlayer.model.layout import MATRIX_LAYERS, FlatArray, Layout, build_tail
 from cutlayer.model.normalization import find_running_statistics
 from cutlayer.protocol.task import Task, TaskSettings
 from cutlayer.tail.buffers import find_buffer_updates, find_owner, restore_buffers
+from cutlayer.tail.cpu.chains import ChainBuilder
+from cutlayer.tail.cpu.functions import run_operations
 from cutlayer.tail.cpu.layers import Bfloat16Layers
 from cutlayer.tail.segments import Segments
 
@@ -81,6 +83,7 @@ class BoundModule:
                     self._buffer_views.append((owner, attribute, getattr(owner, attribute)))
         is_packed = self._uses_bfloat16 and device.type == "cpu"
         self._layers = Bfloat16Layers(self.module) if is_packed else None
+        self._chains = self._layers or (ChainBuilder(self.module) if self.flat.is_cpu else None)
         self.packed_weights = self._layers.packed_weights if self._layers else {}
         self._needs_packing = True
         self._split_layers = [
@@ -108,7 +111,7 @@ class BoundModule:
         """Run the tail. `activations` stay unchanged, even if its first layer works in place.
 
         In training, a tuple or dict of outputs is returned as it is, for a custom loss.
-        `in_float32` overrides the task's precision.
+        `in_float32` overrides the task's precision, and uses only PyTorch's own layers.
         """
         return self.forward_group([activations], training=training, in_float32=in_float32)[0][0]
 
@@ -125,27 +128,26 @@ class BoundModule:
         if is_bfloat16 and self._layers and self._needs_packing:
             self._layers.pack_weights()
             self._needs_packing = False
-        dtype = self.input_dtype if is_bfloat16 else torch.float32
-        memory_format = self._input_format if is_bfloat16 else torch.contiguous_format
-        parts = [
-            batch.to(self.flat.device, dtype).contiguous(memory_format=memory_format)
-            for batch in batches
-        ]
-        inputs = torch.cat(parts) if len(parts) > 1 or self._may_change_inputs else parts[0]
         row_counts = [len(batch) for batch in batches]
-        segments = Segments(row_counts)
-        if self._layers:
-            self._layers.segments = segments
-        with (
-            torch.autocast(inputs.device.type, torch.bfloat16, enabled=is_bfloat16),
-            segments.split_layers(self._split_layers),
-        ):
-            outputs: Tensor = self.module(inputs)
+        segments, chain = Segments(row_counts), None
+        if self._chains:
+            self._chains.segments = segments
+            chain = None if in_float32 else self._chains.find_leading_chain(batches)
+        with torch.autocast(self.flat.device.type, torch.bfloat16, enabled=is_bfloat16):
+            if chain and self._chains:
+                operations, layers = chain
+                dtype = self._chains.dtype
+                outputs = run_operations(operations, *(batch.to(dtype) for batch in batches))
+            else:
+                outputs, layers = self._join_batches(batches, is_bfloat16), [self.module]
+            with segments.split_layers(self._split_layers if layers else ()):
+                for layer in layers:
+                    outputs = layer(outputs)
         self._rebind_buffers()
         if is_bfloat16:
             outputs = tree_map_only(Tensor, lambda tensor: tensor.float().contiguous(), outputs)
         if not training:
-            outputs = _concatenate_outputs(outputs, len(inputs))
+            outputs = _concatenate_outputs(outputs, sum(row_counts))
         if len(batches) == 1:
             return [outputs], segments
         # A custom loss may change its argument in place.
@@ -195,6 +197,15 @@ class BoundModule:
     def preserve_buffers(self) -> AbstractContextManager[None]:
         """Undo the block's changes to buffers, also to those outside the `state_dict`."""
         return restore_buffers(self.module, self._buffer_names)
+
+    def _join_batches(self, batches: Sequence[Tensor], is_bfloat16: bool) -> Tensor:
+        dtype = self.input_dtype if is_bfloat16 else torch.float32
+        memory_format = self._input_format if is_bfloat16 else torch.contiguous_format
+        parts = [
+            batch.to(self.flat.device, dtype).contiguous(memory_format=memory_format)
+            for batch in batches
+        ]
+        return torch.cat(parts) if len(parts) > 1 or self._may_change_inputs else parts[0]
 
     def _choose_memory_format(self, layers: Bfloat16Layers, shape: tuple[int, ...]) -> None:
         """Use channels-last tensors, unless the tail fails on them, as a call of `view` does."""

@@ -82,7 +82,7 @@ class Replica:
 
     def __init__(self, task: Task, task_directory: Path, device: str = "cpu") -> None:
         self._device = _parse_device(device)
-        self._is_auto_precision = task.task.precision == "auto"
+        self._predicts_in_float32 = task.task.precision != "bfloat16"
         self._task_directory = task_directory
         self.set_task(task)
         self.live_weight = 1.0  # See ReplayPlan. It takes effect at the next `rebase`.
@@ -215,7 +215,7 @@ class Replica:
     ) -> Tensor:
         """Return the committed tail's outputs in evaluation mode. Raises InvalidBatchError."""
         activations = scale_activations(activations, scaling)
-        in_float32 = self._is_auto_precision and not is_teacher
+        in_float32 = self._predicts_in_float32 and not is_teacher
         with self._committed.preserve_buffers(), torch.no_grad(), _reject_batch_on_error():
             outputs = self._committed.forward(activations, training=False, in_float32=in_float32)
             outputs = outputs.to("cpu", torch.float32, copy=True)
@@ -270,7 +270,7 @@ class Replica:
     ) -> tuple[list[StepOutput], list[Tensor]]:
         """Return the steps' outputs, and the parameters' gradients for `replay` and each step."""
         model = self._committed if is_duplicate else self._local
-        in_float32 = is_duplicate and self._is_auto_precision
+        in_float32 = is_duplicate and self._predicts_in_float32
         needs_gradient = not self._task.clinic.freeze_head
         inputs, batches, labels, label_counts = [], [], [], []
         for step in steps:
@@ -317,8 +317,11 @@ class Replica:
             raise _create_overflow_error("the loss")
         for gradient in gradients:
             _check_finite("the activations' gradient", gradient)
-        if segments.count > 1:  # A reply to a slow client must not hold the whole group's memory.
-            gradients = [gradient.clone() for gradient in gradients]
+        # A reply to a slow client must not hold the whole group's memory.
+        gradients = [
+            each.clone() if each.untyped_storage().nbytes() > each.nbytes else each
+            for each in gradients
+        ]
         columns = itertools.zip_longest(steps, gradients, loss_values, label_counts)
         return [
             StepOutput(gradient, loss, False, counts, step.scaling)

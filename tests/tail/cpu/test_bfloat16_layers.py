@@ -13,7 +13,7 @@ from cutlayer.protocol.errors import InvalidBatchError
 from cutlayer.protocol.task import load_task
 from cutlayer.reference.model import ACTIVATION_SHAPE, build_tail
 from cutlayer.tail.bound_module import uses_bfloat16
-from cutlayer.tail.cpu import operations, winograd
+from cutlayer.tail.cpu import convolution, winograd
 from cutlayer.tail.cpu.layers import Bfloat16Layers
 from tests.tail.harness import Harness, create_batch, create_replay_batch, create_task
 
@@ -115,7 +115,7 @@ def assert_near(actual, expected, tolerance):
 )
 @pytest.mark.parametrize("row_count", [1, 7])
 def test_layers_match_pytorch(build_layers, row_count, monkeypatch):
-    monkeypatch.setattr(operations, "PATCHES_PER_PRODUCT", 30)
+    monkeypatch.setattr(convolution, "PATCHES_PER_PRODUCT", 30)
     monkeypatch.setattr(winograd, "MIN_CHANNEL_COUNT", 1)
     monkeypatch.setattr(winograd, "MIN_POSITION_COUNT", 100)
     torch.manual_seed(0)

@@ -9,41 +9,69 @@ import math
 
 import numpy as np
 
-from cutlayer.protocol.bfloat16 import Array, convert_to_bfloat16, convert_to_float
+from cutlayer.protocol.bfloat16 import Array, convert_like, convert_to_bfloat16, convert_to_float
 from cutlayer.protocol.jit import compile_kernel
 
 _BITS = "u2[:, :, ::1]"
 _FLOATS = "f4[:, :, ::1]"
+_IMAGES = "T[:, :, ::1]"
 _VECTOR = "f4[::1]"
 _BLOCK_LENGTH = 2048
 
 
-@compile_kernel(f"void({_BITS}, i8[::1], {_BITS})")
-def gather_patches(inputs: Array, positions: Array, patches: Array) -> None:
-    """Copy each row's channels at `positions`. A negative position is padding."""
+def _list_signatures(template: str) -> list[str]:
+    """Return `template` with float32 and with bfloat16 in place of T."""
+    return [template.replace("T", name) for name in ("f4", "u2")]
+
+
+@compile_kernel(f"void({_BITS}, i8[:, ::1], u2[:, ::1])")
+def gather_patches(inputs: Array, runs: Array, patches: Array) -> None:
+    """Copy each row's `runs` of (source, target, length) elements. A negative source is padding."""
+    sources, targets = inputs.reshape(len(inputs), -1), patches.reshape(len(inputs), -1)
     for row in range(len(inputs)):
-        for index, position in enumerate(positions):
-            if position < 0:
-                for channel in range(inputs.shape[2]):
-                    patches[row, index, channel] = 0
+        for run in range(len(runs)):
+            source, target, length = runs[run, 0], runs[run, 1], runs[run, 2]
+            if source < 0:
+                for index in range(length):
+                    targets[row, np.uint64(target + index)] = 0
             else:
-                for channel in range(inputs.shape[2]):
-                    patches[row, index, channel] = inputs[row, position, channel]
+                for index in range(length):  # Unsigned indexes need no check for wrap-around.
+                    value = sources[row, np.uint64(source + index)]
+                    targets[row, np.uint64(target + index)] = value
 
 
-@compile_kernel(f"void({_BITS}, i8[::1], {_BITS})")
-def sum_patches(patches: Array, positions: Array, outputs: Array) -> None:
-    """Compute the adjoint of `gather_patches`, with sums in float32."""
-    sums = np.zeros(outputs.shape[1:], np.float32)
-    flat_sums, flat_outputs = sums.reshape(-1), outputs.reshape(len(outputs), -1)
-    for row in range(len(outputs)):
-        for index, position in enumerate(positions):
-            if position >= 0:
-                for channel in range(outputs.shape[2]):
-                    sums[position, channel] += convert_to_float(patches[row, index, channel])
-        for index in range(len(flat_sums)):
-            flat_outputs[row, index] = convert_to_bfloat16(flat_sums[index])
-            flat_sums[index] = 0
+@compile_kernel(f"void(u2[:, ::1], u8[::1], u8[::1], {_BITS})")
+def sum_patches(patches: Array, offsets: Array, entries: Array, outputs: Array) -> None:
+    """Compute the adjoint of `gather_patches`, with sums in float32.
+
+    Position `i` is the sum of the patch entries `entries[offsets[i] : offsets[i + 1]]`.
+    """
+    row_count, position_count, channel_count = outputs.shape
+    patches, sums = (
+        patches.reshape(row_count, -1, channel_count),
+        np.zeros(channel_count, np.float32),
+    )
+    for row in range(row_count):
+        for position in range(position_count):
+            start, stop = offsets[position], offsets[position + 1]
+            if stop - start == 1:
+                first = entries[start]
+                for channel in range(channel_count):
+                    outputs[row, position, channel] = patches[row, first, channel]
+            elif stop - start == 2:
+                first, second = entries[start], entries[start + np.uint64(1)]
+                for channel in range(channel_count):
+                    value = convert_to_float(patches[row, first, channel])
+                    value += convert_to_float(patches[row, second, channel])
+                    outputs[row, position, channel] = convert_to_bfloat16(value)
+            else:
+                for index in range(start, stop):
+                    entry = entries[index]
+                    for channel in range(channel_count):
+                        sums[channel] += convert_to_float(patches[row, entry, channel])
+                for channel in range(channel_count):
+                    outputs[row, position, channel] = convert_to_bfloat16(sums[channel])
+                    sums[channel] = 0
 
 
 @compile_kernel(f"void({_BITS}, i8[::1], i8[::1], {_VECTOR}, b1, {_BITS})")
@@ -69,18 +97,29 @@ def combine_positions(
                 sums[channel] = 0
 
 
-@compile_kernel(f"void(u2[:, ::1], {_VECTOR})")
+@compile_kernel(*_list_signatures(f"void(T[:, ::1], {_VECTOR})"))
 def add_rows(matrix: Array, sums: Array) -> None:
     for row in range(len(matrix)):
         for column in range(len(sums)):
             sums[column] += convert_to_float(matrix[row, column])
 
 
-@compile_kernel("void(u2[::1], u2[::1], u2[::1])")
+@compile_kernel(f"void(u2[:, ::1], {_VECTOR}, u2[:, ::1])")
+def add_bias(matrix: Array, bias: Array, outputs: Array) -> None:
+    """Write `matrix + bias` to the first rows of `outputs`."""
+    for row in range(len(matrix)):
+        for column in range(len(bias)):
+            value = convert_to_float(matrix[row, column]) + bias[column]
+            outputs[row, column] = convert_to_bfloat16(value)
+
+
+@compile_kernel(*_list_signatures("void(T[::1], T[::1], T[::1])"))
 def mask_values(values: Array, inputs: Array, masked: Array) -> None:
     """Copy `values`, with zeros where a ReLU clamps `inputs`. It does not clamp NaN."""
     for index in range(len(masked)):
-        masked[index] = values[index] * (not convert_to_float(inputs[index]) <= 0)
+        value = convert_to_float(values[index])
+        is_clamped = convert_to_float(inputs[index]) <= 0
+        masked[index] = convert_like(np.float32(0) if is_clamped else value, masked[index])
 
 
 @compile_kernel(f"void({_VECTOR}, i8, i8)")
@@ -94,7 +133,9 @@ def _average_groups(sums: Array, group_size: int, position_count: int) -> None:
             sums[channel] = total / (group_size * position_count)
 
 
-@compile_kernel(f"void({_BITS}, {_VECTOR}, {_VECTOR}, i8, f4, f4, {_FLOATS}, {_BITS})")
+@compile_kernel(
+    *_list_signatures(f"void({_IMAGES}, {_VECTOR}, {_VECTOR}, i8, f4, f4, {_FLOATS}, {_IMAGES})")
+)
 def normalize_groups(
     inputs: Array,
     weight: Array,
@@ -129,13 +170,16 @@ def normalize_groups(
                 value = centered * scales[channel] * weight[channel] + bias[channel]
                 # Unlike `max`, this comparison preserves NaN.
                 is_clamped = value <= lower_bound
-                outputs[row, position, channel] = convert_to_bfloat16(
-                    lower_bound if is_clamped else value
+                outputs[row, position, channel] = convert_like(
+                    lower_bound if is_clamped else value, outputs[row, position, channel]
                 )
 
 
 @compile_kernel(
-    f"void({_BITS}, {_BITS}, {_BITS}, {_VECTOR}, i8, f4, {_FLOATS}, {_BITS}, f4[:, ::1])"
+    *_list_signatures(
+        f"void({_IMAGES}, {_IMAGES}, {_IMAGES}, {_VECTOR}, i8, f4, {_FLOATS}, "
+        f"{_IMAGES}, f4[:, ::1])"
+    )
 )
 def differentiate_groups(
     inputs: Array,
@@ -156,7 +200,9 @@ def differentiate_groups(
         values, unmasked = outputs[row].reshape(-1), output_gradient[row].reshape(-1)
         masked = input_gradient[row].reshape(-1)
         for index in range(len(masked)):
-            masked[index] = unmasked[index] * (convert_to_float(values[index]) != lower_bound)
+            is_clamped = convert_to_float(values[index]) == lower_bound
+            value = convert_to_float(unmasked[index])
+            masked[index] = convert_like(np.float32(0) if is_clamped else value, masked[index])
         for position in range(position_count):
             for channel in range(channel_count):
                 centered = convert_to_float(inputs[row, position, channel]) - means[channel]
@@ -175,8 +221,8 @@ def differentiate_groups(
                 centered = convert_to_float(inputs[row, position, channel]) - means[channel]
                 gradient = convert_to_float(input_gradient[row, position, channel])
                 value = gradient * weight[channel] - offsets[channel] - centered * slopes[channel]
-                input_gradient[row, position, channel] = convert_to_bfloat16(
-                    value * scales[channel]
+                input_gradient[row, position, channel] = convert_like(
+                    value * scales[channel], input_gradient[row, position, channel]
                 )
 
 
@@ -215,7 +261,7 @@ def subtract_step(step: Array, rate: float, weights: Array) -> None:
         weights[index] -= rate * step[index]
 
 
-@compile_kernel(*(f"void({kind}[:, ::1], {_VECTOR}, i8, {_VECTOR})" for kind in ("f4", "u2")))
+@compile_kernel(*_list_signatures(f"void(T[:, ::1], {_VECTOR}, i8, {_VECTOR})"))
 def _sum_segments(gradients: Array, factors: Array, start: int, step: Array) -> None:
     """Write `factors @ gradients[:, start:]` to `step`, up to its length."""
     for segment, factor in enumerate(factors):

@@ -5,7 +5,7 @@ tail, and any input that a kernel does not support, takes PyTorch's own path.
 """
 
 import math
-from collections.abc import Callable, Sequence
+from collections.abc import Callable
 from functools import partial
 from typing import Any
 
@@ -15,47 +15,43 @@ from torch.nn import functional
 
 from cutlayer.protocol.bfloat16 import view_as_array
 from cutlayer.tail.cpu import kernels
-from cutlayer.tail.cpu.functions import OperationChain, convert_to_channels_last
-from cutlayer.tail.cpu.operations import (
-    Convolution,
-    Flattening,
-    GroupNormalization,
-    LayerOperation,
-    LinearMap,
-    Rectification,
-)
+from cutlayer.tail.cpu.chains import ChainBuilder
+from cutlayer.tail.cpu.convolution import PatchConvolution
+from cutlayer.tail.cpu.functions import convert_to_channels_last, run_operations
+from cutlayer.tail.cpu.operations import GroupNormalization, LayerOperation, LinearMap
 from cutlayer.tail.cpu.winograd import (
     WinogradConvolution,
     is_winograd_candidate,
     is_winograd_faster,
     load_transforms,
 )
-from cutlayer.tail.row_clipping import RowClipper
-from cutlayer.tail.segments import Segments
+from cutlayer.tail.cpu.workspace import Workspace
 
 
-class Bfloat16Layers:
+class Bfloat16Layers(ChainBuilder):
     """Replaces the `forward` of a module's layers.
 
     `packed_weights` maps a float32 parameter to its copy, which receives the layer's gradient.
     While `is_channels_last`, convolutions and GroupNorm return channels-last tensors.
-    `segments` are those of the next forward pass.
     """
 
+    dtype = torch.bfloat16
+
     def __init__(self, module: nn.Module) -> None:
+        super().__init__(module)
         self.packed_weights: dict[Tensor, Tensor] = {}
-        self.segments = Segments()
-        self._replaced_layers: set[nn.Module] = set()
-        self.is_channels_last = any(map(_is_dense_convolution, module.modules()))
+        self._workspace = Workspace()
+        self.is_channels_last = any(type(layer) is nn.Conv2d for layer in self.standard_layers)
+        forwards: dict[type, Callable[[Any, Tensor], Tensor]] = {
+            nn.Linear: self._run_linear,
+            nn.Conv2d: self._run_convolution,
+            nn.GroupNorm: self._run_group_norm,
+        }
         for layer in module.modules():
             if "forward" in vars(layer):
                 continue
-            if type(layer) is nn.Linear and _has_plain_parameter(layer, "weight"):
-                self._replace_forward(layer, self._run_linear)
-            elif _is_dense_convolution(layer):
-                self._replace_forward(layer, self._run_convolution)
-            elif _is_affine_group_norm(layer):
-                self._replace_forward(layer, self._run_group_norm)
+            if layer in self.standard_layers:
+                self._replace_forward(layer, forwards[type(layer)])
             elif type(layer) is nn.Sequential and self.is_channels_last:
                 self._replace_forward(layer, self._run_sequence)
 
@@ -73,7 +69,6 @@ class Bfloat16Layers:
         vars(layer)["forward"] = partial(forward, layer)
         if isinstance(layer, nn.Conv2d) and is_winograd_candidate(layer):
             load_transforms()
-        self._replaced_layers.add(layer)
         if isinstance(layer, nn.Linear | nn.Conv2d):
             output_count, input_count, *kernel_size = layer.weight.shape
             self.packed_weights[layer.weight] = torch.empty(
@@ -109,7 +104,9 @@ class Bfloat16Layers:
         if is_winograd_faster(layer, input):
             leaves = self.segments.get_leaves(packed, layer.bias)
             return _apply_function(WinogradConvolution, input, *leaves, self.segments)
-        return _run_operations([Convolution(layer, packed, self.segments)], input)
+        return _run_operations(
+            [PatchConvolution(layer, packed, self.segments, self._workspace)], input
+        )
 
     def _run_group_norm(self, layer: nn.GroupNorm, input: Tensor) -> Tensor:
         if input.dtype != torch.bfloat16 or not self._is_supported_image(input, layer.num_channels):
@@ -125,55 +122,23 @@ class Bfloat16Layers:
         return input
 
     def _take_operations(self, layers: list[nn.Module], inputs: object) -> list[LayerOperation]:
-        """Remove the leading `layers` that can run as one chain, and return their operations."""
-        operations: list[LayerOperation] = []
         if not (isinstance(inputs, Tensor) and inputs.ndim == 4):
-            return operations
+            return []
         if not self._is_supported_image(inputs, inputs.shape[1]):
-            return operations
+            return []
         if inputs.dtype != torch.bfloat16 and type(layers[0]) is not nn.Conv2d:
-            return operations
-        channel_count: int | None = inputs.shape[1]
-        while layers and (operation := self._create_operation(layers[0], channel_count)):
-            previous = operations[-1] if operations else None
-            if previous is None and not operation.parameters:
-                break  # The tail may rely on an in-place ReLU or a view of `inputs`.
-            layer = layers.pop(0)
-            for hook in layer._forward_hooks.values():
-                if isinstance(hook, RowClipper) and hook.row_count == len(inputs):
-                    operation.row_clipper = hook
-            if isinstance(layer, nn.Conv2d | nn.Flatten):
-                channel_count = len(layer.weight) if isinstance(layer, nn.Conv2d) else None
-            if isinstance(layer, nn.ReLU) and isinstance(previous, GroupNormalization):
-                previous.include_relu()
-            else:
-                operations.append(operation)
-        return operations
+            return []
+        return self.take_operations(layers, len(inputs), inputs.shape[1])
 
-    def _create_operation(
-        self, layer: nn.Module, channel_count: int | None
-    ) -> LayerOperation | None:
-        """Return None if no chain can include `layer`. Vectors have a `channel_count` of None."""
-        is_image = channel_count is not None
-        if _has_hooks(layer):
+    def _create_linear_map(self, layer: nn.Linear) -> LayerOperation | None:
+        packed = self.packed_weights.get(layer.weight)
+        return None if packed is None else LinearMap(layer, packed, self.segments)
+
+    def _create_convolution(self, layer: nn.Conv2d) -> LayerOperation | None:
+        packed = self.packed_weights.get(layer.weight)
+        if packed is None or is_winograd_candidate(layer):
             return None
-        if "forward" not in vars(layer):
-            if type(layer) is nn.Flatten and (layer.start_dim, layer.end_dim) == (1, -1):
-                return Flattening() if is_image else None
-            return Rectification() if type(layer) is nn.ReLU else None
-        if layer not in self._replaced_layers:
-            return None
-        if isinstance(layer, nn.GroupNorm):
-            is_supported = layer.num_channels == channel_count
-            return GroupNormalization(layer, self.segments) if is_supported else None
-        if not isinstance(layer, nn.Linear | nn.Conv2d):
-            return None
-        if (packed := self.packed_weights.get(layer.weight)) is None:
-            return None
-        if isinstance(layer, nn.Linear):
-            return None if is_image else LinearMap(layer, packed, self.segments)
-        is_supported = packed.shape[2] == channel_count and not is_winograd_candidate(layer)
-        return Convolution(layer, packed, self.segments) if is_supported else None
+        return PatchConvolution(layer, packed, self.segments, self._workspace)
 
 
 def pack_weight(parameter: Tensor, packed: Tensor) -> None:
@@ -185,47 +150,10 @@ def _apply_linear(inputs: Tensor, packed_weight: Tensor, bias: Tensor | None) ->
     return functional.linear(inputs, packed_weight.flatten(1), bias)
 
 
-def _run_operations(operations: Sequence[LayerOperation], inputs: Tensor) -> Tensor:
-    parameters = [parameter for operation in operations for parameter in operation.parameters]
-    return _apply_function(OperationChain, inputs, operations, *parameters)
+def _run_operations(operations: list[LayerOperation], inputs: Tensor) -> Tensor:
+    return run_operations(operations, inputs.bfloat16())
 
 
 def _apply_function(function: Any, inputs: Tensor, *arguments: object) -> Tensor:
     outputs: Tensor = function.apply(convert_to_channels_last(inputs), *arguments)
     return outputs
-
-
-def _has_plain_parameter(layer: nn.Module, name: str) -> bool:
-    parameter = dict(layer.named_parameters(recurse=False)).get(name)
-    return (
-        parameter is not None
-        and parameter.dtype == torch.float32
-        and parameter.numel() > 0
-        and not parameter._backward_hooks
-    )
-
-
-def _has_hooks(layer: nn.Module) -> bool:
-    """A RowClipper does not count, since a chain applies it."""
-    if not all(isinstance(hook, RowClipper) for hook in layer._forward_hooks.values()):
-        return True
-    return bool(layer._forward_pre_hooks or layer._backward_hooks or layer._backward_pre_hooks)
-
-
-def _is_dense_convolution(layer: nn.Module) -> bool:
-    return (
-        type(layer) is nn.Conv2d
-        and (layer.groups, layer.padding_mode) == (1, "zeros")
-        and not isinstance(layer.padding, str)
-        and _has_plain_parameter(layer, "weight")
-        and layer.weight.shape[2:] == layer.kernel_size
-    )
-
-
-def _is_affine_group_norm(layer: nn.Module) -> bool:
-    return (
-        type(layer) is nn.GroupNorm
-        and all(_has_plain_parameter(layer, name) for name in ("weight", "bias"))
-        and layer.weight.shape == layer.bias.shape == (layer.num_channels,)
-        and layer.num_channels % layer.num_groups == 0
-    )
