@@ -25,7 +25,7 @@ SCANS_PER_DAILY_BLOCK = 5000
 
 
 @dataclass
-class Clinic:
+class SimulatedClinic:
     """`expected_row_count` is its share: what it supplied, less what smaller quotas took since."""
 
     name: str
@@ -37,7 +37,7 @@ class Clinic:
     expected_row_count: int = 0
 
 
-def create_clinics(client_count: int, generator: np.random.Generator) -> list[Clinic]:
+def create_clinics(client_count: int, generator: np.random.Generator) -> list[SimulatedClinic]:
     clinics = []
     for index in range(client_count):
         join_day = 0 if index < client_count // 6 else int(generator.integers(DAY_COUNT - 30))
@@ -45,7 +45,7 @@ def create_clinics(client_count: int, generator: np.random.Generator) -> list[Cl
         absent_length = int(generator.integers(60, 300)) if generator.random() < 0.5 else 0
         leaves = generator.random() < 0.1
         clinics.append(
-            Clinic(
+            SimulatedClinic(
                 name=f"clinic-{index}",
                 scan_count=int(5000 * 16 ** generator.random()),
                 join_day=join_day,
@@ -95,12 +95,12 @@ def simulate_year(
 
 
 def summarize_day(
-    day: int, share: int, members: list[Clinic], cache: dict[str, CacheEntry]
+    day: int, share: int, members: list[SimulatedClinic], cache: dict[str, CacheEntry]
 ) -> dict[str, float]:
     def count_rows(name: str) -> int:
         return sum(block.row_count for block in cache.get(name, EMPTY_CACHE_ENTRY).blocks)
 
-    def average_rows(clinics: list[Clinic]) -> float:
+    def average_rows(clinics: list[SimulatedClinic]) -> float:
         return float(np.mean([count_rows(clinic.name) for clinic in clinics] or np.nan))
 
     byte_count = sum(block.byte_count for entry in cache.values() for block in entry.blocks)

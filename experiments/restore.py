@@ -22,7 +22,7 @@ from cutlayer.reference.model import build_head
 from cutlayer.transport.blocking import run_blocking
 
 
-class Clinic:
+class RestoreClinic:
     def __init__(self, cluster: LocalCluster, seed: int, classes: range) -> None:
         self.client = Client(*cluster.join_clients([f"clinic-{seed}"]))
         self._scans = SyntheticClinic(seed, classes=classes)
@@ -47,7 +47,9 @@ class Clinic:
         return 100 * (logits.argmax(dim=1) == labels).float().mean().item()
 
 
-def train_clinics(active: list[Clinic], measured: list[Clinic], step_count: int) -> float:
+def train_clinics(
+    active: list[RestoreClinic], measured: list[RestoreClinic], step_count: int
+) -> float:
     """Train each of `active` for `step_count` steps, and return the mean accuracy of `measured`."""
     for clinic in active * step_count:
         clinic.train_head()
@@ -61,7 +63,7 @@ def main(seed: int, server_count: int) -> None:
     torch.set_num_threads(1)
     with tempfile.TemporaryDirectory() as name, LocalCluster(Path(name), server_count) as cluster:
         admin = cluster.admin.async_admin
-        early = [Clinic(cluster, 8 * seed + index, range(5)) for index in range(4)]
+        early = [RestoreClinic(cluster, 8 * seed + index, range(5)) for index in range(4)]
         print("at the backup:", train_clinics(early, early, 300))
         backup = run_blocking(operations.create_backup(admin))
         with Client(*cluster.join_clients(["mislabeled"])) as mislabeled:
@@ -73,7 +75,7 @@ def main(seed: int, server_count: int) -> None:
         print("before the restore:", train_clinics([], early, 0))
         run_blocking(operations.set_client_state(admin, "mislabeled", "suspended"))
         run_blocking(operations.restore_backup(admin, backup))
-        joiners = [Clinic(cluster, 8 * seed + index, range(5, 10)) for index in range(4, 8)]
+        joiners = [RestoreClinic(cluster, 8 * seed + index, range(5, 10)) for index in range(4, 8)]
         print("after each 400 steps:", [train_clinics(joiners, early, 100) for _ in range(3)])
 
 

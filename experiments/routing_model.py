@@ -28,7 +28,7 @@ FAULT_AT = 20.0
 
 
 @dataclass(frozen=True)
-class Scenario:
+class RoutingScenario:
     """`rate` is in samples/s, or 0 for no pacing. Steps count from `start` to `end`."""
 
     rate: float
@@ -41,17 +41,17 @@ class Scenario:
 
 
 SCENARIOS = {
-    "20,000": Scenario(20_000),
-    "80,000": Scenario(80_000),
-    "unpaced": Scenario(0),
-    "1,000 unpaced": Scenario(0, 1000),
-    "dense": Scenario(0, row_bytes=65_536),
-    "slow link": Scenario(20_000, fault="link", start=30, end=50),
-    "dense slow link": Scenario(20_000, row_bytes=65_536, fault="link", start=30, end=50),
-    "slow CPU": Scenario(20_000, fault="cpu", start=30, end=50),
-    "4 fail": Scenario(40_000, fault="failure", start=22, end=27),
-    "4 return": Scenario(70_000, fault="return", start=22, end=27),
-    "large, 4 return": Scenario(0, fault="return", start=80, end=200, row_seconds=0.02),
+    "20,000": RoutingScenario(20_000),
+    "80,000": RoutingScenario(80_000),
+    "unpaced": RoutingScenario(0),
+    "1,000 unpaced": RoutingScenario(0, 1000),
+    "dense": RoutingScenario(0, row_bytes=65_536),
+    "slow link": RoutingScenario(20_000, fault="link", start=30, end=50),
+    "dense slow link": RoutingScenario(20_000, row_bytes=65_536, fault="link", start=30, end=50),
+    "slow CPU": RoutingScenario(20_000, fault="cpu", start=30, end=50),
+    "4 fail": RoutingScenario(40_000, fault="failure", start=22, end=27),
+    "4 return": RoutingScenario(70_000, fault="return", start=22, end=27),
+    "large, 4 return": RoutingScenario(0, fault="return", start=80, end=200, row_seconds=0.02),
 }
 
 
@@ -98,7 +98,7 @@ class NoMoves(TwoChoices):
     move_probability = 0.0
 
 
-class Server:
+class ModelServer:
     def __init__(self, index, router, row_seconds):
         self.router = router
         self.row_seconds = row_seconds * (1 + 0.6 * index / (SERVER_COUNT - 1))
@@ -115,7 +115,7 @@ class Model:
         random.seed(seed)
         self._scenario = scenario
         self._servers = [
-            Server(index, create_router(index), scenario.row_seconds)
+            ModelServer(index, create_router(index), scenario.row_seconds)
             for index in range(SERVER_COUNT)
         ]
         self._live = range(0, SERVER_COUNT, 2 if scenario.fault == "return" else 1)

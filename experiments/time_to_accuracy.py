@@ -27,7 +27,7 @@ from cutlayer.bench.cluster.process_pool import create_process_pool
 from cutlayer.bench.faults.disturbances import sleep_until
 from cutlayer.protocol.tensors import load_kernels
 from cutlayer.reference.model import build_tail
-from experiments.learning.learner import Learner, Reply, create_learners
+from experiments.learning.learner import GradientReply, Learner, create_learners
 
 _FIRST_SNAPSHOT_SECONDS = 3.0
 _SNAPSHOT_TIME_RATIO = 1.15
@@ -37,7 +37,7 @@ _JOIN_TIMEOUT_SECONDS = 120.0
 _BYTES_PER_MEGABIT = 125_000
 
 
-class Settings(msgspec.Struct, frozen=True):
+class RunSettings(msgspec.Struct, frozen=True):
     """The options of `run` that are the same on every machine."""
 
     start_at: float
@@ -55,7 +55,7 @@ class Settings(msgspec.Struct, frozen=True):
 class Curve(msgspec.Struct, frozen=True):
     """One client's progress at each snapshot. `cpu_share` is that of its process."""
 
-    settings: Settings
+    settings: RunSettings
     client_seed: int
     sample_counts: list[int]
     accuracies: list[float]
@@ -75,12 +75,12 @@ class _DurationElapsedError(Exception):
 
 
 @dataclass
-class _Connection:
+class _ClientConnection:
     client: AsyncClient
-    settings: Settings
+    settings: RunSettings
     step_id: int = 0
 
-    async def train_step(self, activations: Tensor, labels: Tensor) -> Reply:
+    async def train_step(self, activations: Tensor, labels: Tensor) -> GradientReply:
         if time.time() > self.settings.start_at + self.settings.duration:
             raise _DurationElapsedError
         self.step_id += 1
@@ -88,7 +88,7 @@ class _Connection:
         return await send(activations, labels, step_id=self.step_id)
 
 
-async def _join_client(settings: Settings, invitation: str, directory: Path) -> AsyncClient:
+async def _join_client(settings: RunSettings, invitation: str, directory: Path) -> AsyncClient:
     async with await AsyncClient.join(
         invitation, directory, timeout=_JOIN_TIMEOUT_SECONDS
     ) as client:
@@ -100,11 +100,11 @@ async def _join_client(settings: Settings, invitation: str, directory: Path) -> 
     )
 
 
-async def _train_learner(settings: Settings, learner: Learner, client: AsyncClient) -> None:
+async def _train_learner(settings: RunSettings, learner: Learner, client: AsyncClient) -> None:
     async with client:
         await sleep_until(settings.start_at)
         with contextlib.suppress(_DurationElapsedError):
-            await learner.train(_Connection(client, settings), _MAX_STEP_COUNT)
+            await learner.train(_ClientConnection(client, settings), _MAX_STEP_COUNT)
         if not settings.uses_train_step:
             await client.flush()
         if (last_step_id := (await client.get_session()).last_step_id) != learner.step_count:
@@ -113,7 +113,7 @@ async def _train_learner(settings: Settings, learner: Learner, client: AsyncClie
             )
 
 
-async def _snapshot_heads(settings: Settings, client_runs: Sequence[_ClientRun]) -> None:
+async def _snapshot_heads(settings: RunSettings, client_runs: Sequence[_ClientRun]) -> None:
     for seconds in settings.list_snapshot_seconds():
         await sleep_until(settings.start_at + seconds)
         for client_run in client_runs:
@@ -125,7 +125,7 @@ async def _snapshot_heads(settings: Settings, client_runs: Sequence[_ClientRun])
 
 
 def train_clients(
-    settings: Settings, indices: range, invitations: Sequence[str]
+    settings: RunSettings, indices: range, invitations: Sequence[str]
 ) -> tuple[list[_ClientRun], float]:
     """Train the clients `indices` in this process. Also return its share of a core."""
     load_kernels()
@@ -159,7 +159,7 @@ def train_clients(
 
 
 def score_snapshots(
-    settings: Settings,
+    settings: RunSettings,
     client_runs: Sequence[_ClientRun],
     cpu_share: float,
     exports: Sequence[bytes],
@@ -212,7 +212,7 @@ def run_clients(
     admin_directory, output_file, client_count, first_client, process_count, **options
 ) -> None:
     """Train this machine's clients in a new cluster of the reference task, then score them."""
-    settings, process_count = Settings(**options), min(process_count, client_count)
+    settings, process_count = RunSettings(**options), min(process_count, client_count)
     bounds = [
         first_client + client_count * index // process_count for index in range(process_count + 1)
     ]

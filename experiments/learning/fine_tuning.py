@@ -43,7 +43,7 @@ WARMUP_FRACTION = 0.1
 
 
 @dataclass(frozen=True)
-class Clinic:
+class FineTuningClinic:
     state_directory: Path
     dataset: FilmDataset
 
@@ -123,12 +123,12 @@ def score_model(model: nn.Module, dataset: FilmDataset) -> float:
     return compute_mean_auroc(logits.softmax(1) if labels.ndim == 1 else logits, labels)
 
 
-def train_clinic(clinic: Clinic, epoch_count: int) -> None:
+def train_clinic(clinic: FineTuningClinic, epoch_count: int) -> None:
     with Client(clinic.state_directory) as client:
         Trainer(client, timeout=math.inf).train(clinic.dataset, epoch_count)
 
 
-def score_clinic(clinic: Clinic) -> float:
+def score_clinic(clinic: FineTuningClinic) -> float:
     with Client(clinic.state_directory) as client:
         classifier = Trainer(client).create_classifier()
         return compute_mean_auroc(*classifier.predict_dataset(clinic.dataset))
@@ -147,7 +147,7 @@ def run_cluster(
         create_process_pool(len(os.sched_getaffinity(0))) as pool,
     ):
         directories = cluster.join_clients(map(str, range(len(datasets))))
-        clinics = list(map(Clinic, directories, datasets))
+        clinics = list(map(FineTuningClinic, directories, datasets))
         scored_directories = directories[:: max(1, len(directories) // len(test_sets))]
         for start in range(0, len(clinics), group_size):
             group = clinics[start : start + group_size]
@@ -155,7 +155,9 @@ def run_cluster(
             for clinic in group:
                 if clinic.state_directory not in scored_directories:
                     shutil.rmtree(clinic.state_directory)
-        scores = map_clinics(pool, score_clinic, list(map(Clinic, scored_directories, test_sets)))
+        scores = map_clinics(
+            pool, score_clinic, list(map(FineTuningClinic, scored_directories, test_sets))
+        )
         status = cluster.admin.get_status()
     return {"auroc": fmean(scores), "samples": status.sample_count, "merges": status.version}
 

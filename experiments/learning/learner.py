@@ -20,13 +20,13 @@ from experiments.learning.datasets import ClientData, create_client_data
 _EVALUATION_BATCH_SIZE = 50
 
 
-class Reply(Protocol):
+class GradientReply(Protocol):
     @property
     def gradient(self) -> Tensor: ...
 
 
 class TailConnection(Protocol):
-    async def train_step(self, activations: Tensor, labels: Tensor) -> Reply: ...
+    async def train_step(self, activations: Tensor, labels: Tensor) -> GradientReply: ...
 
 
 @dataclass

@@ -33,7 +33,7 @@ class SequentialTail:
                 2 - 2 * index / total_batch_count,
             ),
         )
-        self._connections: dict[int, _Connection] = {}
+        self._connections: dict[int, _SequentialConnection] = {}
 
     def train(self, learners: Sequence[Learner], step_count: int) -> None:
         """Train `learners` in turn, one batch each."""
@@ -41,23 +41,25 @@ class SequentialTail:
         async def train_all() -> None:
             async with asyncio.TaskGroup() as group:
                 for learner in learners:
-                    connection = self._connections.setdefault(learner.seed, _Connection(self))
+                    connection = self._connections.setdefault(
+                        learner.seed, _SequentialConnection(self)
+                    )
                     group.create_task(learner.train(connection, step_count))
 
         asyncio.run(train_all())
 
 
 @dataclass(frozen=True)
-class _Reply:
+class _SequentialReply:
     gradient: Tensor
 
 
 @dataclass
-class _Connection:
+class _SequentialConnection:
     tail: SequentialTail
     label_counts: LabelCounts = ()
 
-    async def train_step(self, activations: Tensor, labels: Tensor) -> _Reply:
+    async def train_step(self, activations: Tensor, labels: Tensor) -> _SequentialReply:
         tail = self.tail
         self.label_counts = tail.loss.add_label_counts(self.label_counts, labels)
         inputs = activations.detach().requires_grad_()
@@ -68,4 +70,4 @@ class _Connection:
         tail.optimizer.zero_grad()
         tail.scheduler.step()
         assert inputs.grad is not None
-        return _Reply(inputs.grad)
+        return _SequentialReply(inputs.grad)

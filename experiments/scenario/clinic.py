@@ -29,8 +29,14 @@ from cutlayer.protocol.tensors import load_kernels
 from cutlayer.reference.model import build_head
 from cutlayer.system.runtime import tune_process
 from experiments.learning.datasets import create_client_data
-from experiments.scenario.observations import Accuracy, Enrollment, Leave, Observer, open_observer
-from experiments.scenario.timeline import Member, Timeline
+from experiments.scenario.observations import (
+    Accuracy,
+    JoinObservation,
+    Leave,
+    Observer,
+    open_observer,
+)
+from experiments.scenario.timeline import ScenarioMember, Timeline
 
 _STEP_TIMEOUT_SECONDS = 60.0
 _MAX_CREDIT_SECONDS = 1.0
@@ -39,8 +45,8 @@ _TEST_BATCH_SIZE = 50
 _EVALUATION_SPREAD_SECONDS = 15.0
 
 
-class Clinic:
-    def __init__(self, timeline: Timeline, member: Member, observe: Observer) -> None:
+class ScenarioClinic:
+    def __init__(self, timeline: Timeline, member: ScenarioMember, observe: Observer) -> None:
         self._timeline = timeline
         self._member = member
         self._observe = observe
@@ -106,7 +112,7 @@ class Clinic:
 
 def run_clinic(
     timeline: Timeline,
-    member: Member,
+    member: ScenarioMember,
     invitation: str,
     state_directory: Path,
     output_directory: Path,
@@ -125,11 +131,11 @@ def run_clinic(
         record(replace(call, **{key: round(value, 3) for key, value in times.items() if value}))
 
     async def enroll_and_train() -> None:
-        clinic = Clinic(timeline, member, observe)
+        clinic = ScenarioClinic(timeline, member, observe)
         await timeline.wait_for_event("join" if member.group == "joiner" else "enrollment")
         started_at = time.time()
         await (await AsyncClient.join(invitation, state_directory, addresses=addresses)).close()
-        observe(Enrollment(member.name, started_at, time.time()))
+        observe(JoinObservation(member.name, started_at, time.time()))
         open_client = functools.partial(
             AsyncClient, state_directory, wire_format=task.clinic.wire_format
         )

@@ -9,7 +9,7 @@ import numpy as np
 from cutlayer.bench.history.events import Fault, ServerUsage
 from cutlayer.bench.history.summary import Figures, Steps, summarize_history
 from cutlayer.reference.model import ACTIVATION_SHAPE
-from experiments.scenario.observations import Accuracy, Audit, Enrollment, Leave
+from experiments.scenario.observations import Accuracy, Audit, JoinObservation, Leave
 from experiments.scenario.run import OUTAGE_UNCERTAINTY_SECONDS, Run
 from experiments.scenario.timeline import UNIMPAIRED_GROUPS
 
@@ -105,7 +105,7 @@ def _measure_phase(run: Run, unimpaired: Steps, phase: str) -> Figures:
 def _measure_enrollment(run: Run) -> Figures:
     joiners = {member.name for member in run.timeline.list_members("joiner")}
     durations = defaultdict(list)
-    for each in run.observations.select(Enrollment):
+    for each in run.observations.select(JoinObservation):
         event = "join" if each.client in joiners else "enrollment"
         durations[event].append(each.finished_at - run.timeline.get_time(event))
     return {event: _describe(values) for event, values in durations.items()}

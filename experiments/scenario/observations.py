@@ -18,7 +18,7 @@ from experiments.scenario.timeline import Timeline
 FORMAT_VERSION = 1
 
 
-class Enrollment(Record, frozen=True):
+class JoinObservation(Record, frozen=True, tag="Enrollment"):
     client: str
     started_at: float
     finished_at: float
@@ -60,7 +60,7 @@ class StatusSample(Record, frozen=True):
 
 
 Observation = (
-    Timeline | Enrollment | Accuracy | Leave | Audit | StatusSample | ServerUsage | FinalEntry
+    Timeline | JoinObservation | Accuracy | Leave | Audit | StatusSample | ServerUsage | FinalEntry
 )
 Observer = Callable[[Observation], object]
 

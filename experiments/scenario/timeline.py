@@ -51,7 +51,7 @@ EVENTS = {
 }
 
 
-class Member(NamedTuple):
+class ScenarioMember(NamedTuple):
     """One client. `rate` is its samples per second while it is paced."""
 
     index: int
@@ -80,7 +80,7 @@ class Timeline(msgspec.Struct, frozen=True, tag=True):
     async def wait_for_event(self, event: str, delay_seconds: float = 0.0) -> None:
         await asyncio.sleep(self.get_time(event) + delay_seconds - time.time())
 
-    def list_members(self, *groups: Group) -> list[Member]:
+    def list_members(self, *groups: Group) -> list[ScenarioMember]:
         """Return the members of `groups`, or all members, in order of index."""
         counts = {
             group: max(1, round(share * self.client_count))
@@ -92,7 +92,7 @@ class Timeline(msgspec.Struct, frozen=True, tag=True):
         for index, group in enumerate(g for g, count in counts.items() for _ in range(count)):
             is_busy = index % _BUSY_PERIOD == _BUSY_PERIOD - 1
             rate = mean_rate * (_BUSY_RATE_WEIGHT if is_busy else _REGULAR_RATE_WEIGHT)
-            members.append(Member(index, f"{group}-{index}", group, is_busy, rate))
+            members.append(ScenarioMember(index, f"{group}-{index}", group, is_busy, rate))
         return [member for member in members if member.group in (groups or _GROUP_SHARES)]
 
     def format_plan(self) -> str:

@@ -61,7 +61,7 @@ def get_client_status(cluster, name):
     return next(client for client in cluster.admin.get_status().clients if client.name == name)
 
 
-class Load:
+class BackgroundLoad:
     """Clients that train the counting tail from a thread until the context exits."""
 
     def __init__(self, cluster, rows):

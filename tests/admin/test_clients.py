@@ -27,7 +27,7 @@ from cutlayer.server.setup import initialize
 from cutlayer.storage import backup as backup_module
 from cutlayer.transport.blocking import run_blocking
 from tests.admin.harness import (
-    Load,
+    BackgroundLoad,
     get_client_status,
     make_counting_batch,
     read_backup,
@@ -56,7 +56,7 @@ def cluster(tmp_path_factory):
 @pytest.fixture
 def load(cluster):
     first_row = len(cluster.admin.get_status().clients)
-    with Load(cluster, range(first_row, first_row + 3)).run() as running_load:
+    with BackgroundLoad(cluster, range(first_row, first_row + 3)).run() as running_load:
         yield running_load
     running_load.assert_promises_hold()
 
@@ -130,7 +130,7 @@ def test_certificates_renew_before_and_after_expiry(cluster, load, client, tmp_p
 
 def test_restore_rolls_back_only_the_tail(cluster, client, tmp_path):
     client.train_step(*make_counting_batch())
-    with Load(cluster, range(500, 503)).run() as load:
+    with BackgroundLoad(cluster, range(500, 503)).run() as load:
         wait_until(lambda: get_client_status(cluster, client.name).cached_samples)
         backup = read_backup(cluster, tmp_path / "backup")
         run_command(cluster, "remove", client.name)

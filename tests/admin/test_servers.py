@@ -19,7 +19,7 @@ from cutlayer.server.ipc.inbox import create_inbox
 from cutlayer.server.node.replication.peers import PeerNetwork
 from cutlayer.server.setup.initialize import create_cluster_directory
 from tests.admin.harness import (
-    Load,
+    BackgroundLoad,
     get_client_status,
     make_counting_batch,
     read_backup,
@@ -41,7 +41,7 @@ def port():
 
 
 def test_rolling_restart_fails_no_step(cluster):
-    with Load(cluster, range(4)).run() as load:
+    with BackgroundLoad(cluster, range(4)).run() as load:
         coordinator = cluster.get_coordinator()
         for index in (coordinator, (coordinator + 1) % 3, (coordinator + 2) % 3):
             assert cluster.stop(index) == 0
@@ -56,7 +56,7 @@ def test_rolling_restart_fails_no_step(cluster):
 def test_server_is_replaced_at_a_new_address(cluster, port, tmp_path):
     other_admin = shutil.copytree(cluster.admin_directory, tmp_path / "admin")
     old_machine = LocalCluster(tmp_path / "old", 3)
-    with Load(cluster, range(4, 8)).run() as load:
+    with BackgroundLoad(cluster, range(4, 8)).run() as load:
         address, directory = ServerAddress("127.0.0.1", port), tmp_path / "new"
         for arguments, message in (
             ((2, address), "is running"),
@@ -128,7 +128,7 @@ def test_recovery_after_a_majority_of_the_disks_is_lost(cluster, tmp_path):
     (removed_directory,) = cluster.join_clients(["removed"])
     run_command(cluster, "remove", "removed")
     run_command(cluster, "invite", "invited")
-    with Load(cluster, range(8, 12)).run() as load:
+    with BackgroundLoad(cluster, range(8, 12)).run() as load:
         backup = read_backup(cluster, backup_file)
         load.wait_for_steps()
         (late_directory,) = cluster.join_clients(["late"])

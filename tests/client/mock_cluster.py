@@ -32,8 +32,8 @@ async def hang():
     await asyncio.Event().wait()
 
 
-class Attempt:
-    """One step of a stream. A fault is an async function of an Attempt."""
+class MockAttempt:
+    """One step of a stream. A fault is an async function of a MockAttempt."""
 
     def __init__(self, cluster, request, response, header):
         self.cluster, self.request, self.response = cluster, request, response
@@ -265,9 +265,9 @@ class MockCluster:
         while attempt is None or (attempt.is_answered and (self.faults or not self.defers_commits)):
             header_size = api.FRAME_HEADER.size + api.STEP_FRAME_HEADER.size
             header = await request.content.readexactly(header_size)
-            self.attempts.append(attempt := Attempt(self, request, response, header))
+            self.attempts.append(attempt := MockAttempt(self, request, response, header))
             try:
-                await (self.faults.popleft() if self.faults else Attempt.answer)(attempt)
+                await (self.faults.popleft() if self.faults else MockAttempt.answer)(attempt)
             except errors.CutlayerError as error:
                 content = msgspec.json.encode(errors.ErrorReply.from_error(error))
                 await attempt.write(encode_frame(api.FrameKind.ERROR, content))

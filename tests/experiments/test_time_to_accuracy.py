@@ -2,7 +2,7 @@ import msgspec
 import pytest
 from click.testing import CliRunner
 
-from experiments.time_to_accuracy import Curve, Settings, interpolate_crossing, main
+from experiments.time_to_accuracy import Curve, RunSettings, interpolate_crossing, main
 
 
 @pytest.mark.parametrize(
@@ -14,7 +14,7 @@ def test_target_counts_only_once_the_accuracy_stays_there(accuracies, expected_s
 
 
 def test_report_averages_the_machines_and_refuses_a_repeated_client(tmp_path):
-    settings = Settings(0, 3.4, False, None, 0, "synthetic")
+    settings = RunSettings(0, 3.4, False, None, 0, "synthetic")
     paths = [tmp_path / "0", tmp_path / "1"]
     for index, path in enumerate(paths):
         curve = Curve(settings, index, [100, 200], [70 + 20 * index, 100], 0.5)

@@ -53,7 +53,7 @@ def build_dense():
     return nn.Sequential(nn.Flatten(), nn.Linear(144, 16, bias=False), *build_batch_norm()[3:])
 
 
-class Network(Harness):
+class ScalingHarness(Harness):
     """With `trained_scale`, the statistics come from batches, as in 0.3.0 or a pretrained tail."""
 
     def __init__(self, build_tail, trained_scale=None, loss="cross_entropy"):
@@ -90,7 +90,7 @@ class Network(Harness):
 
 @pytest.mark.parametrize("scale", [1e-4, 0.01, 10, 1e4])
 def test_client_of_another_scale_costs_no_accuracy(scale):
-    network = Network(build_batch_norm)
+    network = ScalingHarness(build_batch_norm)
     for seed in range(80):
         network.train_clients(a=create_batch(32, seed), b=create_batch(32, 100 + seed, scale))
     for seed in range(80):
@@ -105,7 +105,7 @@ def test_client_of_another_scale_costs_no_accuracy(scale):
     "build_tail", [build_convolutional, build_dense, build_nonlinear, build_residual]
 )
 def test_new_tail_learns_at_any_scale_and_its_export_takes_the_gain(build_tail, scale):
-    network, batch = Network(build_tail), create_batch(500, 999, scale)
+    network, batch = ScalingHarness(build_tail), create_batch(500, 999, scale)
     for seed in range(80):
         network.train_clients(a=create_batch(96, seed, scale))
     assert network.measure_accuracy("a", batch) > 0.9
@@ -122,7 +122,7 @@ def test_new_tail_learns_at_any_scale_and_its_export_takes_the_gain(build_tail, 
 @pytest.mark.parametrize("scale", [0.02, 1, 10])
 @pytest.mark.parametrize("build_tail", [build_batch_norm, build_convolutional, build_late_norm])
 def test_client_that_fits_trained_statistics_is_not_scaled(build_tail, scale):
-    network, batch = Network(build_tail, scale), create_batch(500, 999, scale)
+    network, batch = ScalingHarness(build_tail, scale), create_batch(500, 999, scale)
     outputs = network.replica.predict(batch.activations)
     torch.testing.assert_close(outputs, network.module(batch.activations), atol=1e-4, rtol=1e-4)
     for rows in (batch.activations, batch.activations[:1]):
@@ -132,13 +132,13 @@ def test_client_that_fits_trained_statistics_is_not_scaled(build_tail, scale):
 @pytest.mark.parametrize("scale", [0.02, 1, 100])
 @pytest.mark.parametrize("build_tail", [build_batch_norm, build_convolutional])
 def test_other_clients_are_scaled_to_trained_statistics(build_tail, scale):
-    network, batch = Network(build_tail, scale), create_batch(32, 999, scale)
+    network, batch = ScalingHarness(build_tail, scale), create_batch(32, 999, scale)
     for factor in (2.0**-6, 1, 2.0**13):
         assert network.replica.update_scaling(None, factor * batch.activations).gain == 1 / factor
 
 
 def test_tail_trained_on_small_activations_keeps_its_accuracy_in_every_round():
-    network, batch = Network(build_convolutional, 0.02), create_batch(500, 999, 0.02)
+    network, batch = ScalingHarness(build_convolutional, 0.02), create_batch(500, 999, 0.02)
     for seed in range(20):
         network.train_clients(a=create_batch(32, 300 + seed, 0.02))
         assert network.measure_accuracy("a", batch) > 0.9
@@ -175,8 +175,8 @@ def test_gain_follows_a_drifting_head_without_a_jump(growth):
 
 
 def test_scaling_is_the_same_for_different_scans():
-    replica = Network(build_batch_norm).replica
-    trained_replica = Network(build_convolutional, trained_scale=1).replica
+    replica = ScalingHarness(build_batch_norm).replica
+    trained_replica = ScalingHarness(build_convolutional, trained_scale=1).replica
     for each, offset in ((replica, 30), (trained_replica, 0)):
         scans = [create_batch(1, seed).activations + offset for seed in range(20)]
         assert len({each.update_scaling(None, scan) for scan in scans}) <= 4
@@ -185,7 +185,7 @@ def test_scaling_is_the_same_for_different_scans():
 def test_channel_scaling_of_release_0_4_0_keeps_its_predictions():
     shifts, gains = torch.tensor([100.0, -50, 0, 7]), torch.tensor([1, 0.01, 30, 2])
     scaling = InputScaling(2.0, torch.stack([shifts, gains]).numpy().tobytes(), 0.5**0.5)
-    network, inputs = Network(build_batch_norm), create_batch(32).activations
+    network, inputs = ScalingHarness(build_batch_norm), create_batch(32).activations
     activations = inputs / (2 * gains.view(4, 1, 1)) + shifts.view(4, 1, 1)
     assert network.replica.update_scaling(scaling, activations) == scaling
     torch.testing.assert_close(scale_activations(activations, scaling), inputs, atol=1e-4, rtol=0)
@@ -204,7 +204,7 @@ def test_client_that_release_0_4_0_never_scaled_keeps_the_gain_1():
 
 
 def test_export_of_release_0_4_0_with_a_gain_loads_everywhere(tmp_path):
-    network, activations = Network(build_nonlinear), create_batch(scale=1 / 256).activations
+    network, activations = ScalingHarness(build_nonlinear), create_batch(scale=1 / 256).activations
     state, path = network.export(), tmp_path / "export"
     export = state | {"cutlayer_input_gain": torch.tensor(256.0)}
     safetensors.torch.save_file(export, path)
@@ -221,7 +221,7 @@ def test_export_of_release_0_4_0_with_a_gain_loads_everywhere(tmp_path):
 
 
 def test_gain_in_an_export_of_release_0_4_0_does_not_change_the_estimate():
-    network, batch = Network(build_convolutional, trained_scale=1), create_batch(64)
+    network, batch = ScalingHarness(build_convolutional, trained_scale=1), create_batch(64)
     load_folded_state(
         network.module, network.export() | {"cutlayer_input_gain": torch.tensor(64.0)}
     )
@@ -232,7 +232,7 @@ def test_gain_in_an_export_of_release_0_4_0_does_not_change_the_estimate():
 
 
 def test_export_that_release_0_4_0_may_have_folded_is_recognized(tmp_path):
-    network, path = Network(build_convolutional), tmp_path / "export"
+    network, path = ScalingHarness(build_convolutional), tmp_path / "export"
     description, state = TaskDescription(network.task.task, network.task.clinic), network.export()
 
     def is_unscaled(metadata):
@@ -249,7 +249,7 @@ def test_export_that_release_0_4_0_may_have_folded_is_recognized(tmp_path):
 
 @pytest.mark.parametrize(("first_scale", "scale"), [(0.003, 0.003), (1, 3.8), (1e4, 1e4)])
 def test_finetune_without_a_stored_gain_chooses_that_of_the_servers(first_scale, scale, tmp_path):
-    network, batch = Network(build_convolutional), create_batch(64, scale=scale)
+    network, batch = ScalingHarness(build_convolutional), create_batch(64, scale=scale)
     network.train_clients(a=create_batch(64, scale=first_scale))
     network.train_clients(a=batch)
     tail, reloaded = build_convolutional(), build_convolutional().eval()
@@ -267,7 +267,7 @@ def test_finetune_without_a_stored_gain_chooses_that_of_the_servers(first_scale,
     [(None, "cross_entropy", 0.1), (1, "cross_entropy", 0.01), (1, "multilabel", 0.03)],
 )
 def test_local_step_is_smaller_with_trained_statistics(trained_scale, loss, learning_rate):
-    network = Network(build_convolutional, trained_scale, loss)
+    network = ScalingHarness(build_convolutional, trained_scale, loss)
     labels = torch.ones(32, CLASS_COUNT) if loss == "multilabel" else torch.zeros(32).long()
     batch = create_batch(32, labels=labels)
     _, slot = network.train(batch)
@@ -278,7 +278,7 @@ def test_local_step_is_smaller_with_trained_statistics(trained_scale, loss, lear
 
 
 def test_client_gradient_includes_the_scaling():
-    network, batch = Network(build_convolutional), create_batch(scale=1 / 64)
+    network, batch = ScalingHarness(build_convolutional), create_batch(scale=1 / 64)
     gradient = network.replica.recompute(batch, (), InputScaling(64)).gradient
     expected_gradient = 64 * network.replica.recompute(create_batch(), ()).gradient
     torch.testing.assert_close(gradient, expected_gradient)

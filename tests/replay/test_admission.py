@@ -9,7 +9,7 @@ from cutlayer.replay.block_queue import BlockQueue, QueuedBlock, is_block_accept
 from cutlayer.replay.rows import RowCodec
 
 
-class Worker:
+class ListingCollector:
     """A collector whose blocks are listed at once."""
 
     def __init__(self, loss="cross_entropy", row_limit=128):
@@ -43,7 +43,7 @@ class Worker:
 
 @pytest.mark.parametrize("batch_size", [1, 7, 32, 200])
 def test_batch_size_changes_neither_the_fill_nor_the_refresh_rate(batch_size):
-    worker = Worker()
+    worker = ListingCollector()
     while worker.sample_count < 128:
         worker.train(batch_size)
     assert [len(block) for block in worker.blocks] == [32] * 4
@@ -54,7 +54,7 @@ def test_batch_size_changes_neither_the_fill_nor_the_refresh_rate(batch_size):
 
 
 def test_client_that_goes_absent_after_three_rows_is_cached():
-    worker = Worker()
+    worker = ListingCollector()
     for _ in range(3):
         worker.train(1)
     assert worker.blocks == []
@@ -64,13 +64,13 @@ def test_client_that_goes_absent_after_three_rows_is_cached():
 
 @pytest.mark.parametrize(("row_limit", "expected"), [(5, [5]), (0, [])])
 def test_blocks_are_no_larger_than_the_quota(row_limit, expected):
-    worker = Worker(row_limit=row_limit)
+    worker = ListingCollector(row_limit=row_limit)
     worker.train(32)
     assert [len(block) for block in worker.blocks] == expected
 
 
 def test_one_block_waits_while_the_node_is_not_accepting():
-    worker = Worker()
+    worker = ListingCollector()
     worker.is_accepting = False
     for _ in range(20):
         worker.train(32)
@@ -82,7 +82,7 @@ def test_one_block_waits_while_the_node_is_not_accepting():
 
 
 def test_rare_positives_are_in_the_cache_at_every_moment():
-    worker, generator = Worker("multilabel"), np.random.default_rng(1)
+    worker, generator = ListingCollector("multilabel"), np.random.default_rng(1)
     prevalences = np.geomspace(0.002, 0.18, 14)
     for step in range(1500):
         worker.train(32, (generator.random((32, 14)) < prevalences).astype(np.float32))
@@ -91,7 +91,7 @@ def test_rare_positives_are_in_the_cache_at_every_moment():
 
 
 def test_selected_rows_are_not_collected_before_their_commit():
-    worker, batch = Worker(), (np.zeros((32, 4), np.float32), np.zeros(32, int))
+    worker, batch = ListingCollector(), (np.zeros((32, 4), np.float32), np.zeros(32, int))
     collector, demand = worker.collector, worker.get_demand()
     selection = collector.select_rows("a", *batch, sample_count=32, demand=demand)
     assert len(selection.rows) == 32
@@ -101,7 +101,7 @@ def test_selected_rows_are_not_collected_before_their_commit():
 
 
 def test_clients_take_turns_when_few_blocks_are_accepted():
-    worker, order = Worker(), []
+    worker, order = ListingCollector(), []
     demand, batch = worker.get_demand(), (np.zeros((32, 4), np.float32), np.zeros(32, int))
     for _ in range(6):
         for client in "abc":

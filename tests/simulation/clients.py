@@ -14,7 +14,7 @@ RESEND_SECONDS = 0.7
 
 
 @dataclass
-class Attempt:
+class SimulatedAttempt:
     """One request to one server. `on_answer` gets None when the connection breaks."""
 
     request_id: int
@@ -26,7 +26,7 @@ class Attempt:
     command: object = None
     arrival_number: int = 0
     earlier_local_steps: tuple = ()
-    previous: "Attempt | None" = field(default=None, repr=False)
+    previous: "SimulatedAttempt | None" = field(default=None, repr=False)
     on_gradient: Callable = lambda attempt: None
     has_failed: bool = False
 
@@ -42,7 +42,7 @@ def send_attempt(world, server, attempt):
     world.schedule(world.draw_delay(0.005), deliver)
 
 
-class Client:
+class SimulatedClient:
     """Sends consecutive steps. It may change a step's payload, as a restarted client would."""
 
     def __init__(self, world, name):
@@ -82,7 +82,7 @@ class Client:
             self._accept_answer(server, attempt, answer)
 
         request_id = next(self._world.request_ids)
-        attempt = Attempt(request_id, on_answer, self.name, step_id, digest, self._version)
+        attempt = SimulatedAttempt(request_id, on_answer, self.name, step_id, digest, self._version)
         send_attempt(self._world, server, attempt)
 
     def _accept_answer(self, server, attempt, answer):
@@ -148,7 +148,7 @@ class WindowClient:
         if step_id > self._acknowledged_step_id + self._window_size:
             self._blocked_attempt = previous
         elif step_id <= MAX_STEP_COUNT - 4 * world.has_faults:
-            attempt = Attempt(
+            attempt = SimulatedAttempt(
                 next(world.request_ids),
                 partial(self._accept_answer, stream_id),
                 self.name,
@@ -195,5 +195,5 @@ def send_admin_command(world):
         command = SetClientState(CLIENT_NAMES[-1], state, 0.0)
     else:
         command = Invite({str(request_id): InvitationRecord("new", 1.0)}, 0.0)
-    attempt = Attempt(request_id, lambda attempt, answer: None, command=command)
+    attempt = SimulatedAttempt(request_id, lambda attempt, answer: None, command=command)
     send_attempt(world, world.random.choice(world.servers), attempt)

@@ -72,7 +72,7 @@ class Process:
         while self.is_alive and (pending := self.machine.take_actions()):
             for action in pending:
                 if self.is_alive:
-                    self._perform(action)
+                    self._perform_action(action)
                     if world.trigger:
                         world.trigger(self._server, action)
             if not self.machine.context.actions:
@@ -129,7 +129,7 @@ class Process:
         self.machine.tick(self._world.now >= self._log_ready_at)
         self._call_later(TICK_SECONDS * (0.5 + self._world.random.random()), self._tick)
 
-    def _perform(self, action):
+    def _perform_action(self, action):
         world = self._world
         if world.is_tracing:
             world.trace(f"node {self.index}", action)

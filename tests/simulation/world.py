@@ -8,7 +8,7 @@ from unittest import mock
 
 from cutlayer.commit import chain, handover, messages
 from tests.simulation.checker import Checker, require
-from tests.simulation.clients import Client, WindowClient
+from tests.simulation.clients import SimulatedClient, WindowClient
 from tests.simulation.faults import FaultInjector
 from tests.simulation.model import CLIENT_NAMES, CountingRule, create_first_state
 from tests.simulation.network import Log, Network
@@ -44,7 +44,7 @@ class World:
         self.log = Log(self)
         self.checker = Checker(self)
         self.clients = [
-            self.random.choice((Client, WindowClient))(self, name) for name in CLIENT_NAMES
+            self.random.choice((SimulatedClient, WindowClient))(self, name) for name in CLIENT_NAMES
         ]
 
     def run(self):

@@ -20,7 +20,7 @@ from cutlayer.deployment.directories import (
     store_addresses,
     write_config,
 )
-from cutlayer.deployment.membership import Membership, get_membership_file, read_membership
+from cutlayer.deployment.membership import RegistrySnapshot, get_membership_file, read_membership
 from cutlayer.protocol.api import InviteReply, InviteRequest, Route, ServerStatus, StatusReply
 from cutlayer.protocol.errors import CutlayerError, InvalidRequestError
 from cutlayer.protocol.invitation import (
@@ -99,7 +99,7 @@ class AsyncAdmin(Channel):
         path = get_membership_file(self.directory)
         try:
             latest = await self.call(
-                "GET", "/admin/membership", None, Membership, STATUS_TIMEOUT_SECONDS
+                "GET", "/admin/membership", None, RegistrySnapshot, STATUS_TIMEOUT_SECONDS
             )
             with filelock.FileLock(path.with_suffix(".lock"), STATUS_TIMEOUT_SECONDS, mode=0o600):
                 write_config(path, read_membership(self.directory).merge(latest))

@@ -10,7 +10,7 @@ from cutlayer.deployment.directories import AdminDirectory, ConfigFile, read_con
 from cutlayer.protocol.records import ClientRecord
 
 
-class Membership(ConfigFile, frozen=True, kw_only=True):
+class RegistrySnapshot(ConfigFile, frozen=True, kw_only=True):
     """membership.json, and the reply to GET /v1/admin/membership.
 
     `retiring_keys` are the fingerprints that an open invitation of `version` would replace.
@@ -20,7 +20,7 @@ class Membership(ConfigFile, frozen=True, kw_only=True):
     clients: dict[str, ClientRecord] = msgspec.field(default_factory=dict)
     retiring_keys: frozenset[str] = frozenset()
 
-    def merge(self, other: "Membership") -> "Membership":
+    def merge(self, other: "RegistrySnapshot") -> "RegistrySnapshot":
         """Return the newest record of each client. A tombstone has priority over any other."""
         older, newer = sorted((self, other), key=lambda membership: membership.version)
         return replace(newer, clients=merge_records(older.clients, newer.clients))
@@ -41,7 +41,7 @@ def get_membership_file(directory: AdminDirectory) -> Path:
     return directory.path / "membership.json"
 
 
-def read_membership(directory: AdminDirectory) -> Membership:
+def read_membership(directory: AdminDirectory) -> RegistrySnapshot:
     """Raises ConfigurationError if the file is damaged."""
     path = get_membership_file(directory)
-    return read_config(path, Membership, "try again") if path.exists() else Membership()
+    return read_config(path, RegistrySnapshot, "try again") if path.exists() else RegistrySnapshot()

@@ -91,8 +91,8 @@ def find_etcd_command() -> list[str]:
         if match := re.search(rb"etcd Version: (\d+)\.(\d+)\.(\d+)", output):
             version = tuple(map(int, match.groups()))
     # Earlier releases can lose writes or diverge after a crash, according to etcd's changelog.
-    # 3.5.6 and 3.5.7 do not speak TLS 1.3. `etcd_database` and `etcd_wal` parse etcd's files, so
-    # run tests/server/test_etcd_*.py on a new minor release before accepting it.
+    # 3.5.6 and 3.5.7 do not speak TLS 1.3. `database` and `wal` parse etcd's files, so
+    # run tests/etcd on a new minor release before accepting it.
     if not binary or not ((3, 4, 22) <= version < (3, 5) or (3, 5, 8) <= version < (3, 8)):
         found = f"{binary} has version {'.'.join(map(str, version)) or 'unknown'}"
         raise ConfigurationError(

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from cutlayer.commit.log import CommitRecord
 from cutlayer.deployment.directories import ServerDirectory
-from cutlayer.deployment.membership import Membership
+from cutlayer.deployment.membership import RegistrySnapshot
 from cutlayer.protocol.checked_format import check_format_version
 from cutlayer.protocol.errors import FormatVersionError, InvalidRequestError
 from cutlayer.protocol.records import ServerAddress
@@ -29,7 +29,7 @@ _MAX_VERSIONS_PER_SECOND = 100_000
 
 
 class Backup(msgspec.Struct, frozen=True):
-    """`version` lists no cache blocks and no invitations. `retiring_keys` is as in Membership.
+    """`version` has no cache blocks or invitations. `retiring_keys` is as in RegistrySnapshot.
 
     A server's recovery file has this format too. Once RecoveryFileEraser has put a later, complete
     version in it, `first_record` names the version from which the cluster started.
@@ -43,7 +43,7 @@ class Backup(msgspec.Struct, frozen=True):
     first_record: CommitRecord | None = None
 
     @property
-    def membership(self) -> Membership:
+    def membership(self) -> RegistrySnapshot:
         return replace(describe_membership(self.version), retiring_keys=self.retiring_keys)
 
     def get_first_record(self) -> CommitRecord:
@@ -154,7 +154,7 @@ def create_first_record(version: Version) -> CommitRecord:
     return CommitRecord(version.number, version.number, version.digest, coordinator=-1)
 
 
-def describe_membership(version: Version) -> Membership:
+def describe_membership(version: Version) -> RegistrySnapshot:
     """An invitation that had expired by the latest step can no longer replace a key."""
     latest_time = max((entry.seen_at for entry in version.ledger.values()), default=0.0)
     retiring_keys = frozenset(
@@ -164,7 +164,9 @@ def describe_membership(version: Version) -> Membership:
         and invitation.name in version.clients
         and invitation.expires_at > latest_time
     )
-    return Membership(version=version.number, clients=version.clients, retiring_keys=retiring_keys)
+    return RegistrySnapshot(
+        version=version.number, clients=version.clients, retiring_keys=retiring_keys
+    )
 
 
 def _strip_version(version: Version) -> Version:

@@ -42,7 +42,7 @@ def compute_loss(outputs, labels):
 """
 
 
-class Network:
+class CachingClinics:
     def __init__(self, cluster, loss):
         self.cluster = cluster
         self.loss = loss
@@ -105,7 +105,7 @@ def run_network(directory, server_count, loss):
     (directory / "linear_tail.py").write_text(MODULE)
     (directory / "task.toml").write_text(TASK.format(loss=loss))
     with LocalCluster(directory / "run", server_count, directory / "task.toml") as cluster:
-        yield Network(cluster, loss)
+        yield CachingClinics(cluster, loss)
 
 
 @pytest.fixture(scope="module")

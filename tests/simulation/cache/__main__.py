@@ -8,11 +8,11 @@ from collections import Counter
 import click
 
 from tests.simulation.cache.planted_bugs import PLANTED_BUGS
-from tests.simulation.cache.world import World
+from tests.simulation.cache.world import CacheWorld
 
 
 def count_events(seed):
-    world = World(seed)
+    world = CacheWorld(seed)
     try:
         world.run()
     except Exception as error:
@@ -32,7 +32,7 @@ def main(count, first_seed, plant, processes, trace):
     if plant:
         PLANTED_BUGS[plant].plant().start()
     if trace:
-        sys.exit(World(first_seed, is_tracing=True).run())
+        sys.exit(CacheWorld(first_seed, is_tracing=True).run())
     logging.disable()
     with multiprocessing.get_context("fork").Pool(processes) as pool:
         totals = sum(pool.map(count_events, range(first_seed, first_seed + count)), Counter())

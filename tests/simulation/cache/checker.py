@@ -28,7 +28,7 @@ def _combine_shares(points):
     return Shamir.combine(list(points))
 
 
-class Checker:
+class CacheChecker:
     """`sealed_shares` has every one that was ever submitted, since any disk may have kept it."""
 
     def __init__(self, world):

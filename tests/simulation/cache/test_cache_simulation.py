@@ -3,7 +3,7 @@
 import pytest
 
 from tests.simulation.cache.planted_bugs import PLANTED_BUGS
-from tests.simulation.cache.world import World
+from tests.simulation.cache.world import CacheWorld
 from tests.simulation.checker import ViolationError
 
 # The schedule that shows each planted bug. The unmodified code runs all of them, so that the suite
@@ -26,13 +26,13 @@ BUG_SEEDS = {
 
 @pytest.mark.parametrize("seed", sorted({*range(6), 22, 49, *BUG_SEEDS.values()}))
 def test_schedule_keeps_rows_and_erases_keys(seed):
-    world = World(seed)
+    world = CacheWorld(seed)
     world.run()
     assert world.statistics["commits"] > world.server_count
 
 
 def test_a_seed_determines_its_schedule():
-    first, second = World(1), World(1)
+    first, second = CacheWorld(1), CacheWorld(1)
     first.run()
     second.run()
     assert first.history == second.history
@@ -42,5 +42,5 @@ def test_a_seed_determines_its_schedule():
 def test_planted_bug_violates_its_invariant(name):
     bug = PLANTED_BUGS[name]
     with bug.plant(), pytest.raises(ViolationError) as violation:
-        World(BUG_SEEDS[name]).run()
+        CacheWorld(BUG_SEEDS[name]).run()
     assert violation.value.check == bug.check

@@ -16,7 +16,7 @@ from cutlayer.replay.quota import QuotaPolicy
 from cutlayer.state.registry import SetClientState
 from cutlayer.state.version import Version
 from tests.server.cache_harness import commit_command
-from tests.simulation.cache.checker import Checker
+from tests.simulation.cache.checker import CacheChecker
 from tests.simulation.cache.environment import run_simulated
 from tests.simulation.cache.server import SimulatedServer
 
@@ -24,7 +24,7 @@ EVENT_COUNT = 70
 SETTLING_SECONDS = 20
 
 
-class World:
+class CacheWorld:
     """Any number of servers may be down. At most a minority is in `unrepaired_indices`.
 
     A server is in that set from a change to its disk until it next reports that it is healthy.
@@ -43,7 +43,7 @@ class World:
         self._is_tracing = is_tracing
         self._long_delay_probability = self.generator.choice((0, 0.02, 0.1))
         self._policy = QuotaPolicy(self.settings)
-        self.checker = Checker(self)
+        self.checker = CacheChecker(self)
         self._disk_copies = {}
         self._delayed_until = 0.0
         self._pending_command_count = 0

@@ -13,7 +13,7 @@ from cutlayer.deployment.directories import (
     write_config,
 )
 from cutlayer.deployment.membership import (
-    Membership,
+    RegistrySnapshot,
     get_membership_file,
     merge_records,
     read_membership,
@@ -55,7 +55,7 @@ def create_recovery_directory(
     servers = tuple(addresses or (old_admin.config if is_admin_newer else saved).servers)
     check_addresses(servers)
     evidence = [_read_evidence(path, backup) for path in (old_admin.path, *evidence_paths)]
-    membership = functools.reduce(Membership.merge, evidence, backup.membership)
+    membership = functools.reduce(RegistrySnapshot.merge, evidence, backup.membership)
     backup = replace(backup, version=_apply_membership(saved, membership)).prepare_recovery(servers)
     encoded = backup.encode()
     config = replace(old_admin.config, servers=servers, servers_revision=backup.version.number)
@@ -82,7 +82,7 @@ def _check_task_directory(admin: AdminDirectory, saved: Version) -> None:
         raise ConfigurationError(f"{admin.path} cannot recover this backup: {conflict}")
 
 
-def _read_evidence(path: Path, backup: Backup) -> Membership:
+def _read_evidence(path: Path, backup: Backup) -> RegistrySnapshot:
     """Return the registry in a backup file, or in an admin, server or data directory."""
     admin, server = AdminDirectory(path), ServerDirectory(path)
     try:
@@ -117,10 +117,10 @@ def _check_cluster_id(cluster_id: str, backup: Backup) -> None:
         )
 
 
-def _read_data_directory(path: Path, backup: Backup) -> Membership:
+def _read_data_directory(path: Path, backup: Backup) -> RegistrySnapshot:
     """Uncommitted deltas count too: a client or the operator requested each of their changes."""
     if not (path / "versions").is_dir():
-        return Membership()
+        return RegistrySnapshot()
     snapshot, candidates = VersionStore(path / "versions").load()
     version = snapshot or replace(backup.version, number=0, clients={}, invitations={})
     for delta in (candidate.delta for candidate in candidates):
@@ -134,7 +134,7 @@ def _read_data_directory(path: Path, backup: Backup) -> Membership:
     return describe_membership(version)
 
 
-def _apply_membership(version: Version, membership: Membership) -> Version:
+def _apply_membership(version: Version, membership: RegistrySnapshot) -> Version:
     """A retiring key is revoked, because its invitation may have been redeemed since."""
     clients, ledger = dict(membership.clients), dict(version.ledger)
     for name, record in clients.items():

@@ -17,7 +17,7 @@ RECIPIENTS = range(1, 9)
 FRAME = random.Random(0).randbytes(5_000_003)
 
 
-class Network:
+class RelayNetwork:
     """`is_lost(sender, recipient)` chooses the messages to drop."""
 
     def __init__(self, is_lost=lambda sender, recipient: False, recipients=RECIPIENTS):
@@ -55,7 +55,7 @@ class Network:
 @pytest.mark.parametrize("size", [1, 9, 509_000, len(FRAME)])
 @use_virtual_time
 async def test_origin_sends_one_copy(size):
-    assert await Network().broadcast(RECIPIENTS, FRAME[:size]) == 1
+    assert await RelayNetwork().broadcast(RECIPIENTS, FRAME[:size]) == 1
 
 
 @pytest.mark.parametrize(
@@ -63,7 +63,7 @@ async def test_origin_sends_one_copy(size):
 )
 @use_virtual_time
 async def test_origin_sends_one_copy_to_each_group(node_count, size, copy_count):
-    network = Network(recipients=range(1, node_count))
+    network = RelayNetwork(recipients=range(1, node_count))
     assert await network.broadcast(network.recipients, FRAME[:size]) == copy_count
     assert all(0 < network.sent_bytes[index] < size for index in network.recipients)
 
@@ -71,7 +71,10 @@ async def test_origin_sends_one_copy_to_each_group(node_count, size, copy_count)
 @use_virtual_time
 async def test_failed_relay_delays_only_its_group_and_only_until_the_commit(monkeypatch):
     monkeypatch.setattr(relay, "PROGRESS_INTERVAL_SECONDS", 60)
-    network, frame = Network(lambda sender, recipient: sender == 3, range(1, 21)), FRAME[:390_000]
+    network, frame = (
+        RelayNetwork(lambda sender, recipient: sender == 3, range(1, 21)),
+        FRAME[:390_000],
+    )
     await network.broadcast(set(network.recipients) - {7, 11, 15, 19}, frame)
     for node in network.nodes:
         node.request_late_pieces(0)
@@ -85,7 +88,9 @@ async def test_failed_relay_delays_only_its_group_and_only_until_the_commit(monk
 @use_virtual_time
 async def test_all_groups_complete_with_a_failed_minority(seed):
     failed = set(random.Random(seed).sample(range(1, 21), 10))
-    network = Network(lambda sender, recipient: bool({sender, recipient} & failed), range(1, 21))
+    network = RelayNetwork(
+        lambda sender, recipient: bool({sender, recipient} & failed), range(1, 21)
+    )
     live = set(network.recipients) - failed
     assert await network.broadcast(live, FRAME[:390_000]) > 4
     assert await network.broadcast(live, FRAME[:390_000], silent_peers=failed) == 4
@@ -94,7 +99,7 @@ async def test_all_groups_complete_with_a_failed_minority(seed):
 @pytest.mark.parametrize("failed", [{3}, {1, 2, 5, 8}])
 @use_virtual_time
 async def test_failed_relays_are_bypassed_and_then_excluded(failed):
-    network = Network(lambda sender, recipient: bool({sender, recipient} & failed))
+    network = RelayNetwork(lambda sender, recipient: bool({sender, recipient} & failed))
     live = set(RECIPIENTS) - failed
     assert 1 < await network.broadcast(live) < 3.01
     assert await network.broadcast(live) == 1
@@ -102,7 +107,7 @@ async def test_failed_relays_are_bypassed_and_then_excluded(failed):
 
 @use_virtual_time
 async def test_excluded_relay_still_receives_and_is_used_again_later():
-    network = Network(lambda sender, recipient: sender == 3)
+    network = RelayNetwork(lambda sender, recipient: sender == 3)
     await network.broadcast(RECIPIENTS)
     network.is_lost = lambda sender, recipient: False
     await network.broadcast(RECIPIENTS)
@@ -114,7 +119,7 @@ async def test_excluded_relay_still_receives_and_is_used_again_later():
 
 @use_virtual_time
 async def test_recipient_connected_only_to_the_origin_excludes_no_relay():
-    network = Network(lambda sender, recipient: recipient == 3 and sender != 0)
+    network = RelayNetwork(lambda sender, recipient: recipient == 3 and sender != 0)
     for _ in range(2):
         assert await network.broadcast(RECIPIENTS) < 2
         assert all(network.sent_bytes[index] for index in RECIPIENTS)
@@ -122,7 +127,7 @@ async def test_recipient_connected_only_to_the_origin_excludes_no_relay():
 
 @use_virtual_time
 async def test_repeated_pieces_deliver_one_frame():
-    network = Network()
+    network = RelayNetwork()
     send = network.nodes[0]._send
     network.nodes[0]._send = lambda recipients, message: send([*recipients] * 2, message)
     assert await network.broadcast(RECIPIENTS) == 2
@@ -130,14 +135,14 @@ async def test_repeated_pieces_deliver_one_frame():
 
 @use_virtual_time
 async def test_too_few_recipients_leave_the_frame_to_the_caller():
-    network = Network()
+    network = RelayNetwork()
     assert not network.nodes[0].broadcast([1, 2], FRAME)
     assert not network.sent_bytes
 
 
 @use_virtual_time
 async def test_relay_that_trickles_its_pieces_is_bypassed():
-    network, loop = Network(), asyncio.get_running_loop()
+    network, loop = RelayNetwork(), asyncio.get_running_loop()
     delays = (0.9 * relay.PROGRESS_INTERVAL_SECONDS * index for index in range(1, 99))
     send = network.nodes[3]._send
     network.nodes[3]._send = lambda *arguments: loop.call_later(next(delays), send, *arguments)
@@ -146,7 +151,7 @@ async def test_relay_that_trickles_its_pieces_is_bypassed():
 
 @use_virtual_time
 async def test_stall_of_the_origin_excludes_no_relay():
-    network, sent_counts = Network(), itertools.count()
+    network, sent_counts = RelayNetwork(), itertools.count()
     network.is_lost = lambda sender, recipient: sender == 0 and 3 <= next(sent_counts) < 16
     assert await network.broadcast(RECIPIENTS) > 1
     assert not network.nodes[0]._excluded_until
@@ -154,7 +159,7 @@ async def test_stall_of_the_origin_excludes_no_relay():
 
 @use_virtual_time
 async def test_exclusions_end_once_they_cover_most_relays():
-    network = Network()
+    network = RelayNetwork()
     for failed in ({1, 2, 3}, {4, 5}):
         network.is_lost = lambda sender, recipient, failed=failed: recipient and sender in failed
         await network.broadcast(RECIPIENTS)

@@ -7,13 +7,13 @@ import pytest
 from cutlayer.commit.slowness import ROW_SECONDS_GAUGE, STEP_SECONDS_GAUGE
 from cutlayer.server.node.steps.compute_speed import EXPIRY_SECONDS, SAMPLE_COUNT, ComputeSpeed
 from cutlayer.server.node.steps.routing import LoadBalancer
-from experiments.routing_model import FAULT_AT, WORKERS, Model, NoMoves, Scenario
+from experiments.routing_model import FAULT_AT, WORKERS, Model, NoMoves, RoutingScenario
 
 IDLE_PEERS = {1: LoadBalancer(1).update_gauges(0.1, WORKERS, False, 0.0)}
 
 
 def run_model(rate, policy=LoadBalancer, start=25, end=30, **options):
-    return Model(policy, Scenario(rate, start=start, end=end, **options), seed=0).run()
+    return Model(policy, RoutingScenario(rate, start=start, end=end, **options), seed=0).run()
 
 
 def test_returned_servers_get_their_share():
@@ -33,7 +33,9 @@ class RecoveringModel(Model):
     """Server 2 is 20 times as slow for `fault_seconds`. `step_count` counts its measured steps."""
 
     def __init__(self, fault_seconds, start, seed):
-        super().__init__(LoadBalancer, Scenario(20_000, start=start, end=start + 5), seed=seed)
+        super().__init__(
+            LoadBalancer, RoutingScenario(20_000, start=start, end=start + 5), seed=seed
+        )
         self.step_count = 0
         self._fault_seconds = fault_seconds
 

@@ -5,7 +5,7 @@ import logging
 import time
 
 from cutlayer.deployment.directories import check_addresses, parse_address, store_addresses
-from cutlayer.deployment.membership import Membership
+from cutlayer.deployment.membership import RegistrySnapshot
 from cutlayer.protocol import operations
 from cutlayer.protocol.errors import InvalidRequestError
 from cutlayer.protocol.records import Identity
@@ -67,7 +67,7 @@ class Administration:
             raise InvalidRequestError(f"another request changed client {name!r}; try again")
         return version.number
 
-    async def _get_membership(self, identity: Identity, body: bytes) -> Membership:
+    async def _get_membership(self, identity: Identity, body: bytes) -> RegistrySnapshot:
         return describe_membership(await self._driver.read())
 
     async def _list_invitations(
