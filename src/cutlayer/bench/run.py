@@ -120,7 +120,7 @@ def run_local(
     cluster_settings: ClusterSettings,
     settings: LoadSettings,
     directory: Path,
-    report_fault: Callable[[Fault], object] = lambda fault: None,
+    report_fault: Callable[[Fault], object],
 ) -> list[Event]:
     """Start a local cluster, and run the load and the servers' faults."""
     _, load_cpus = split_cpus(cluster_settings.cpus)

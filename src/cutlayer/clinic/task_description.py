@@ -26,13 +26,13 @@ class TaskDescription(msgspec.Struct, frozen=True):
 
     @property
     def has_custom_loss(self) -> bool:
-        return self.task.loss not in ("cross_entropy", "multilabel")
+        return self.task.has_custom_loss
 
     @property
     def is_multilabel(self) -> bool:
         """Raises ConfigurationError for a custom loss, whose labels could mean anything."""
         self._check_builtin_loss()
-        return self.task.loss == "multilabel"
+        return self.task.is_multilabel
 
     def create_loss(self) -> BuiltinLoss:
         """Return the built-in loss. Raises ConfigurationError for a custom one."""

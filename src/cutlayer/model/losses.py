@@ -198,7 +198,7 @@ def create_loss(task: Task, task_directory: Path) -> Loss:
 
 
 def create_builtin_loss(settings: TaskSettings) -> BuiltinLoss:
-    if settings.loss == "multilabel":
+    if settings.is_multilabel:
         return MultilabelLoss(
             settings.balance_labels, settings.class_weights, settings.finding_offsets
         )

@@ -26,7 +26,7 @@ def get_label_format(task: TaskSettings) -> LabelFormat:
     count = task.class_count
     if task.has_custom_loss:
         return LabelFormat((torch.int64, torch.float32), (), range(count), "finite values")
-    if task.loss == "multilabel":
+    if task.is_multilabel:
         return LabelFormat((torch.float32,), (count,), range(-1, 2), "1, 0, or -1 for unknown")
     return LabelFormat((torch.int64,), (), range(count), f"class indices from 0 to {count - 1}")
 

@@ -79,6 +79,10 @@ class TaskSettings(Settings, frozen=True):
     def has_custom_loss(self) -> bool:
         return self.loss not in ("cross_entropy", "multilabel")
 
+    @property
+    def is_multilabel(self) -> bool:
+        return self.loss == "multilabel"
+
 
 class ClinicSettings(Settings, frozen=True):
     """The `[clinic]` table: how a clinic turns its images into activations."""
@@ -182,7 +186,7 @@ def convert_task(tables: dict[str, Any]) -> Task:
                 f"{name}.{key} is unknown; [{name}] has {', '.join(known_tables[name])}"
             )
     if "finding_offsets" not in tables["task"]:
-        has_offsets = task.task.loss == "multilabel" and task.task.balance_labels
+        has_offsets = task.task.is_multilabel and task.task.balance_labels
         task = replace(task, task=replace(task.task, finding_offsets=has_offsets))
     return task
 

@@ -75,10 +75,10 @@ class RowCodec:
             rows["payload"] = self._payloads.compress_payloads(activations[indices], len(rows))
         else:
             rows["payload"] = self._payloads.quantize_payloads(activations[indices])
-        if self._task.loss == "cross_entropy":
-            rows["targets"][np.arange(len(rows)), labels] = 1
-        elif self._task.loss == "multilabel":
+        if self._task.is_multilabel:
             rows["targets"] = labels
+        elif not self._task.has_custom_loss:
+            rows["targets"][np.arange(len(rows)), labels] = 1
         return rows
 
     def serialize_rows(self, rows: Rows) -> bytes:

@@ -48,7 +48,7 @@ class HeadBatchSource:
             pool_labels.numpy()[indices],
         )
         labels = torch.from_numpy(classes)
-        if task.loss == "multilabel":
+        if task.is_multilabel:
             labels = nn.functional.one_hot(labels, task.class_count).float()
         # The library masks the gradient if it finds a ReLU in the autograd graph, as with a head.
         activations = pool.index_select(0, torch.from_numpy(indices)).relu_()

@@ -7,12 +7,12 @@ import unicodedata
 from collections import defaultdict
 from pathlib import Path, PureWindowsPath
 
+from cutlayer.clinic.scans.patients import ZERO_FRACTION
 from cutlayer.clinic.scans.problems import RowError
 
 IMAGE_EXTENSION = re.compile(r"\.(dcm|dicom|png|jpe?g)$")
 _LEADING_ZEROS = re.compile(r"(?<![^/])0+(?=\d+$)")
 _NAME_PREFIX = re.compile(r"^[^\W\d_]+([ _.-]+|(?=\d))")
-_ZERO_FRACTION = re.compile(r"^(\d+)\.0$")
 
 
 class ImageDirectory:
@@ -49,7 +49,7 @@ class ImageDirectory:
         if (name := "/".join(parts)) in self.paths:
             return name
         for normalization_level in range(3):
-            key = fold_case(name if normalization_level < 2 else _ZERO_FRACTION.sub(r"\1", name))
+            key = fold_case(name if normalization_level < 2 else ZERO_FRACTION.sub(r"\1", name))
             if matches := self._get_index(len(parts), normalization_level).get(key):
                 return _require_one_match(reference, matches)
         raise RowError("missing_image", f"image {reference!r} is not in {self.root}")
@@ -70,7 +70,7 @@ class ImageDirectory:
         Failing that, the directory's name may have a prefix, as `s123` or `study_A7` have.
         Raises RowError.
         """
-        parts = split_path(fold_case(_ZERO_FRACTION.sub(r"\1", reference)))
+        parts = split_path(fold_case(ZERO_FRACTION.sub(r"\1", reference)))
         for has_prefix in (False, len(parts) == 1):
             if matches := self._get_directory_index(len(parts), has_prefix).get("/".join(parts)):
                 return self.files_by_directory[_require_one_match(reference, matches)]

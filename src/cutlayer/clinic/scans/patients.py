@@ -9,7 +9,7 @@ _PATIENT_DIRECTORY = re.compile(r"(?:^|/)(patient[ _-]?\d+)/", re.IGNORECASE)
 _PLACEHOLDER = re.compile(
     r"anon(ym[a-z]*)?|unknown|none|null|nan|n/?a|[-?.]+|#n/a|#[a-z/0]+[!?]|#+", re.IGNORECASE
 )
-_ZERO_FRACTION = re.compile(r"^(\d+)\.0$")
+ZERO_FRACTION = re.compile(r"^(\d+)\.0$")
 _MIN_PLACEHOLDER_IMAGE_COUNT = 100
 
 
@@ -22,7 +22,7 @@ class PatientIds(NamedTuple):
 
 def normalize_patient_id(patient_id: str) -> str:
     """Return the same text for IDs that saving a table would make equal: 0042, 42 and 42.0."""
-    return _ZERO_FRACTION.sub(r"\1", patient_id).casefold().lstrip("0")
+    return ZERO_FRACTION.sub(r"\1", patient_id).casefold().lstrip("0")
 
 
 def assign_patients(names: Sequence[str], stated_ids: Sequence[PatientIds]) -> list[PatientIds]:

@@ -53,7 +53,7 @@ def compute_learning_rates(
     local_rate = settings.local_learning_rate
     if has_trained_statistics:
         # The mean over findings already divides the gradient (journal/fine-tuning.md).
-        finding_count = task.class_count if task and task.loss == "multilabel" else 1
+        finding_count = task.class_count if task and task.is_multilabel else 1
         local_rate *= min(1.0, TRAINED_STATISTICS_LOCAL_FACTOR * finding_count)
     decay_factor = get_decay_factor(settings, merged_sample_count)
     return LearningRates(merge_rate * decay_factor, local_rate * decay_factor)
