@@ -11,7 +11,7 @@ from torch import nn
 
 from cutlayer.model.layout import Layout
 from cutlayer.protocol.task import MergeSettings
-from cutlayer.tail.merge import get_state_sizes
+from cutlayer.tail.merge import adam, get_state_sizes
 from cutlayer.tail.merge.adam import AdamRule
 from cutlayer.tail.merge.muon import SHARD_ROW_COUNT, MuonRule
 
@@ -100,3 +100,20 @@ def test_adam_rule_follows_adamw():
     error = torch.tensor(rule.get_weights(state)[: len(initial)]) - expected
     for entry, limit in zip(layout.parameters, (0.06, 0.005), strict=True):
         assert error[entry.span].norm() < limit * (expected - initial)[entry.span].norm()
+
+
+@pytest.mark.parametrize("shape", [(5, 9), (9, 5)])
+def test_matrices_of_one_shape_get_the_steps_that_they_would_get_separately(shape, monkeypatch):
+    def compute_weights():
+        torch.manual_seed(0)
+        layers = [nn.Linear(*shape) for _ in range(4)]
+        scales = {"1.weight": 3.0}
+        rule, layout, state = create_rule(*layers, learning_rate_scales=scales, weight_decay=0.5)
+        slot = create_slot(layout, 0)
+        slot[layout.hidden_matrices[0].span] *= 1e6
+        slot[layout.hidden_matrices[2].span] = 0
+        return rule.get_weights(rule.apply_update(state, compute_update(rule, state, slot)))
+
+    stacked_weights = compute_weights()
+    monkeypatch.setattr(adam, "_stack_shards", lambda shards, _: [[shard] for shard in shards])
+    assert np.array_equal(stacked_weights, compute_weights())

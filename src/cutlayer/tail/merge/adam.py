@@ -1,7 +1,10 @@
 """Adam as a merge rule, and the compact update that it shares with Muon."""
 
-from collections.abc import Iterable, Iterator
+import threading
+from collections import defaultdict
+from collections.abc import Iterable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import nullcontext
 from dataclasses import dataclass
 from functools import partial
 from typing import NamedTuple
@@ -37,6 +40,10 @@ class Shard(NamedTuple):
     entry: TensorEntry
     span: slice
 
+    @property
+    def length(self) -> int:
+        return int(self.span.stop - self.span.start)
+
 
 @dataclass(frozen=True)
 class RoundOutput:
@@ -44,6 +51,7 @@ class RoundOutput:
 
     optimizer_input: memoryview
     step: memoryview
+    short_shard_lock: threading.Lock
 
 
 class AdamRule(MergeRule):
@@ -63,7 +71,7 @@ class AdamRule(MergeRule):
         self._adam_start = adam_start
         self._input_format = VectorFormat(spans, layout.parameter_count, 8, "bfloat16")
         self._step_format = VectorFormat(spans, layout.parameter_count, 4, "bfloat16")
-        self._shards = list(self._split_entries(layout.parameters))
+        self._stacks = _stack_shards(self._split_entries(layout.parameters), adam_start)
 
     def create_state(self, weights: FlatArray) -> Tensors:
         zeros = bytes(4 * (self._layout.parameter_count - self._adam_start))
@@ -101,14 +109,15 @@ class AdamRule(MergeRule):
         output = RoundOutput(
             allocate_buffer(self._input_format.byte_count),
             allocate_buffer(self._step_format.byte_count),
+            threading.Lock(),
         )
         rates = self._get_learning_rates(inputs)
-        compute_shard = partial(self._compute_shard, inputs, rates, output)
+        compute_stack = partial(self._compute_stack, inputs, rates, output)
         if self._layout.parameter_count < MIN_THREADED_PARAMETER_COUNT:
-            is_finite = all(map(compute_shard, self._shards))
+            is_finite = all(map(compute_stack, self._stacks))
         else:
             with ThreadPoolExecutor(THREAD_COUNT) as executor:
-                is_finite = all(executor.map(compute_shard, self._shards))
+                is_finite = all(executor.map(compute_stack, self._stacks))
         if not is_finite:
             return None
         return {
@@ -117,29 +126,43 @@ class AdamRule(MergeRule):
         }
 
     @np.errstate(all="ignore")
-    def _compute_shard(
+    def _compute_stack(
         self,
         inputs: RoundInput,
         rates: dict[tuple[str, ...], float],
         output: RoundOutput,
-        shard: Shard,
+        shards: Sequence[Shard],
     ) -> bool:
-        """Write the shard's span of `output`. Return False on overflow."""
-        entry, span = shard
-        gradient = self._sum_format.sum_span(inputs.gradients, span, inputs.batch_weight**-0.5)
-        if not is_bounded(gradient, MAX_GRADIENT):
-            return False
-        step = self._compute_direction(inputs.state, gradient, shard, output)
-        if gradient[0] or gradient.any():
-            step += self._settings.weight_decay * self.get_weights(inputs.state)[span]
-        step *= rates[entry.names]
-        self._step_format.encode_span(flush_to_zero(step), span, output.step)
-        return self._is_safe(inputs.state, step, span)
+        """Write the shards' spans of `output`. Return False on overflow."""
+        # The calls on a short shard are so brief that threads would mostly hand over the GIL.
+        lock = output.short_shard_lock if shards[0].length < SPAN_LENGTH else nullcontext()
+        directions, has_gradients, factor = [], [], inputs.batch_weight**-0.5
+        with lock:
+            for shard in shards:
+                gradient = self._sum_format.sum_span(inputs.gradients, shard.span, factor)
+                if not is_bounded(gradient, MAX_GRADIENT):
+                    return False
+                has_gradients.append(gradient[0] or gradient.any())
+                directions.append(self._compute_direction(inputs.state, gradient, shard, output))
+        steps = self._normalize_directions(directions, shards[0])
+        with lock:
+            for (entry, span), step, has_gradient in zip(shards, steps, has_gradients, strict=True):
+                if has_gradient:
+                    step += self._settings.weight_decay * self.get_weights(inputs.state)[span]
+                step *= rates[entry.names]
+                self._step_format.encode_span(flush_to_zero(step), span, output.step)
+                if not self._is_safe(inputs.state, step, span):
+                    return False
+        return True
+
+    def _normalize_directions(self, directions: list[FlatArray], shard: Shard) -> list[FlatArray]:
+        """Return the steps, for a learning rate of 1, of shards that are shaped like `shard`."""
+        return directions
 
     def _compute_direction(
         self, state: Tensors, gradient: FlatArray, shard: Shard, output: RoundOutput
     ) -> FlatArray:
-        """Write the shard's optimizer input, and return its step for a learning rate of 1."""
+        """Write the shard's optimizer input, and return its direction."""
         self._input_format.encode_span(gradient, shard.span, output.optimizer_input)
         momentum, variance = self._advance_moments(state, gradient, shard.span)
         step_count = get_step_count(state) + 1
@@ -173,6 +196,19 @@ class AdamRule(MergeRule):
         """A moment covers the last parameters."""
         offset = self._layout.parameter_count - len(moment) // 4
         return view_floats(moment)[span.start - offset : span.stop - offset]
+
+
+def _stack_shards(shards: Iterable[Shard], adam_start: int) -> list[list[Shard]]:
+    """Group shards of one shape and optimizer, up to a total length of SPAN_LENGTH."""
+    shards_by_kind = defaultdict(list)
+    for shard in shards:
+        kind = shard.length, shard.entry.shape[1:], shard.span.start < adam_start
+        shards_by_kind[kind].append(shard)
+    return [
+        equal_shards[span]
+        for (length, *_), equal_shards in shards_by_kind.items()
+        for span in split_span(slice(0, len(equal_shards)), max(1, SPAN_LENGTH // length))
+    ]
 
 
 def advance_momentum(momentum: FlatArray, gradient: FlatArray) -> FlatArray:

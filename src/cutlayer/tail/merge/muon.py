@@ -65,7 +65,7 @@ class MuonRule(AdamRule):
     def _compute_direction(
         self, state: Tensors, gradient: FlatArray, shard: Shard, output: RoundOutput
     ) -> FlatArray:
-        entry, span = shard
+        span = shard.span
         if span.start >= self._adam_start:
             return super()._compute_direction(state, gradient, shard, output)
         momentum = gradient * np.float32(1 - MOMENTUM)
@@ -79,7 +79,14 @@ class MuonRule(AdamRule):
         # Nesterov's direction, up to a factor that orthogonalization removes.
         momentum *= MOMENTUM / (1 - MOMENTUM)
         momentum += gradient
-        return orthogonalize(momentum.reshape(-1, math.prod(entry.shape[1:]))).ravel()
+        return momentum
+
+    def _normalize_directions(self, directions: list[FlatArray], shard: Shard) -> list[FlatArray]:
+        if shard.span.start >= self._adam_start:
+            return directions
+        stack = np.stack(directions) if len(directions) > 1 else directions[0]
+        matrices = stack.reshape(len(directions), -1, math.prod(shard.entry.shape[1:]))
+        return [matrix.ravel() for matrix in orthogonalize(matrices)]
 
     def _advance_optimizer(self, state: Tensors, update: Tensors) -> Tensors:
         if "step" in update:

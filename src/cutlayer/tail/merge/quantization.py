@@ -1,5 +1,6 @@
 """The compact form of gradients, momentum and steps (journal/large-tails.md)."""
 
+import functools
 from collections.abc import Sequence
 from typing import Literal
 
@@ -22,6 +23,7 @@ def split_span(span: slice, max_length: int) -> list[slice]:
     return [slice(start, min(start + max_length, span.stop)) for start in starts]
 
 
+@functools.lru_cache(maxsize=1)
 def create_dither(seed: int) -> FlatArray:
     """Return offsets with which rounding is unbiased."""
     return np.random.default_rng(seed).random(_DITHER_LENGTH, np.float32) - np.float32(0.5)
