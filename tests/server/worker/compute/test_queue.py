@@ -1,10 +1,11 @@
 import asyncio
+import itertools
 import random
 import threading
 import time
 from functools import partial, wraps
 from pathlib import Path
-from unittest.mock import DEFAULT, Mock
+from unittest.mock import DEFAULT, Mock, patch
 
 import numpy as np
 import pytest
@@ -63,16 +64,28 @@ async def test_a_device_error_rejects_only_the_batch_that_caused_it(
 
 
 @use_runner
-async def test_a_failed_rebase_is_repeated(runner, make_batch):
-    replica = Mock(rebase=Mock(side_effect=[torch.OutOfMemoryError(), None]))
-    replica.train_group.return_value = GroupOutput([Mock()])
-    weights = Mock(read=lambda reference, copy: copy(reference) or True)
-    queue = ComputeQueue(replica, Mock(stage_times=StageTimes()), weights, np.empty((1, 1)), runner)
-    arguments = (Mock(error=None), "clinic", 1, Mock(activations=make_batch()[0]), ())
-    with pytest.raises(UnavailableError, match="out of memory"):
-        await queue.train(*arguments)
-    await queue.train(*arguments)
-    assert (replica.rebase.call_count, replica.train_group.call_count) == (2, 1)
+async def test_a_failed_rebase_is_repeated(runner):
+    def create_queue(harness, weight_scale):
+        values = weight_scale * harness.rule.get_weights(harness.state)
+        weights = Mock(read=lambda reference, copy: copy(values) or True)
+        link = Mock(stage_times=StageTimes(), version=Mock(sample_count=0))
+        slots = np.empty((3, harness.layout.slot_size), np.float32)
+        return ComputeQueue(harness.replica, link, weights, slots, runner)
+
+    async def compute_gradient(queue):
+        return (await queue.train(PendingRequest(1), "clinic", 1, batch, ()))[0].gradient
+
+    harness, batch = Harness(create_task()), create_batch()
+    queue = create_queue(harness, weight_scale=2)
+    with (
+        patch.object(harness.replica, "rebase", side_effect=torch.OutOfMemoryError),
+        pytest.raises(UnavailableError, match="out of memory"),
+    ):
+        await compute_gradient(queue)
+    gradient = await compute_gradient(queue)
+    for weight_scale in (1, 2):
+        expected = await compute_gradient(create_queue(Harness(create_task()), weight_scale))
+        assert torch.equal(gradient, expected) == (weight_scale == 2)
 
 
 @use_runner
@@ -105,7 +118,8 @@ async def test_slot_with_a_partial_step_is_never_submitted(runner, monkeypatch):
             raise MemoryError
         return DEFAULT
 
-    harness, link = Harness(create_task()), Mock(stage_times=StageTimes())
+    harness, messages = Harness(create_task()), []
+    link = Mock(stage_times=StageTimes(), send=messages.append)
     slots = np.empty((2, harness.layout.slot_size), np.float32)
     queue = ComputeQueue(harness.replica, link, Mock(), slots, runner)
     for step_id in (1, 2):  # The second step stays in the open slot.
@@ -115,7 +129,7 @@ async def test_slot_with_a_partial_step_is_never_submitted(runner, monkeypatch):
     with pytest.raises(UnavailableError, match="not applied"):
         await queue.train(PendingRequest(3), "clinic", 3, create_batch(), ())
     link.on_step_end(1)
-    assert [list(call.args[0].steps) for call in link.send.call_args_list] == [[1]]
+    assert [list(message.steps) for message in messages] == [[1]]
     assert queue.device_error
 
 
@@ -129,16 +143,18 @@ async def test_new_tail_takes_separate_steps(
 ):
     monkeypatch.setattr(compute_queue, "MAX_GROUP_SECONDS", 1e6)
     harness = Harness(create_task(rule=rule, decay_start_samples=1000))
-    train_group = harness.replica.train_group = Mock(wraps=harness.replica.train_group)
     values = harness.rule.get_weights(harness.state)
     weights = Mock(read=lambda reference, copy: copy(values) or True)
     slots = np.empty((3, harness.layout.slot_size), np.float32)
     link = Mock(stage_times=StageTimes(), version=Mock(sample_count=sample_count))
     queue = ComputeQueue(harness.replica, link, weights, slots, runner)
-    await asyncio.gather(
-        *(queue.train(PendingRequest(index), "clinic", 1, create_batch(), ()) for index in range(3))
+    batch = create_batch()
+    results = await asyncio.gather(
+        *(queue.train(PendingRequest(index), "clinic", 1, batch, ()) for index in range(3))
     )
-    assert [len(call.args[0]) for call in train_group.call_args_list] == expected_sizes
+    # A local step follows each pass, so only the steps of one pass have the same loss.
+    passes = itertools.groupby(round(output.loss, 5) for output, _ in results)
+    assert [len(list(steps)) for _, steps in passes] == expected_sizes
 
 
 @use_runner
