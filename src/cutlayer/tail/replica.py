@@ -24,6 +24,7 @@ from cutlayer.protocol.task import Task
 from cutlayer.protocol.tensors import Batch
 from cutlayer.tail.allocation import convert_allocation_failure
 from cutlayer.tail.bound_module import BoundModule
+from cutlayer.tail.cpu import kernels
 from cutlayer.tail.grouping import GroupLimits, find_group_limits
 from cutlayer.tail.local_step import create_local_optimizer
 from cutlayer.tail.merge import MAX_GRADIENT, schedule
@@ -395,11 +396,5 @@ def _create_overflow_error(name: str) -> InvalidBatchError:
 
 
 def _check_finite(name: str, tensor: Tensor) -> None:
-    if tensor.dtype == torch.bfloat16:
-        # An infinity or a NaN has all exponent bits set. This is ten times as fast as `isfinite`.
-        bits = view_as_array(tensor)
-        is_finite = bits.view(np.int16).max() < 0x7F80 and bits.max() < 0xFF80
-    else:
-        is_finite = np.isfinite(tensor.numpy()).all()
-    if not is_finite:
+    if not kernels.is_finite(view_as_array(tensor).ravel("K")):
         raise _create_overflow_error(name)

@@ -6,7 +6,7 @@ from typing import cast
 import torch
 from torch import Tensor, nn
 
-from cutlayer.tail.cpu.convolution import Float32Convolution
+from cutlayer.tail.cpu.convolution import Convolution
 from cutlayer.tail.cpu.operations import (
     Flattening,
     GroupNormalization,
@@ -14,6 +14,7 @@ from cutlayer.tail.cpu.operations import (
     LinearMap,
     Rectification,
 )
+from cutlayer.tail.cpu.workspace import Workspace
 from cutlayer.tail.row_clipping import RowClipper
 from cutlayer.tail.segments import Segments
 
@@ -33,7 +34,7 @@ class ChainBuilder:
             for layer in module.modules()
             if "forward" not in vars(layer) and _is_standard_layer(layer)
         }
-        self._module = module
+        self._module, self._workspace = module, Workspace(self.dtype)
         self._is_sequence = type(module) is nn.Sequential and "forward" not in vars(module)
 
     def find_leading_chain(
@@ -99,7 +100,7 @@ class ChainBuilder:
         return LinearMap(layer, layer.weight, self.segments)
 
     def _create_convolution(self, layer: nn.Conv2d) -> LayerOperation | None:
-        return Float32Convolution(layer, self.segments)
+        return Convolution(layer, layer.weight, self.segments, self._workspace)
 
 
 def _is_standard_layer(layer: nn.Module) -> bool:

@@ -24,7 +24,7 @@ def _list_signatures(template: str) -> list[str]:
     return [template.replace("T", name) for name in ("f4", "u2")]
 
 
-@compile_kernel(f"void({_BITS}, i8[:, ::1], u2[:, ::1])")
+@compile_kernel(*_list_signatures(f"void({_IMAGES}, i8[:, ::1], T[:, ::1])"))
 def gather_patches(inputs: Array, runs: Array, patches: Array) -> None:
     """Copy each row's `runs` of (source, target, length) elements. A negative source is padding."""
     sources, targets = inputs.reshape(len(inputs), -1), patches.reshape(len(inputs), -1)
@@ -40,13 +40,13 @@ def gather_patches(inputs: Array, runs: Array, patches: Array) -> None:
                     targets[row, np.uint64(target + index)] = value
 
 
-@compile_kernel(f"void(u2[:, ::1], u8[::1], u8[::1], {_BITS})")
+@compile_kernel(*_list_signatures(f"void(T[:, ::1], u8[::1], u8[::1], {_IMAGES})"))
 def sum_patches(patches: Array, offsets: Array, entries: Array, outputs: Array) -> None:
     """Compute the adjoint of `gather_patches`, with sums in float32.
 
     Position `i` is the sum of the patch entries `entries[offsets[i] : offsets[i + 1]]`.
     """
-    row_count, position_count, channel_count = outputs.shape
+    (row_count, position_count, channel_count), element = outputs.shape, patches[0, 0]
     patches, sums = (
         patches.reshape(row_count, -1, channel_count),
         np.zeros(channel_count, np.float32),
@@ -63,38 +63,29 @@ def sum_patches(patches: Array, offsets: Array, entries: Array, outputs: Array) 
                 for channel in range(channel_count):
                     value = convert_to_float(patches[row, first, channel])
                     value += convert_to_float(patches[row, second, channel])
-                    outputs[row, position, channel] = convert_to_bfloat16(value)
+                    outputs[row, position, channel] = convert_like(value, element)
             else:
                 for index in range(start, stop):
                     entry = entries[index]
                     for channel in range(channel_count):
                         sums[channel] += convert_to_float(patches[row, entry, channel])
                 for channel in range(channel_count):
-                    outputs[row, position, channel] = convert_to_bfloat16(sums[channel])
+                    outputs[row, position, channel] = convert_like(sums[channel], element)
                     sums[channel] = 0
 
 
-@compile_kernel(f"void({_BITS}, i8[::1], i8[::1], {_VECTOR}, b1, {_BITS})")
-def combine_positions(
-    inputs: Array, offsets: Array, columns: Array, values: Array, is_adjoint: bool, outputs: Array
-) -> None:
-    """Multiply the positions of each row by a matrix in compressed sparse rows.
+@compile_kernel(*_list_signatures("b1(T[::1])"))
+def is_finite(values: Array) -> bool:
+    has_other_value = False
+    for index in range(len(values)):
+        has_other_value |= not abs(convert_to_float(values[index])) < np.float32(np.inf)
+    return not has_other_value
 
-    `inputs` is (row, position, channel) and `outputs` (position, row, channel). With `is_adjoint`
-    the two layouts are exchanged.
-    """
-    sums = np.zeros(inputs.shape[2], np.float32)
-    for row in range(len(outputs) if is_adjoint else len(inputs)):
-        for position in range(len(offsets) - 1):
-            for entry in range(offsets[position], offsets[position + 1]):
-                outer, inner = (columns[entry], row) if is_adjoint else (row, columns[entry])
-                value = values[entry]
-                for channel in range(len(sums)):
-                    sums[channel] += value * convert_to_float(inputs[outer, inner, channel])
-            outer, inner = (row, position) if is_adjoint else (position, row)
-            for channel in range(len(sums)):
-                outputs[outer, inner, channel] = convert_to_bfloat16(sums[channel])
-                sums[channel] = 0
+
+@compile_kernel(*_list_signatures(f"void({_VECTOR}, T[::1])"))
+def convert_values(values: Array, converted: Array) -> None:
+    for index in range(len(values)):
+        converted[index] = convert_like(values[index], converted[index])
 
 
 @compile_kernel(*_list_signatures(f"void(T[:, ::1], {_VECTOR})"))
@@ -104,13 +95,13 @@ def add_rows(matrix: Array, sums: Array) -> None:
             sums[column] += convert_to_float(matrix[row, column])
 
 
-@compile_kernel(f"void(u2[:, ::1], {_VECTOR}, u2[:, ::1])")
+@compile_kernel(*_list_signatures(f"void(T[:, ::1], {_VECTOR}, T[:, ::1])"))
 def add_bias(matrix: Array, bias: Array, outputs: Array) -> None:
     """Write `matrix + bias` to the first rows of `outputs`."""
     for row in range(len(matrix)):
         for column in range(len(bias)):
             value = convert_to_float(matrix[row, column]) + bias[column]
-            outputs[row, column] = convert_to_bfloat16(value)
+            outputs[row, column] = convert_like(value, outputs[row, column])
 
 
 @compile_kernel(*_list_signatures("void(T[::1], T[::1], T[::1])"))

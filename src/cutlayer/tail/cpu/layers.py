@@ -16,7 +16,7 @@ from torch.nn import functional
 from cutlayer.protocol.bfloat16 import view_as_array
 from cutlayer.tail.cpu import kernels
 from cutlayer.tail.cpu.chains import ChainBuilder
-from cutlayer.tail.cpu.convolution import PatchConvolution
+from cutlayer.tail.cpu.convolution import Convolution
 from cutlayer.tail.cpu.functions import convert_to_channels_last, run_operations
 from cutlayer.tail.cpu.operations import GroupNormalization, LayerOperation, LinearMap
 from cutlayer.tail.cpu.winograd import (
@@ -25,7 +25,6 @@ from cutlayer.tail.cpu.winograd import (
     is_winograd_faster,
     load_transforms,
 )
-from cutlayer.tail.cpu.workspace import Workspace
 
 
 class Bfloat16Layers(ChainBuilder):
@@ -40,7 +39,6 @@ class Bfloat16Layers(ChainBuilder):
     def __init__(self, module: nn.Module) -> None:
         super().__init__(module)
         self.packed_weights: dict[Tensor, Tensor] = {}
-        self._workspace = Workspace()
         self.is_channels_last = any(type(layer) is nn.Conv2d for layer in self.standard_layers)
         forwards: dict[type, Callable[[Any, Tensor], Tensor]] = {
             nn.Linear: self._run_linear,
@@ -104,9 +102,9 @@ class Bfloat16Layers(ChainBuilder):
         if is_winograd_faster(layer, input):
             leaves = self.segments.get_leaves(packed, layer.bias)
             return _apply_function(WinogradConvolution, input, *leaves, self.segments)
-        return _run_operations(
-            [PatchConvolution(layer, packed, self.segments, self._workspace)], input
-        )
+        if (layer.kernel_size, layer.stride, layer.padding) == ((1, 1), (1, 1), (0, 0)):
+            return _run_operations([LinearMap(layer, packed, self.segments)], input)
+        return _run_operations([Convolution(layer, packed, self.segments, self._workspace)], input)
 
     def _run_group_norm(self, layer: nn.GroupNorm, input: Tensor) -> Tensor:
         if input.dtype != torch.bfloat16 or not self._is_supported_image(input, layer.num_channels):
@@ -138,7 +136,7 @@ class Bfloat16Layers(ChainBuilder):
         packed = self.packed_weights.get(layer.weight)
         if packed is None or is_winograd_candidate(layer):
             return None
-        return PatchConvolution(layer, packed, self.segments, self._workspace)
+        return Convolution(layer, packed, self.segments, self._workspace)
 
 
 def pack_weight(parameter: Tensor, packed: Tensor) -> None:

@@ -114,9 +114,9 @@ class Flattening(LayerOperation):
 
 
 class LinearMap(LayerOperation):
-    """`weight` is that of `layer`, or its packed copy."""
+    """Maps the last axis, so on images it is a 1x1 convolution. `weight` may be a packed copy."""
 
-    def __init__(self, layer: nn.Linear, weight: Tensor, segments: Segments) -> None:
+    def __init__(self, layer: nn.Linear | nn.Conv2d, weight: Tensor, segments: Segments) -> None:
         self.parameters = segments.get_leaves(weight, layer.bias)
         self._segments = segments
         self._weight, self._bias = weight.detach().flatten(1), layer.bias
@@ -129,17 +129,17 @@ class LinearMap(LayerOperation):
         self, inputs: Array, outputs: Array, gradient: Array, is_needed: Sequence[bool]
     ) -> Gradients:
         needs_input, needs_weight, needs_bias = is_needed
-        ranges, factor = self._segments.list_row_ranges(len(inputs)), view_as_tensor(gradient)
-        input_gradient = view_as_array(torch.mm(factor, self._weight)) if needs_input else None
-        weight_gradients = None
+        ranges = self._segments.list_row_ranges(len(inputs))
+        factor = view_as_tensor(gradient.reshape(-1, gradient.shape[-1]))
+        input_gradient = weight_gradients = None
+        if needs_input:
+            input_gradient = view_as_array(torch.mm(factor, self._weight)).reshape(inputs.shape)
         if needs_weight:
             stack = self._weight.new_empty(len(ranges), *self._weight.shape)
-            sizes = [rows.stop - rows.start for rows in ranges]
-            factors = (
-                factor.T.split_with_sizes(sizes, 1),
-                view_as_tensor(inputs).split_with_sizes(sizes),
-            )
-            for left, right, result in zip(*factors, stack, strict=True):
+            sizes = [(rows.stop - rows.start) * math.prod(inputs.shape[1:-1]) for rows in ranges]
+            rights = view_as_tensor(inputs.reshape(len(factor), -1)).split_with_sizes(sizes)
+            lefts = factor.T.split_with_sizes(sizes, 1)
+            for left, right, result in zip(lefts, rights, stack, strict=True):
                 torch.mm(left, right, out=result)
             weight_gradients = view_as_array(stack)
         bias_gradients = sum_channels(gradient, ranges) if needs_bias else None
