@@ -3,7 +3,7 @@ import json
 import pytest
 import torch
 
-from cutlayer.model.graph import build_graph_module
+from cutlayer.model.graph import OPERATORS, build_graph_module
 from cutlayer.protocol.errors import ConfigurationError
 
 
@@ -32,3 +32,14 @@ def test_format_1_is_readable():
 def test_description_can_name_only_listed_layers_and_operators(changes):
     with pytest.raises(ConfigurationError, match="description is invalid"):
         build_module(**changes)
+
+
+@pytest.mark.parametrize(
+    "options", [{}, {"scale": 0.9}, {"is_causal": True}, {"attn_mask": torch.eye(5, 5).bool()}]
+)
+def test_attention_in_bfloat16_matches_pytorch_in_float32(options):
+    inputs = torch.randn(3, 2, 4, 5, 8, generator=torch.Generator().manual_seed(0))
+    expected = torch.nn.functional.scaled_dot_product_attention(*inputs, **options)
+    with torch.autocast("cpu"):
+        actual = OPERATORS["scaled_dot_product_attention.default"](*inputs, **options)
+    assert (actual - expected).norm() < 0.01 * expected.norm()

@@ -11,6 +11,7 @@ from typing import Any, Literal, Self
 import msgspec
 import torch
 from torch import Tensor, nn
+from torch.nn import functional
 
 from cutlayer.protocol.errors import ConfigurationError
 
@@ -25,7 +26,7 @@ _ATEN_OPERATORS = (
     *("sqrt.default", "rsqrt.default", "matmul.default", "mean.dim", "sum.dim_IntList"),
     *("relu.default", "relu6.default", "leaky_relu.default", "gelu.default", "silu.default"),
     *("sigmoid.default", "tanh.default", "hardtanh.default", "hardswish.default"),
-    *("hardsigmoid.default", "softmax.int", "scaled_dot_product_attention.default"),
+    *("hardsigmoid.default", "softmax.int"),
     *("conv2d.default", "linear.default", "layer_norm.default", "linalg_vector_norm.default"),
     *("max_pool2d.default", "avg_pool2d.default", "adaptive_avg_pool1d.default"),
     *("adaptive_avg_pool2d.default", "upsample_bicubic2d.vec", "upsample_bilinear2d.vec"),
@@ -33,11 +34,37 @@ _ATEN_OPERATORS = (
     *("unsqueeze.default", "expand.default", "cat.default", "slice.Tensor", "select.int"),
     *("index.Tensor", "unbind.int", "chunk.default", "pad.default", "roll.default"),
 )
+_MAX_UNFUSED_TOKEN_COUNT = 512
+"""Unfused attention keeps one probability for each head and pair of tokens."""
+
+
+def _compute_attention(
+    query: Tensor,
+    key: Tensor,
+    value: Tensor,
+    attn_mask: Tensor | None = None,
+    dropout_p: float = 0.0,
+    is_causal: bool = False,
+    scale: float | None = None,
+    enable_gqa: bool = False,
+) -> Tensor:
+    """On a CPU in bfloat16, PyTorch's fused kernel takes over twice as long as two products."""
+    is_plain = attn_mask is None and not (dropout_p or is_causal or enable_gqa)
+    is_cpu_bfloat16 = query.is_cpu and torch.is_autocast_enabled("cpu")
+    if is_plain and is_cpu_bfloat16 and key.shape[-2] <= _MAX_UNFUSED_TOKEN_COUNT:
+        scale = query.shape[-1] ** -0.5 if scale is None else scale
+        return (query * scale @ key.mT).softmax(-1) @ value
+    return functional.scaled_dot_product_attention(
+        query, key, value, attn_mask, dropout_p, is_causal, scale=scale, enable_gqa=enable_gqa
+    )
+
+
 OPERATORS: dict[str, Callable[..., Any]] = {
     "getitem": operator.getitem,
     "mul": operator.mul,
     "floordiv": operator.floordiv,
     **{name: operator.attrgetter(name)(torch.ops.aten) for name in _ATEN_OPERATORS},
+    "scaled_dot_product_attention.default": _compute_attention,
 }
 
 
