@@ -26,3 +26,12 @@ def test_processes_share_no_sample():
     sources = [HeadBatchSource(load_task().task, seed) for seed in range(2)]
     samples = torch.cat([source.make_batch(0, 0, 256).activations for source in sources])
     assert len({sample.numpy(force=True).tobytes() for sample in samples}) == 512
+
+
+def test_a_public_head_replaces_the_reference_heads_and_keeps_its_negative_values():
+    task = load_task().task
+    head = torch.nn.Conv2d(1, task.activation_shape[0], 4, 4).requires_grad_(False)
+    head.weight.zero_()
+    head.bias.fill_(-2)
+    _, activations, _ = HeadBatchSource(task, 0, head).make_batch(3, 0, 64)
+    assert torch.equal(activations, torch.full((64, *task.activation_shape), -2.0))

@@ -39,7 +39,7 @@ from cutlayer.bench.history.events import (
     open_recorder,
 )
 from cutlayer.bench.load.cache_fill import fill_cache
-from cutlayer.bench.load.head_batches import HeadBatchSource
+from cutlayer.bench.load.head_batches import HeadBatchSource, fetch_public_head
 from cutlayer.bench.load.pacer import StepPacer
 from cutlayer.bench.load.recorded_client import RecordedClient
 from cutlayer.bench.load.workload import (
@@ -201,10 +201,12 @@ def _choose_wire_format(plan: LoadPlan, session: SessionReply) -> WireFormat:
     return "sparse" if is_counting_task(session.task) else session.clinic.wire_format
 
 
-def _create_batch_source(plan: LoadPlan, session: SessionReply) -> BatchFactory:
+async def _create_batch_source(
+    plan: LoadPlan, client: AsyncClient, session: SessionReply
+) -> BatchFactory:
     if plan.load == "dense" or is_counting_task(session.task):
         return BatchSource(session.task, plan.seed)
-    return HeadBatchSource(session.task, plan.seed)
+    return HeadBatchSource(session.task, plan.seed, await fetch_public_head(client, session))
 
 
 def _create_faulty_sender(
@@ -252,8 +254,9 @@ async def _run_plan(plan: LoadPlan, record: Recorder) -> None:
     await asyncio.gather(*map(_join_client, plan.invitations, directories + absent_directories))
     async with AsyncClient(directories[0]) as first_client:
         session = await first_client.get_session()
+        source = await _create_batch_source(plan, first_client, session)
     servers = [route.address for route in session.routes]
-    source, wire_format = _create_batch_source(plan, session), _choose_wire_format(plan, session)
+    wire_format = _choose_wire_format(plan, session)
     record(Workload(plan.load, wire_format))
     if wire_format == "int4":
         load_kernels()
