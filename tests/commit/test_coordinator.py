@@ -13,13 +13,14 @@ def commit_first_round(merge_seconds):
     context = Context(0, 5, None, None, float("inf"))
     chain = Chain(context, create_first_version("cluster", {}, ()), [])
     chain.record = CommitRecord(1, 0, chain.version.digest, 0)
-    coordinator = Coordinator(context, chain, 1)
+    coordinator = Coordinator(context, chain, 1, lambda *_: None)
     for node in (1, 2):
         coordinator.accept_contribution(node, Contribution(1, 1, (), (), b"", 0))
     coordinator.start_round()
     merge = context.actions.pop()
     context.now += merge_seconds
     merge.on_result(result := merge.compute())
+    coordinator.advance()
     chain.learn_record(CommitRecord(1, 1, result[0].digest, 0))
     coordinator.advance()
     return coordinator, context

@@ -153,7 +153,7 @@ class Contributor:
     def _flush_contribution(self) -> None:
         flushed = self._encoding = self._open
         self._open = _Open()
-        if not self._context.is_state_small and self._coordinator != self._context.index:
+        if self._coordinator != self._context.index:
             self._context.send(FlushNotice(self._sequence + 1), self._coordinator)
         if flushed.slots:
             encode = partial(self._context.merge_rule.encode_sum, *flushed.slots)

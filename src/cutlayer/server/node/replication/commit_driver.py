@@ -27,6 +27,8 @@ from cutlayer.system.stage_times import StageTimes
 TICK_SECONDS = 0.01
 SMALL_STATE_BYTES = 8 << 20
 HANG_TO_STALL_RATIO = 40
+SEND_ITERATION_COUNT = 5
+"""Iterations of the event loop until a queued message or a swap's request has reached its socket."""
 
 Answer = actions.Publish | actions.AllowTraining | actions.AllowRead | actions.Refuse
 ResultT = TypeVar("ResultT")
@@ -239,13 +241,15 @@ class CommitDriver:
             machine.finish_write(write)
 
     async def _swap(self, swap: actions.Swap) -> None:
-        if swap.new.number > swap.expected.number:
+        if is_commit := swap.new.number > swap.expected.number:
             self.stage_times.seconds["replicate"].append(time.monotonic() - self._proposed_at)
         try:
             with self.stage_times.measure("swap"):
                 result = await self._log.compare_and_swap(swap.expected, swap.new)
         except OutcomeUnknownError:
             result = None
+        if is_commit:
+            self._proposed_at = time.monotonic()  # A merge that has ended waits for this swap.
         with self.update() as machine:
             machine.finish_swap(swap, result)
 
@@ -271,7 +275,7 @@ class CommitDriver:
         if not self._machine.context.is_state_small:
             return await self._run_in_thread(compute)
         # uvloop writes to sockets between iterations, and the messages queued so far are urgent.
-        for _ in range(2):
+        for _ in range(SEND_ITERATION_COUNT):
             await asyncio.sleep(0)
         return compute()
 
