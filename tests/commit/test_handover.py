@@ -6,7 +6,7 @@ import pytest
 
 from cutlayer.commit.actions import Publish, ReportDiscard
 from cutlayer.commit.messages import Synced
-from cutlayer.commit.slowness import ROW_SECONDS_GAUGE, STEP_SECONDS_GAUGE
+from cutlayer.commit.slowness import ROW_SECONDS_GAUGE, STALL_GAUGE, STEP_SECONDS_GAUGE, StallMeter
 from cutlayer.state.registry import SetClientState
 from tests.commit.scripted_cluster import ScriptedCluster
 
@@ -23,6 +23,14 @@ def slow_down_cpu(cluster, index, row_factor=3, step_factor=3):
     for each, machine in enumerate(cluster.machines):
         machine.gauges[ROW_SECONDS_GAUGE] = 0.001 * (row_factor if each == index else 1)
         machine.gauges[STEP_SECONDS_GAUGE] = 0.03 * (step_factor if each == index else 1)
+
+
+def stall_process(cluster, index, delays=(0.06, 0.0, 0.0) * 14):
+    """`delays` are those of timers that are 0.1 s apart."""
+    meter = StallMeter()
+    for number, delay in enumerate(delays):
+        meter.add_delay(delay, 0.1 * number)
+    cluster.machines[index].gauges[STALL_GAUGE] = meter.get_fraction()
 
 
 def commit_for(cluster, seconds):
@@ -44,7 +52,12 @@ def commit_for(cluster, seconds):
 @pytest.mark.parametrize("is_coordinator", [True, False])
 @pytest.mark.parametrize(
     ("slow_down", "reason"),
-    [(slow_down_link, "round trip"), (slow_down_disk, "disk"), (slow_down_cpu, "computing")],
+    [
+        (slow_down_link, "round trip"),
+        (slow_down_disk, "disk"),
+        (slow_down_cpu, "computing"),
+        (stall_process, "waiting for a CPU"),
+    ],
 )
 def test_slow_server_is_named_and_does_not_coordinate(slow_down, reason, is_coordinator):
     cluster = ScriptedCluster()
@@ -94,6 +107,20 @@ def test_short_delays_move_nothing():
 def test_unequal_machines_and_batch_sizes_move_nothing(row_factor, step_factor):
     cluster = ScriptedCluster()
     slow_down_cpu(cluster, cluster.coordinator, row_factor, step_factor)
+    assert commit_for(cluster, 5) == []
+
+
+@pytest.mark.parametrize("delays", [[3.0], [0.015] * 40, [0.06] * 40 + [0.0] * 41])
+def test_one_pause_short_stalls_and_past_stalls_move_nothing(delays):
+    cluster = ScriptedCluster()
+    stall_process(cluster, cluster.coordinator, delays)
+    assert commit_for(cluster, 5) == []
+
+
+def test_stalls_of_all_servers_move_nothing():
+    cluster = ScriptedCluster()
+    for index in cluster.running:
+        stall_process(cluster, index)
     assert commit_for(cluster, 5) == []
 
 

@@ -19,6 +19,10 @@ SLOW_RATIO = 2.0
 ROUND_TRIP_MARGIN_SECONDS = 0.01
 WRITE_MARGIN_SECONDS = 0.05
 STEP_MARGIN_SECONDS = 0.002
+STALL_MARGIN_FRACTION = 0.08
+STALL_WINDOW_SECONDS = 4.0
+MIN_STALL_SECONDS = 0.02
+STALL_GAUGE = "stall_fraction"
 ROW_SECONDS_GAUGE = "compute_row_seconds"
 STEP_SECONDS_GAUGE = "compute_step_seconds"
 _CLOCK_RESOLUTION_SECONDS = 1e-6
@@ -80,13 +84,33 @@ class LatencyMeter:
         )
 
 
+class StallMeter:
+    """Measures repeated stalls of a process, which are too rare to change any median duration."""
+
+    def __init__(self) -> None:
+        self._stalls: deque[tuple[float, float]] = deque()
+
+    def add_delay(self, seconds: float, now: float) -> None:
+        """`seconds` is a timer's delay, less the CPU time that the process used meanwhile."""
+        if seconds > MIN_STALL_SECONDS:
+            self._stalls.append((now, seconds))
+        while self._stalls and self._stalls[0][0] < now - STALL_WINDOW_SECONDS:
+            self._stalls.popleft()
+
+    def get_fraction(self) -> float:
+        """The longest stall is left out, since one pause does not predict another."""
+        durations = sorted(seconds for _, seconds in self._stalls)
+        return min(1.0, sum(durations[:-1]) / STALL_WINDOW_SECONDS)
+
+
 class ServerTimes(NamedTuple):
-    """Seconds, or 0 if unknown. `round_trip` reaches a majority, as measured by the peers."""
+    """Durations in seconds, or 0 if unknown. `round_trip` reaches a majority, as peers see it."""
 
     round_trip: float
     write: float
     row: float
     step: float
+    stall_fraction: float
 
 
 class Slowness(NamedTuple):
@@ -109,6 +133,7 @@ def collect_server_times(
             write=heartbeat.latencies.write,
             row=heartbeat.gauges.get(ROW_SECONDS_GAUGE, 0.0),
             step=heartbeat.gauges.get(STEP_SECONDS_GAUGE, 0.0),
+            stall_fraction=heartbeat.gauges.get(STALL_GAUGE, 0.0),
         )
     return times
 
@@ -135,7 +160,11 @@ def rank_servers(times: Mapping[int, ServerTimes]) -> list[int]:
 
 def _get_median_times(times: Mapping[int, ServerTimes]) -> ServerTimes:
     columns = zip(*times.values(), strict=True)
-    return ServerTimes(*(statistics.median_low([*filter(None, each)] or [0.0]) for each in columns))
+    known = ServerTimes(
+        *(statistics.median_low([*filter(None, each)] or [0.0]) for each in columns)
+    )
+    fractions = (each.stall_fraction for each in times.values())
+    return known._replace(stall_fraction=statistics.median_low(fractions))
 
 
 def _find_slowness(server: ServerTimes, median: ServerTimes) -> Slowness | None:
@@ -150,6 +179,9 @@ def _find_slowness(server: ServerTimes, median: ServerTimes) -> Slowness | None:
         subject, seconds, typical = "computing a step", server.step, median.step
     elif server.round_trip > SLOW_RATIO * median.round_trip + ROUND_TRIP_MARGIN_SECONDS:
         subject, seconds, typical = "a round trip to it", server.round_trip, median.round_trip
+    elif server.stall_fraction > SLOW_RATIO * median.stall_fraction + STALL_MARGIN_FRACTION:
+        subject = "waiting for a CPU, in each second,"
+        seconds, typical = server.stall_fraction, median.stall_fraction
     else:
         return None
     reason = f"{subject} takes {1000 * seconds:.0f} ms; the median is {1000 * typical:.0f} ms"

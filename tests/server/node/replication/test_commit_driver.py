@@ -49,6 +49,7 @@ def create_driver():
     machine = Mock()
     machine.chain.version.tensor_byte_count = 0
     machine.context.timeouts = create_timeouts()
+    machine.gauges = {}
     machine.take_actions.return_value = []
     return CommitDriver(machine, Mock(), Mock(), Mock())
 

@@ -15,6 +15,7 @@ from cutlayer.commit.admission import AdmissionQuery
 from cutlayer.commit.log import CommitLog
 from cutlayer.commit.machine import CommitMachine
 from cutlayer.commit.messages import Command, Message
+from cutlayer.commit.slowness import STALL_GAUGE, StallMeter
 from cutlayer.commit.status import CommitStatus
 from cutlayer.commit.timeouts import CommitTimeouts
 from cutlayer.protocol.errors import CutlayerError, OutcomeUnknownError, UnavailableError
@@ -28,7 +29,7 @@ TICK_SECONDS = 0.01
 SMALL_STATE_BYTES = 8 << 20
 HANG_TO_STALL_RATIO = 40
 SEND_ITERATION_COUNT = 5
-"""Iterations of the event loop until a queued message or a swap's request has reached its socket."""
+"""Iterations of the event loop until a queued message or swap has reached its socket."""
 
 Answer = actions.Publish | actions.AllowTraining | actions.AllowRead | actions.Refuse
 ResultT = TypeVar("ResultT")
@@ -65,6 +66,7 @@ class CommitDriver:
         self._merge_threads = ThreadPoolExecutor(4, "merge")
         self._order_lock = asyncio.Lock()
         self._watchdog = ComputationWatchdog()
+        self._stall_meter = StallMeter()
         self._tasks = asyncio.TaskGroup()
         self._is_running = False
         self._is_flushing = False
@@ -102,7 +104,7 @@ class CommitDriver:
                             "%s; the coordinator is %s",
                             *(state[0] or "this server is available", state[1]),
                         )
-                    await asyncio.sleep(TICK_SECONDS)
+                    await self._wait_for_tick()
                 raise self._failure
             finally:
                 self._is_running = False
@@ -189,6 +191,13 @@ class CommitDriver:
     def receive_message(self, sender: int, message: Message) -> None:
         with self.update() as machine:
             machine.receive(sender, message)
+
+    async def _wait_for_tick(self) -> None:
+        due_at, cpu_seconds = time.monotonic() + TICK_SECONDS, time.process_time()
+        await asyncio.sleep(TICK_SECONDS)
+        now, cpu_seconds = time.monotonic(), time.process_time() - cpu_seconds
+        self._stall_meter.add_delay(now - due_at - cpu_seconds, now)
+        self._machine.gauges[STALL_GAUGE] = self._stall_meter.get_fraction()
 
     def _perform_action(self, action: actions.Action) -> None:
         match action:
