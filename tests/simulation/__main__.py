@@ -4,6 +4,7 @@ import multiprocessing
 import sys
 import time
 from collections import Counter
+from functools import partial
 
 import click
 
@@ -11,8 +12,8 @@ from tests.simulation.planted_bugs import PLANTED_BUGS
 from tests.simulation.world import World
 
 
-def run_seed(seed):
-    world = World(seed)
+def run_seed(uses_relay, seed):
+    world = World(seed, uses_relay=uses_relay)
     try:
         world.run()
     except Exception as error:
@@ -26,18 +27,20 @@ def run_seed(seed):
 @click.option("--processes", default=2, show_default=True)
 @click.option("--trace", is_flag=True, help="Print every action of the first seed's schedule.")
 @click.option("--plant", type=click.Choice(PLANTED_BUGS), help="Run with this planted bug.")
-def main(first_seed, count, processes, trace, plant):
+@click.option("--relay", "uses_relay", is_flag=True, help="Relay proposals, on 4 to 11 servers.")
+def main(first_seed, count, processes, trace, plant, uses_relay):
     """Simulate the commit protocol under faults. Exits with 1 if any schedule fails."""
     if plant:
         PLANTED_BUGS[plant].plant().start()
     if trace:
-        World(first_seed, is_tracing=True).run()
+        World(first_seed, is_tracing=True, uses_relay=uses_relay).run()
         return
     started_at = time.monotonic()
     totals, recovery_times, failure_count = Counter(), [], 0
     with multiprocessing.get_context("fork").Pool(processes) as pool:
         seeds = range(first_seed, first_seed + count)
-        for seed, failure, statistics, seconds in pool.imap_unordered(run_seed, seeds, 20):
+        results = pool.imap_unordered(partial(run_seed, uses_relay), seeds, 20)
+        for seed, failure, statistics, seconds in results:
             totals += statistics
             recovery_times.append((round(seconds, 2), seed))
             if failure:

@@ -4,6 +4,7 @@ from collections import deque
 
 from cutlayer.commit.messages import Proposal
 from cutlayer.etcd.log import SWAP_TIMEOUT_SECONDS
+from cutlayer.server.node.replication.relay import Piece
 
 
 class Network:
@@ -24,7 +25,7 @@ class Network:
     def send(self, sender, recipient, message):
         world = self._world
         if (sender, recipient) in self.cut_links or world.should_inject_fault(self.loss_rate):
-            if isinstance(message, Proposal):
+            if isinstance(message, Proposal | Piece):
                 self.lost_proposals.append((sender, recipient, message))
             return
         delay = world.draw_delay(0.002) + self.send_delays.get(sender, 0.0)
@@ -42,7 +43,7 @@ class Network:
 
     def _deliver(self, sender, recipient, message):
         if process := self._world.servers[recipient].process:
-            process.handle(process.machine.receive, sender, message)
+            process.handle(process.link.receive, sender, message)
 
 
 class Log:

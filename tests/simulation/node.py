@@ -9,6 +9,7 @@ from cutlayer.protocol.records import Identity
 from cutlayer.state.ledger import Step
 from tests.simulation.disk import Disk
 from tests.simulation.model import create_slot
+from tests.simulation.relay import RelayedLink
 
 TICK_SECONDS = 0.05
 
@@ -58,6 +59,7 @@ class Process:
             sorted(files.deltas.values(), key=lambda candidate: candidate.delta.number),
             world.random.getrandbits(64),
         )
+        self.link = RelayedLink(world, self.machine)
         self._call_later(0, self._tick)
 
     def handle(self, callback, *arguments):
@@ -67,6 +69,7 @@ class Process:
             self._deferred.append((callback, arguments))
             return
         world = self._world
+        world.running_process = self
         self.machine.context.now = world.now + self._clock_offset
         callback(*arguments)
         while self.is_alive and (pending := self.machine.take_actions()):
@@ -135,8 +138,7 @@ class Process:
             world.trace(f"node {self.index}", action)
         match action:
             case actions.Send():
-                for recipient in action.recipients:
-                    world.network.send(self.index, recipient, action.message)
+                self.link.send(action.recipients, action.message)
             case actions.Swap():
                 world.log.swap(self, action)
             case actions.WriteDelta() | actions.WriteSnapshot():
@@ -144,6 +146,8 @@ class Process:
                 if len(self._writes) == 1:
                     self._start_write()
             case actions.RunMerge():
+                is_early = action.compute.args[0] is not self.machine.chain.version
+                world.statistics["merges during a swap"] += is_early
                 self._call_later(world.draw_delay(0.005), self._finish_merge, action)
             case actions.ApplyDelta():
                 finish_apply = self.machine.finish_apply

@@ -12,6 +12,7 @@ from cutlayer.commit.contributor import Contributor
 from cutlayer.commit.coordinator import Coordinator
 from cutlayer.commit.election import Election
 from cutlayer.commit.machine import CommitMachine
+from cutlayer.server.node.replication.relay import Relay
 
 
 @dataclass(frozen=True)
@@ -136,6 +137,14 @@ PLANTED_BUGS = {
         "self._proposed_sequence = max(self._proposed_sequence, cursor.sequence)",
         "pass",
         "training resumes",
+    ),
+    "count-a-repeated-piece": PlantedBug(
+        Relay,
+        "_accept_piece",
+        "piece.index in assembly.missing_indices:\n"
+        "        assembly.missing_indices.remove(piece.index)",
+        "assembly.missing_indices:\n        assembly.missing_indices.pop()",
+        "relayed frames are intact",
     ),
     "never-resend-a-proposal": PlantedBug(
         Coordinator,

@@ -2,6 +2,7 @@
 
 import pytest
 
+from cutlayer.server.node.replication.relay import Relay
 from tests.simulation.checker import ViolationError
 from tests.simulation.planted_bugs import PLANTED_BUGS
 from tests.simulation.world import World
@@ -30,6 +31,13 @@ def test_schedules_keep_every_promise(first_seed):
     assert commit_count > 1000
 
 
+@pytest.mark.parametrize("seed", range(20))
+def test_schedules_with_relayed_proposals_keep_every_promise(seed):
+    world = World(seed, uses_relay=True)
+    world.run()
+    assert world.statistics["relayed proposals"] > 0
+
+
 def test_a_seed_determines_its_schedule():
     first, second = World(7), World(7)
     first.run()
@@ -44,7 +52,7 @@ def test_planted_bug_is_caught(name):
     with bug.plant():
         for seed in range(FIRST_SEEDS.get(name, 0), 5000):
             try:
-                World(seed).run()
+                World(seed, uses_relay=bug.owner is Relay).run()
             except ViolationError as violation:
                 if violation.check == bug.check:
                     return

@@ -13,6 +13,7 @@ from tests.simulation.faults import FaultInjector
 from tests.simulation.model import CLIENT_NAMES, CountingRule, create_first_state
 from tests.simulation.network import Log, Network
 from tests.simulation.node import Process, Server
+from tests.simulation.relay import patch_relay_module
 
 RECOVERY_TIMEOUT_SECONDS = 5.0
 ANSWER_TIMEOUT_SECONDS = 40.0
@@ -23,9 +24,12 @@ GRADIENT_REFUSAL_SECONDS = 0.8
 class World:
     """Everything is a function of `seed`. Events run in the order of their simulated times."""
 
-    def __init__(self, seed, is_tracing=False):
+    def __init__(self, seed, is_tracing=False, uses_relay=False):
         self.random = random.Random(seed)
         self.is_tracing = is_tracing
+        self.uses_relay = uses_relay
+        self.relayed_frames = set()
+        self.running_process = None
         self.now = 0.0
         self.has_faults = True
         self.is_draining = False
@@ -39,7 +43,8 @@ class World:
         self.first_version, self.initial_record = create_first_state(self.random.choice((0, 9999)))
         self.merge_rule = CountingRule(lambda: self.should_inject_fault(0.01))
         self.max_write_bytes_per_second = self.random.choice((5e3, 1e9))
-        self.servers = [Server(index) for index in range(self.random.choice(_SERVER_COUNTS))]
+        server_count = self.random.choice(_RELAY_SERVER_COUNTS if uses_relay else _SERVER_COUNTS)
+        self.servers = [Server(index) for index in range(server_count)]
         self.network = Network(self)
         self.log = Log(self)
         self.checker = Checker(self)
@@ -58,6 +63,7 @@ class World:
         with (
             mock.patch.multiple(chain, **limits),
             mock.patch.object(handover, "MIN_DELAY_SECONDS", handover_delay),
+            patch_relay_module(self),
         ):
             for server in self.servers:
                 self.schedule(self.random.uniform(0, 0.1), self.start_server, server)
@@ -203,6 +209,7 @@ class World:
 
 
 _SERVER_COUNTS = (1, 1, 2, 2, *[3] * 25, 4, 4, *[5] * 8, 9)
+_RELAY_SERVER_COUNTS = (4, 5, 5, 5, 11)  # Ten recipients form two groups.
 _SMALL_CHAIN_LIMITS = {
     "DELTAS_PER_SNAPSHOT": 3,
     "MAX_PENDING_WRITES": 2,
@@ -213,7 +220,7 @@ _SMALL_CHAIN_LIMITS = {
 
 def _describe(value):
     """A short form of an action or a record, with digests abbreviated and tensors left out."""
-    if isinstance(value, bytes):
+    if isinstance(value, bytes | memoryview):
         return value[:3].hex()
     if isinstance(value, tuple | frozenset):
         return f"({', '.join(sorted(map(_describe, value)))})"
