@@ -9,8 +9,9 @@ import safetensors.torch
 import torch
 
 from experiments.learning.harness import PEAK_MERGE_RATE, Overrides, Snapshot, start_harness
-from experiments.learning.learner import create_learners
+from experiments.learning.learner import Learner, create_learners
 from experiments.learning.results import Result, create_command
+from experiments.learning.sequential import SequentialTail
 
 
 @dataclass(frozen=True)
@@ -18,6 +19,7 @@ class Scenario:
     """Early clients train, then waves of joiners alone, then the last wave and the early clients.
 
     Step counts are per client. Evaluations in a wave start `min_interval` seconds apart.
+    With a `foreign_batch_size`, joiners hold all classes of Fashion-MNIST, in batches of that size.
     """
 
     early_count: int
@@ -31,6 +33,7 @@ class Scenario:
     server_count: int
     worker_count: int
     overrides: Overrides
+    foreign_batch_size: int = 0
 
 
 _BATCH_NORM: Overrides = {"task.tail": "batch_norm_model:build_tail"}
@@ -38,19 +41,51 @@ _BATCH_NORM: Overrides = {"task.tail": "batch_norm_model:build_tail"}
 SCENARIOS = {
     "quiet": Scenario(24, 400, 4, 8, 600, 120, 1000, 0.3, 3, 2, {}),
     "peak": Scenario(150, 200, 1, 150, 150, 25, 600, 1.5, 3, 8, PEAK_MERGE_RATE),
+    "third_absent": Scenario(24, 400, 1, 48, 300, 20, 1000, 1.5, 1, 4, PEAK_MERGE_RATE),
     "long": Scenario(24, 400, 17, 32, 600, 120, 600, 60.0, 1, 4, {}),
     "short": Scenario(24, 200, 1, 8, 200, 20, 600, 1e6, 1, 4, PEAK_MERGE_RATE),
     "few_steps": Scenario(16, 300, 3, 4, 30, 20, 600, 1e6, 1, 3, {}),
     "small": Scenario(4, 400, 1, 1, 1200, 40, 1000, 1.0, 1, 1, {}),
     "small_batch_norm": Scenario(4, 400, 1, 1, 1200, 40, 1000, 1.0, 1, 1, _BATCH_NORM),
     "three_batch_norm": Scenario(3, 400, 1, 3, 400, 40, 1000, 0.5, 1, 2, _BATCH_NORM),
+    "foreign": Scenario(8, 400, 1, 1, 1024, 4, 1000, 1.0, 1, 2, {}, 32),
+    "foreign_large_batch": Scenario(8, 400, 1, 1, 64, 4, 1000, 1.0, 1, 2, {}, 512),
 }
+
+
+def create_joiners(scenario: Scenario, dataset: str, seed: int, wave_index: int) -> list[Learner]:
+    first_index = scenario.early_count + wave_index * scenario.wave_size
+    indices = range(first_index, first_index + scenario.wave_size)
+    if not scenario.foreign_batch_size:
+        return create_learners(dataset, seed, indices, is_joiner=True)
+    joiners = create_learners("fashion", seed, indices)
+    for joiner in joiners:
+        joiner.batch_size = scenario.foreign_batch_size
+    return joiners
+
+
+def run_sequentially(scenario: Scenario, dataset: str, seed: int) -> Result:
+    """Return the joiners' scores with one Adam tail, without replay or a decay of its rate."""
+    early = create_learners(dataset, seed, range(scenario.early_count))
+    batch_count = scenario.early_count * scenario.early_step_count
+    batch_count += scenario.wave_count * scenario.wave_size * scenario.wave_step_count
+    tail, scores = SequentialTail(seed, 1e-3, 2 * batch_count), []
+    tail.train(early, scenario.early_step_count)
+    for wave_index in range(scenario.wave_count):
+        joiners = create_joiners(scenario, dataset, seed, wave_index)
+        tail.train(joiners, scenario.wave_step_count)
+        scores.append(
+            fmean(each.score_tails([tail.module], 2 * scenario.test_count)[0] for each in joiners)
+        )
+    return {"summary": {"joiners": fmean(scores)}, "joiners": scores}
 
 
 def run_experiment(variant: str, seed: int, scale: float, settings: Overrides) -> Result:
     """Measure the early clients' loss at every evaluation, and each wave's score at its end."""
     scenario_name, dataset, method = variant.split("-")
     scenario = SCENARIOS[scenario_name]
+    if method == "sequential":
+        return run_sequentially(scenario, dataset, seed)
     overrides = {**scenario.overrides, **settings}
     if method == "no_replay":
         overrides["replay.ratio"] = 0
@@ -87,9 +122,7 @@ def run_experiment(variant: str, seed: int, scale: float, settings: Overrides) -
 
         record_losses(snapshots)
         for wave_index in range(scenario.wave_count):
-            first_index = scenario.early_count + wave_index * scenario.wave_size
-            indices = range(first_index, first_index + scenario.wave_size)
-            joiners = create_learners(dataset, seed, indices, is_joiner=True)
+            joiners = create_joiners(scenario, dataset, seed, wave_index)
             snapshots = harness.train(
                 joiners, scale_steps(scenario.wave_step_count), min_interval=scenario.min_interval
             )
@@ -123,7 +156,9 @@ command = create_command(
             for dataset in ("synthetic", "fashion", "multilabel")
             for method in ("replay", "no_replay")
             if (scenario, dataset) != ("peak", "multilabel")  # Too short to forget without replay.
+            if dataset == "synthetic" or not SCENARIOS[scenario].foreign_batch_size
         ),
+        "few_steps-synthetic-sequential",
         "long-synthetic-replay",
     ],
     run_experiment,
