@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from cutlayer.replay.shares import MAX_RATIO, MIN_RATIO, ShareTracker
+from cutlayer.replay.shares import MAX_WEIGHT, MIN_WEIGHT, ShareTracker
 
 
 class Network:
@@ -35,54 +35,62 @@ def get_drawn_fraction(plan, clients):
 
 @pytest.mark.parametrize("client_count", [1, 24, 600])
 def test_replay_is_minimal_while_all_clients_train(client_count):
-    assert Network(client_count).tracker.plan.ratio == MIN_RATIO
+    assert Network(client_count).tracker.plan.weight == MIN_WEIGHT
 
 
-def test_absent_third_gets_most_of_a_small_ratio():
+def test_replay_grows_to_its_minimum_as_the_clients_of_a_new_network_earn_their_shares():
+    tracker = ShareTracker({})
+    for sample_count, expected_weight in (256, 0.25), (512, 0.5), (1024, 1), (2048, 1):
+        tracker.update_plan(dict.fromkeys("abcd", sample_count))
+        assert tracker.plan.weight == pytest.approx(expected_weight)
+        assert tracker.plan.live_weight == 1
+
+
+def test_absent_third_gets_most_of_a_small_weight():
     plan = Network(600).train(range(400), 20_000, 200)
-    assert plan.ratio <= 0.125
+    assert plan.weight == MIN_WEIGHT
     assert get_drawn_fraction(plan, range(400, 600)) > 0.75
 
 
 @pytest.mark.parametrize("client_count", [8, 600])
 def test_joiners_get_full_replay_from_their_first_batch(client_count):
     network = Network(client_count)
-    assert network.tracker.plan.get_ratio("1000") == MAX_RATIO
-    assert network.train(range(1000, 1004), 16).ratio == MAX_RATIO
+    assert network.tracker.plan.get_weight("1000") == MAX_WEIGHT
+    assert network.train(range(1000, 1004), 16).weight == MAX_WEIGHT
     plan = network.train(range(1000, 1004), 800)
-    assert plan.ratio > 0.8 * MAX_RATIO
+    assert plan.weight > 0.8 * MAX_WEIGHT
     assert get_drawn_fraction(plan, range(client_count)) > 0.9
 
 
 def test_few_remaining_clients_of_a_large_network_get_full_replay_within_64_batches():
-    assert Network(600).train(range(4), 64).ratio == MAX_RATIO
+    assert Network(600).train(range(4), 64).weight == MAX_WEIGHT
 
 
 def test_absent_client_with_one_batch_does_not_restrain_the_others():
     network = Network(1)
     network.train(range(1, 9), 4, 1)
-    assert network.train([0], 200).ratio == MIN_RATIO
+    assert network.train([0], 200).weight <= MIN_WEIGHT
 
 
 def test_clients_that_have_left_or_are_suspended_have_no_share():
     network = Network(100)
     network.sample_counts |= {str(client): 0 for client in range(5, 70)}
     network.suspended = set(map(str, range(70, 100)))
-    assert network.train(range(5), 400).ratio == MIN_RATIO
+    assert network.train(range(5), 400).weight == MIN_WEIGHT
     plan = network.train([0], 400)
-    assert (plan.ratio, set(plan.draw_weights)) == (MAX_RATIO, set("01234"))
+    assert (plan.weight, set(plan.draw_weights)) == (MAX_WEIGHT, set("01234"))
 
 
 @pytest.mark.parametrize(("client_count", "active_count"), [(40, 8), (600, 100)])
 def test_restart_does_not_weaken_replay(client_count, active_count):
     network = Network(client_count)
-    assert network.train(range(active_count), 32 * active_count).ratio == MAX_RATIO
+    assert network.train(range(active_count), 32 * active_count).weight == MAX_WEIGHT
     network.restart()
-    assert network.tracker.plan.ratio == MAX_RATIO
-    assert {network.train(range(active_count), 8).ratio for _ in range(200)} == {MAX_RATIO}
+    assert network.tracker.plan.weight == MAX_WEIGHT
+    assert {network.train(range(active_count), 8).weight for _ in range(200)} == {MAX_WEIGHT}
 
 
 def test_replay_returns_to_its_minimum_after_a_restart_if_all_clients_train():
     network = Network(600)
     network.restart()
-    assert network.train(range(600), 1800, 60).ratio == MIN_RATIO
+    assert network.train(range(600), 1800, 60).weight == MIN_WEIGHT

@@ -16,9 +16,6 @@ if TYPE_CHECKING:  # The cache process imports this module, and must not import 
     from cutlayer.protocol.bfloat16 import Array
     from cutlayer.replay.rows import Floats, RowCodec, Rows
 
-MIN_REPLAY_ROW_COUNT = 32
-"""Replay waits until this many rows are pending, as each pass has a fixed cost."""
-
 
 class ReadableBlock(msgspec.Struct, frozen=True, array_like=True):
     """A listed block and its key."""

@@ -13,26 +13,33 @@ FULL_SHARE_SAMPLE_COUNT = 1024
 """A client that has trained fewer samples has less to lose, and a proportionally smaller share."""
 WINDOW_ROWS_PER_CLIENT = 128
 """The time constant of the live shares is this many rows for each client."""
-MIN_RATIO = 0.125
+MIN_WEIGHT = 1.0
+"""It is lower while clients lack full shares, since their rows hold an untrained tail's outputs."""
+MAX_WEIGHT = 4.0
 MAX_RATIO = 0.5
-ROW_WEIGHT = 8.0
-"""The weight of a replayed row, relative to a live one, at `ReplayPlan.ratio`."""
+MIN_DRAW_FACTOR = 0.125
+"""A client at its fair share is drawn this often, relative to an absent one."""
 
 
 class ReplayPlan(msgspec.Struct, frozen=True):
-    """Replay `ratio` rows per live row, and draw clients in proportion to `draw_weights`."""
+    """Replay weighs `weight` times the live rows, and draws clients by their `draw_weights`."""
 
-    ratio: float = MIN_RATIO
+    weight: float = MIN_WEIGHT
     draw_weights: dict[str, float] = {}
 
     @property
     def live_weight(self) -> float:
         """The weight of the live rows relative to the replayed ones, or 1 if it is larger."""
-        return min(1.0, 1 / (ROW_WEIGHT * self.ratio))
+        return 1 / max(1.0, self.weight)
 
-    def get_ratio(self, client: str) -> float:
+    def get_weight(self, client: str) -> float:
         """A new client has no share yet, and may send many batches before its first commit."""
-        return self.ratio if client in self.draw_weights else MAX_RATIO
+        return self.weight if client in self.draw_weights else MAX_WEIGHT
+
+
+def compute_ratio(weight: float) -> float:
+    """Return the replayed rows per live row. Above MIN_WEIGHT, their sum's variance is constant."""
+    return MAX_RATIO * weight * max(weight, MIN_WEIGHT) / MAX_WEIGHT**2
 
 
 class ShareTracker:
@@ -54,15 +61,15 @@ class ShareTracker:
             if count and client not in suspended
         }
         self._sample_counts = sample_counts
-        fair_shares = _normalize_counts(
-            {client: min(sample_counts[client], FULL_SHARE_SAMPLE_COUNT) for client in row_counts}
-        )
+        counts = {name: min(sample_counts[name], FULL_SHARE_SAMPLE_COUNT) for name in row_counts}
+        fair_shares = _normalize_counts(counts)
+        mean_count = sum(count**2 for count in counts.values()) / max(1, sum(counts.values()))
         if any(row_counts.values()):
             self._add_rows(row_counts, fair_shares)
         self.plan = ReplayPlan(
-            _compute_ratio(self._excess),
+            _compute_weight(self._excess, MIN_WEIGHT * mean_count / FULL_SHARE_SAMPLE_COUNT),
             {
-                client: max(MIN_RATIO * share, share - self._live_shares.get(client, 0.0))
+                client: max(MIN_DRAW_FACTOR * share, share - self._live_shares.get(client, 0.0))
                 for client, share in fair_shares.items()
             },
         )
@@ -84,12 +91,12 @@ class ShareTracker:
         self._excess = excess + math.exp(-duration) * (self._excess - excess)
 
 
-def _compute_ratio(excess: float) -> float:
-    """Return the replayed rows per live row if the fraction `excess` of them exceeds fair shares.
+def _compute_weight(excess: float, min_weight: float) -> float:
+    """Return `ReplayPlan.weight` if the fraction `excess` of the live rows exceeds fair shares.
 
     It is convex, because the live rows of many clients cancel much of each other's bias.
     """
-    return min(MAX_RATIO, max(MIN_RATIO, 1.5 * excess**3))
+    return min(MAX_WEIGHT, max(min_weight, 12 * excess**3))
 
 
 def _normalize_counts(counts: dict[str, int]) -> dict[str, float]:

@@ -1,5 +1,6 @@
 """The replay batches that a worker builds from the sampler's rows."""
 
+import asyncio
 from unittest.mock import Mock
 
 import msgspec
@@ -9,7 +10,7 @@ import pytest
 from cutlayer.protocol.task import ReplaySettings, Task, TaskSettings
 from cutlayer.replay.quota import get_quota
 from cutlayer.replay.sampling import ReplayRows, ReplaySampler
-from cutlayer.replay.shares import MAX_RATIO, ReplayPlan
+from cutlayer.replay.shares import MAX_WEIGHT, ReplayPlan
 from cutlayer.server.ipc.cache_messages import CacheUpdate, ClientCache, PlanUpdate
 from cutlayer.server.worker.replay_cache import WorkerCache
 
@@ -22,23 +23,64 @@ def update_clients(cache, clients):
     cache.handle_instruction(msgspec.msgpack.encode(update))
 
 
-def create_cache(directory, ratio="auto"):
+def create_cache(directory, ratio="auto", weight=MAX_WEIGHT):
     task = Task(TaskSettings("tail:build", (2,), 2), replay=ReplaySettings(ratio))
     link = Mock(inactive_clients=(), version=Mock(restores=()))
     cache = WorkerCache(task, directory, link, Mock(), Mock(), Mock())
     update_clients(cache, dict.fromkeys("ab", ClientCache(label_counts=(1, 1))))
-    plan = ReplayPlan(MAX_RATIO, dict.fromkeys("ab", 0.5))
+    plan = ReplayPlan(weight, dict.fromkeys("ab", 0.5))
     cache.handle_instruction(msgspec.msgpack.encode(PlanUpdate(plan)))
     return cache
 
 
+async def list_replay_passes(cache, monkeypatch, client, batch_count, batch_size=32):
+    """Return the row count and the total weight, in live rows, of each pass."""
+    passes = []
+
+    async def replay_rows(row_count, draw_batch):
+        passes.append((row_count, 32 * draw_batch(row_count).weights.sum().item()))
+
+    def draw_rows(sampler, row_count, draw_weights):
+        return ReplayRows(*(column[:row_count] for column in ROWS))
+
+    monkeypatch.setattr(ReplaySampler, "draw_rows", draw_rows)
+    cache._queue.replay_rows = replay_rows
+    for _ in range(batch_count):
+        cache.schedule_replay(client, batch_size)
+    await asyncio.sleep(0)
+    return passes
+
+
 @pytest.mark.parametrize(
-    ("ratio", "expected_weight"), [("auto", 8), (1, 4), (0.125, 32), (0.001, 32)]
+    ("ratio", "weight", "client", "expected_passes"),
+    [
+        ("auto", 0.5, "a", [(8, 256)]),
+        ("auto", 1, "a", [(8, 256)] * 2),
+        ("auto", 2, "a", [(16, 256)] * 4),
+        ("auto", 4, "a", [(32, 256)] * 8),
+        ("auto", 1, "new", [(32, 256)] * 8),
+        (1, 4, "a", [(32, 128)] * 16),
+        (0.125, 4, "a", [(32, 1024)] * 2),
+        (0.0625, 4, "a", [(32, 1024)]),
+        (0, 4, "a", []),
+    ],
 )
-def test_weight_of_a_replay_batch_is_bounded(tmp_path, monkeypatch, ratio, expected_weight):
-    monkeypatch.setattr(ReplaySampler, "draw_rows", lambda *arguments: ROWS)
-    batch = create_cache(tmp_path, ratio)._draw_replay_batch(32)
-    assert batch.weights.sum() == expected_weight
+async def test_passes_of_512_live_rows(
+    tmp_path, monkeypatch, ratio, weight, client, expected_passes
+):
+    cache = create_cache(tmp_path, ratio, weight)
+    assert await list_replay_passes(cache, monkeypatch, client, 16) == expected_passes
+
+
+async def test_replay_follows_the_weight_of_a_large_batch(tmp_path, monkeypatch):
+    cache = create_cache(tmp_path, "auto", 2)
+    assert await list_replay_passes(cache, monkeypatch, "a", 1, batch_size=512) == [(16, 256)]
+
+
+async def test_rounded_row_counts_keep_the_total_weight(tmp_path, monkeypatch):
+    passes = await list_replay_passes(create_cache(tmp_path, "auto", 2.7), monkeypatch, "a", 1000)
+    assert sum(weight for _, weight in passes) == pytest.approx(2.7 * 32_000, rel=0.01)
+    assert max(weight for _, weight in passes) < 1.5 * 256
 
 
 def test_batch_is_dropped_if_an_owner_leaves_while_its_rows_are_read(tmp_path, monkeypatch):
@@ -49,4 +91,4 @@ def test_batch_is_dropped_if_an_owner_leaves_while_its_rows_are_read(tmp_path, m
         return ROWS
 
     monkeypatch.setattr(ReplaySampler, "draw_rows", draw_rows)
-    assert cache._draw_replay_batch(32) is None
+    assert cache._draw_replay_batch(8.0, 32) is None

@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import math
 import time
 from collections.abc import Callable
 from functools import partial
@@ -42,6 +43,10 @@ from cutlayer.tail.replica import Replica
 _POLL_SECONDS = 0.1
 _ROW_COUNT_MULTIPLE = 8
 """oneDNN generates code for each new row count of a pass, so replay must add few of them."""
+_PASS_WEIGHT = 256
+"""A pass weighs as much as this many live rows. With more, its local step could overshoot."""
+_FIXED_RATIO_ROW_COUNT = 32
+"""A fixed ratio waits until this many rows are pending, as each pass has a fixed cost."""
 _RESEAL_BYTE_COUNT = 2 * REFRESH_BYTE_COUNT
 """Stale blocks fill the node's queue up to this length, so they take precedence over refreshes."""
 _INSTRUCTION_DECODER = msgspec.msgpack.Decoder(NodeInstruction)
@@ -79,6 +84,7 @@ class WorkerCache:
         self._has_update = asyncio.Event()
         self._queued_byte_count = 0
         self._pending_replay_row_count = 0.0
+        self._pending_replay_weight = 0.0
         self._replay_tasks: set[asyncio.Task[None]] = set()
         self._restores: tuple[Restore, ...] = ()
         self._stale_blocks: dict[str, list[sampling.ReadableBlock]] = {}
@@ -102,27 +108,39 @@ class WorkerCache:
                     await self._seal_block(client, *taken)
             await self._reseal_stale_block()
 
-    def schedule_replay(self, client: str, live_row_count: int) -> None:
+    def schedule_replay(self, client: str, live_row_count: float) -> None:
         """Count the rows of a live batch, and queue a replay pass if one is due."""
-        ratio = self._plan.get_ratio(client) if self._ratio == "auto" else self._ratio
-        if ratio:
-            self._queue.max_live_row_count = sampling.MIN_REPLAY_ROW_COUNT / ratio
+        if not self._ratio:
+            return
+        if self._ratio == "auto":
+            # A large batch weighs less than its rows, as in `schedule.get_batch_weight`.
+            live_row_count = min(live_row_count, math.sqrt(live_row_count * REFERENCE_BATCH_SIZE))
+            weight = self._plan.get_weight(client)
+            ratio, live_rows_per_pass = shares.compute_ratio(weight), _PASS_WEIGHT / weight
+        else:
+            ratio, live_rows_per_pass = self._ratio, _FIXED_RATIO_ROW_COUNT / self._ratio
+            # It sets only the number of rows, until a pass's weight would make its step overshoot.
+            weight = self._plan.weight * min(1.0, _PASS_WEIGHT / live_rows_per_pass)
+        self._queue.max_live_row_count = live_rows_per_pass
         self._pending_replay_row_count += ratio * live_row_count
-        if self._pending_replay_row_count >= sampling.MIN_REPLAY_ROW_COUNT:
+        self._pending_replay_weight += weight * live_row_count
+        if self._pending_replay_row_count >= max(_ROW_COUNT_MULTIPLE, ratio * live_rows_per_pass):
+            row_weight = self._pending_replay_weight / self._pending_replay_row_count
             row_count = int(self._pending_replay_row_count)
             row_count -= row_count % _ROW_COUNT_MULTIPLE
             self._pending_replay_row_count -= row_count
-            task = asyncio.create_task(self._replay_rows(row_count))
+            self._pending_replay_weight -= row_count * row_weight
+            task = asyncio.create_task(self._replay_rows(row_count, row_weight))
             self._replay_tasks.add(task)
             task.add_done_callback(self._replay_tasks.discard)
 
-    async def _replay_rows(self, row_count: int) -> None:
+    async def _replay_rows(self, row_count: int, row_weight: float) -> None:
         try:
-            await self._queue.replay_rows(row_count, self._draw_replay_batch)
+            await self._queue.replay_rows(row_count, partial(self._draw_replay_batch, row_weight))
         except (InvalidBatchError, UnavailableError) as error:
             logger.warning("skipped the replay of %d rows: %s", row_count, error)
 
-    def _draw_replay_batch(self, row_count: int) -> ReplayBatch | None:
+    def _draw_replay_batch(self, row_weight: float, row_count: int) -> ReplayBatch | None:
         # The plan is stale while the cache process is down or hangs.
         draw_weights = self._plan.draw_weights | dict.fromkeys(self._link.inactive_clients, 0.0)
         rows = self._sampler.draw_rows(row_count, draw_weights)
@@ -131,16 +149,12 @@ class WorkerCache:
         owners = [cache for owner in rows.owners if (cache := self._clients[owner])]
         if len(owners) < len(rows.owners):  # One left or was suspended while this thread read.
             return None
-        weight = shares.ROW_WEIGHT / REFERENCE_BATCH_SIZE
-        if self._ratio != "auto":
-            # It sets only the number of rows, until a pass's weight would make its step overshoot.
-            weight *= self._plan.ratio / max(self._ratio, shares.MIN_RATIO)
         return ReplayBatch(
             activations=view_as_tensor(rows.activations),
             teacher_outputs=torch.from_numpy(rows.teacher_outputs),
             targets=torch.from_numpy(rows.targets),
             owner_label_counts=torch.tensor([owner.label_counts for owner in owners]).float(),
-            weights=torch.full((len(owners),), weight),
+            weights=torch.full((len(owners),), row_weight / REFERENCE_BATCH_SIZE),
             is_teacher_stale=torch.tensor(list(map(self._is_rolled_back, rows.teacher_versions))),
         )
 
