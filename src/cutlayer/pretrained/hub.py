@@ -43,7 +43,8 @@ class HubModel(nn.Module):
         except ImportError as error:
             raise ConfigurationError(
                 f"model {name!r} needs a missing library; install cutlayer with its `pretrained` "
-                f"extra ({' '.join(str(error).split()):.200}){torchvision_hint}"
+                "extra, or with its `timm` extra for a model of timm "
+                f"({' '.join(str(error).split()):.200}){torchvision_hint}"
             ) from error
         except (OSError, ValueError) as error:
             raise ConfigurationError(
