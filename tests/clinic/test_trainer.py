@@ -129,6 +129,24 @@ def assert_each_epoch_has_each_sample_once(ledger, epochs=2):
         assert sorted(samples[30 * epoch : 30 * epoch + 30]) == list(range(30))
 
 
+@pytest.mark.parametrize("is_frozen", [False, True])
+def test_running_statistics_are_those_of_the_trained_batches_after_few_steps(ledger, is_frozen):
+    def create_head():
+        norm = nn.BatchNorm1d(1)
+        norm.running_mean.fill_(1000)
+        if is_frozen:
+            norm.eval().train = lambda mode: norm
+        return nn.Sequential(norm, nn.Linear(1, 2))
+
+    crash(ledger, 3, "before commit", batch_size=6, trainer=Trainer(ledger, create_head()))
+    resumed = Trainer(ledger, create_head())
+    train(ledger, epochs=1, batch_size=6, trainer=resumed)
+    norm = resumed.head[0]
+    # The mean of the samples is 14.5. A checkpoint may include a batch that was then repeated.
+    assert norm.running_mean.item() == pytest.approx(1000 if is_frozen else 14.5, abs=3)
+    assert (norm.momentum, len(norm._forward_pre_hooks)) == (0.1, 0)
+
+
 def test_epochs_are_shuffled_and_count_across_runs(ledger):
     summary = train(ledger)
     assert (summary.completed_epochs, summary.last_step_id, summary.trained_samples) == (2, 16, 60)

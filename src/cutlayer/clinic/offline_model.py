@@ -15,6 +15,7 @@ from tqdm import tqdm
 from cutlayer.clinic.classifier import Classifier, run_head
 from cutlayer.clinic.head_rules import create_head_optimizer, step_head_optimizer
 from cutlayer.clinic.models import build_head, build_tail, load_weights
+from cutlayer.clinic.running_statistics import discard_initial_statistics
 from cutlayer.clinic.task_description import TaskDescription
 from cutlayer.clinic.tensor_file import read_safetensors, read_tensor_file, write_tensor_file
 from cutlayer.clinic.thresholds import Thresholds
@@ -147,7 +148,9 @@ def finetune_head(
     for epoch in range(1, epochs + 1):
         loss_sum = 0.0
         for images, labels in tqdm(loader, f"epoch {epoch}/{epochs}", unit="batch", disable=None):
-            batch_loss = loss.compute(tail(run_head(head, images)), labels, counts)
+            with discard_initial_statistics(head, update_count):
+                activations = run_head(head, images)
+            batch_loss = loss.compute(tail(activations), labels, counts)
             if not batch_loss.isfinite():
                 raise ConfigurationError(f"the loss is {batch_loss.item()}; export the tail again")
             torch.autograd.backward(batch_loss)

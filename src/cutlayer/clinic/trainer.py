@@ -24,6 +24,7 @@ from cutlayer.clinic.head_rules import (
     step_head_optimizer,
 )
 from cutlayer.clinic.models import list_layer_types
+from cutlayer.clinic.running_statistics import discard_initial_statistics
 from cutlayer.clinic.schedule import Fence, Schedule, compute_sample_ids, split_into_batches
 from cutlayer.clinic.scoring import Evaluation
 from cutlayer.clinic.step_pipeline import StepPipeline
@@ -233,6 +234,7 @@ class Trainer:
         record_digest = functools.partial(self._save_fence, plan) if plan.fence else None
         with (
             torch.set_grad_enabled(is_trainable),
+            discard_initial_statistics(self.head, self._checkpoint.update_count),
             tqdm(loader, f"epoch {title}", unit="batch", disable=None) as progress,
             contextlib.closing(pipeline.run_steps(progress, first_step_id, record_digest)) as steps,
         ):
