@@ -48,8 +48,8 @@ def find_extreme_rows(rows: Tensor) -> Tensor:
 
 
 def scale_rows(rows: Tensor, factors: Tensor) -> Tensor:
-    """Return `rows` times `factors`, or `rows` itself, without a copy, if all factors are 1."""
-    if (factors == 1).all():
+    """Return `rows` times `factors`. On a CPU that is `rows` itself if all factors are 1."""
+    if factors.is_cpu and (factors == 1).all():  # Reading a GPU's values would wait for it.
         return rows
     return rows * factors.to(rows.dtype).view(-1, *[1] * (rows.ndim - 1))
 

@@ -30,3 +30,10 @@ def test_read_fails_if_its_array_is_reserved_again_during_the_copy(ring):
     ring.write(reference, lambda array: array.fill(7))
     assert ring.read(reference, lambda array: ring.reserve_array())
     assert not ring.read(reference, lambda array: ring.reserve_array())
+
+
+@pytest.mark.parametrize(
+    ("slot_mib", "device", "expected"), [(32, "cpu", 16), (32, "cuda:1", 3), (1, "cuda", 32)]
+)
+def test_accelerator_gets_few_large_slots(slot_mib, device, expected):
+    assert shared_memory.get_slot_count(slot_mib << 18, device) == expected

@@ -16,6 +16,8 @@ MAX_RING_VERSION_COUNT = 4
 RING_BYTES = 192 << 20
 POLL_SECONDS = 0.001
 SLOT_BYTES_PER_WORKER = 512 << 20
+SLOT_BYTES_PER_ACCELERATOR_WORKER = 32 << 20
+"""Each submitted slot is copied from the device, and back at every rebase (journal/gpu.md)."""
 
 _COUNTER_SIZE = len(encode_checked(bytes(8), 1))
 _RESERVED_OFFSET, _WRITTEN_OFFSET = 0, _COUNTER_SIZE
@@ -34,9 +36,10 @@ def map_arrays(descriptor: int, size: int) -> FlatArray:
     return np.frombuffer(mmap.mmap(descriptor, 0), np.float32).reshape(-1, size)
 
 
-def get_slot_count(slot_size: int) -> int:
+def get_slot_count(slot_size: int, device: str) -> int:
     """Return how many sums of unmerged steps a worker may have."""
-    return min(32, max(3, SLOT_BYTES_PER_WORKER // (4 * slot_size)))
+    byte_count = SLOT_BYTES_PER_WORKER if device == "cpu" else SLOT_BYTES_PER_ACCELERATOR_WORKER
+    return min(32, max(3, byte_count // (4 * slot_size)))
 
 
 def create_ring(size: int) -> int:

@@ -216,7 +216,7 @@ class WorkerPool:
         self._callbacks.prepare_code()
         process = self.forked_processes.pop() if self.forked_processes else await spawn_worker()
         channel, worker_channel = socket.socketpair()
-        slot_count = shared_memory.get_slot_count(self._slot_size)
+        slot_count = shared_memory.get_slot_count(self._slot_size, self._device)
         slots_descriptor = shared_memory.create_arrays(slot_count, self._slot_size)
         with worker_channel:
             process.send_options(
