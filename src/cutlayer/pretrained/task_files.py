@@ -82,7 +82,7 @@ def _choose_merge_settings(
         "learning_rate": _round_setting(0.5 / math.sqrt(sample_count) * weight_size),
         "max_learning_rate": _round_setting(0.025 * weight_size),
         "local_learning_rate": _round_setting(
-            (0.4 if is_multilabel else 0.1) * min(weight_size, 1) ** 2
+            (0.4 if is_multilabel else 0.1) * min(weight_size, 1)
         ),
         "max_gradient_norm": 0.5,
         "warmup_samples": min(1000, sample_count // 10),
