@@ -26,7 +26,7 @@ from cutlayer.reference.images import SyntheticClinic
 from experiments.overload.figures import draw_plot, summarize_records
 
 POOL_ROW_COUNT = 96
-ENROLLMENT_SECONDS = 15
+ENROLLMENT_SECONDS = 12
 
 
 def read_json_lines(paths):
@@ -136,7 +136,8 @@ def run_load(activations_file, task_file, server_count, worker_count, process_co
         records = read_json_lines(paths)
     result = {"model": activations_file.stem, **{key: options[key] for key in ("release", "load")}}
     result |= summarize_records(records, start_at + options["warmup"], end)
-    result["total_resent_count"] = summarize_records(records, start_at, time.time())["resent_count"]
+    total = summarize_records(records, start_at, time.time())
+    result |= {"total_resent_count": total["resent_count"], "failures": total["failures"]}
     click.echo(json.dumps(result | {"worker_mib": worker_mib}))
 
 

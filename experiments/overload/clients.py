@@ -32,15 +32,17 @@ _current_client = contextvars.ContextVar("client", default=None)
 class LoadClient:
     """Each client keeps one batch size, so equal turns would be unequal shares."""
 
-    def __init__(self, index, client, bytes_per_second):
+    def __init__(self, index, client, bytes_per_second, pause_seconds):
         self.index, self.client, self.transport = index, client, None
         self.record = {
             "index": index,
             "batch_size": BATCH_SIZES[index % len(BATCH_SIZES)],
             "bytes_per_second": bytes_per_second,
+            "pause_seconds": pause_seconds,
             "upload_times": [],
             "uploaded_bytes": 0,
             "steps": [],
+            "failures": [],
             "has_reconnected": False,
             "is_verified": False,
             "error": "",
@@ -52,6 +54,8 @@ class LoadClient:
         row_count, steps = self.record["batch_size"], self.record["steps"]
         try:
             while (started_at := time.time()) < end:
+                if self.record["pause_seconds"]:
+                    await asyncio.sleep(self.record["pause_seconds"])
                 activations, labels = draw_batch(pool, task, row_count, generator)
                 arguments = (activations,) if method_name == "predict" else (activations, labels)
                 result = await getattr(self.client, method_name)(*arguments)
@@ -97,6 +101,12 @@ def record_uploads():
     StreamWriter.write = record_and_write
 
 
+def record_failure(log_record):
+    """Keep the library's reason for each repeated request, and print nothing."""
+    if (load_client := _current_client.get()) and log_record.levelno == logging.DEBUG:
+        load_client.record["failures"].append((log_record.created, log_record.getMessage()))
+
+
 async def run_clients(invitations, pool, options, directory):
     async def join_client(index, invitation):
         rate = None
@@ -107,7 +117,7 @@ async def run_clients(invitations, pool, options, directory):
             wire_format = options["wire_format"] or (await client.get_session()).clinic.wire_format
         client = AsyncClient(state_directory, max_bytes_per_second=rate, wire_format=wire_format)
         await client.get_session()
-        return LoadClient(index, client, rate)
+        return LoadClient(index, client, rate, options["pause"])
 
     clients = await asyncio.gather(*(join_client(*item) for item in invitations.items()))
     task = (await clients[0].client.get_session()).task
@@ -141,11 +151,13 @@ async def run_clients(invitations, pool, options, directory):
 )
 @click.option("--drain-timeout", default=300.0, help="Seconds for the last steps.")
 @click.option("--wire-format", help="By default the task's, as for `cutlayer train`.")
+@click.option("--pause", default=0.0, help="Seconds before each step, as for a round trip.")
 @click.option("--slow-links", is_flag=True, help="Limit every fifth client to 2-5 Mbit/s.")
 @click.option("--reconnect", type=(float, int), help="Seconds, and clients that reconnect then.")
 def main(admin_directory, activations_file, indexes, **options):
     torch.set_num_threads(1)
-    logging.getLogger("cutlayer.client").setLevel(logging.ERROR)
+    logging.getLogger("cutlayer.client").setLevel(logging.DEBUG)
+    logging.getLogger("cutlayer.client").addFilter(record_failure)
     names = {index: f"load-{options['start_at']:.0f}-{index}" for index in range(*indexes)}
     with Admin(admin_directory) as admin:
         invitations = admin.invite(list(names.values()), timeout=120)

@@ -2,6 +2,8 @@
 
 import bisect
 import math
+import re
+from collections import Counter
 
 import numpy as np
 from matplotlib.figure import Figure
@@ -24,11 +26,12 @@ def compute_fair_shares(demands, total):
 
 
 def estimate_demand(record):
-    """Return the samples/s of a client's link, which carries a batch and then its gradient."""
-    if not (record["bytes_per_second"] and record["steps"]):
-        return math.inf
-    sample_bytes = record["uploaded_bytes"] / len(record["steps"]) / record["batch_size"]
-    return record["bytes_per_second"] / (2 * sample_bytes)
+    """Return the samples/s of a client that only pauses, and transfers batches and gradients."""
+    step_seconds = record["pause_seconds"]
+    if record["bytes_per_second"] and record["upload_times"]:
+        body_size = record["uploaded_bytes"] / len(record["upload_times"])
+        step_seconds += 2 * body_size / record["bytes_per_second"]
+    return record["batch_size"] / step_seconds if step_seconds else math.inf
 
 
 def measure_rate(record, start, end):
@@ -63,6 +66,12 @@ def summarize_records(records, start, end):
     ]
     healthy_records = [record for record in records if not record["has_reconnected"]]
     resent_count = sum(count_resends(record, start, end) for record in healthy_records)
+    failures = Counter(
+        re.sub(r"[\d.]+", "N", message)
+        for record in healthy_records
+        for failed_at, message in record["failures"]
+        if start <= failed_at < end
+    )
     latencies = [seconds for _, seconds, is_slow in steps if not is_slow] or [math.nan]
     return {
         "clients": len(records),
@@ -72,6 +81,7 @@ def summarize_records(records, start, end):
         "worst_client": records[shares.argmin()]["index"],
         "resent_count": resent_count,
         "resent_share": round(resent_count / max(1, len(steps)), 3),
+        "failures": dict(failures.most_common(5)),
         "p50_seconds": round(np.percentile(latencies, 50), 2),
         "p99_seconds": round(np.percentile(latencies, 99), 2),
         "verified_clients": sum(record["is_verified"] for record in records),

@@ -18,7 +18,7 @@ from cutlayer.protocol.api import DEFAULT_FAILURE_SECONDS
 from cutlayer.protocol.errors import CutlayerError, OutcomeUnknownError, UnavailableError
 from cutlayer.protocol.public_files import FILES_PATH, compute_file_digest
 from cutlayer.system.buffers import has_buffer
-from cutlayer.transport.call import Call, generate_backoff_delays, limit_call
+from cutlayer.transport.call import Call, generate_backoff_delays, limit_call, logger
 from cutlayer.transport.connection import (
     CONNECTION_ERRORS,
     BadReplyError,
@@ -259,7 +259,8 @@ class Channel:
                     raise
                 failure = error
 
-            call.problems_by_server[str(connection.address)] = describe_error(failure)
+            problem = call.problems_by_server[str(connection.address)] = describe_error(failure)
+            logger.debug("%s failed at %s: %s", call.description, connection.address, problem)
             failed_index = connection.index
             if isinstance(failure, _StalledError):
                 silence_factor *= _FAILOVER_FACTOR

@@ -134,12 +134,17 @@ async def test_slot_with_a_partial_step_is_never_submitted(runner, monkeypatch):
 
 
 @pytest.mark.parametrize(
-    ("rule", "sample_count", "expected_sizes"),
-    [("muon", 999, [1, 1, 1]), ("muon", 1000, [1, 2]), ("sum", 0, [1, 2])],
+    ("rule", "sample_count", "row_count", "expected_sizes"),
+    [
+        ("muon", 999, 17, [1, 1, 1]),
+        ("muon", 999, 16, [1, 2]),
+        ("muon", 1000, 17, [1, 2]),
+        ("sum", 0, 17, [1, 2]),
+    ],
 )
 @use_runner
-async def test_new_tail_takes_separate_steps(
-    runner, rule, sample_count, expected_sizes, monkeypatch
+async def test_new_tail_groups_only_up_to_the_reference_batch_size(
+    runner, rule, sample_count, row_count, expected_sizes, monkeypatch
 ):
     monkeypatch.setattr(compute_queue, "MAX_GROUP_SECONDS", 1e6)
     harness = Harness(create_task(rule=rule, decay_start_samples=1000))
@@ -148,7 +153,7 @@ async def test_new_tail_takes_separate_steps(
     slots = np.empty((3, harness.layout.slot_size), np.float32)
     link = Mock(stage_times=StageTimes(), version=Mock(sample_count=sample_count))
     queue = ComputeQueue(harness.replica, link, weights, slots, runner)
-    batch = create_batch()
+    batch = create_batch(row_count)
     results = await asyncio.gather(
         *(queue.train(PendingRequest(index), "clinic", 1, batch, ()) for index in range(3))
     )
@@ -366,9 +371,24 @@ async def test_waiting_batches_share_passes_in_order_and_within_the_limits(runne
 
 
 @use_runner
-async def test_live_rows_of_a_pass_are_limited_so_that_replay_keeps_up(runner):
+async def test_background_pass_follows_all_batches_until_its_timeout(runner):
+    worker = SummingWorker(runner, max_group_size=1)
+    for seconds_per_row, expected_count in [(1e6, 2), (0.0, 0)]:
+        await worker.train(1)
+        worker.queue.seconds_per_row = seconds_per_row
+        worker.groups.clear()
+        background = worker.queue.run_committed(1, lambda replica: len(worker.groups))
+        predict = partial(worker.queue.run_committed, 1, lambda _: worker.groups.append([]))
+        requests = [predict(is_retryable=True, finish_tag=tag) for tag in (8, 16)]
+        *_, (group_count, _) = await asyncio.gather(*requests, background)
+        assert group_count == expected_count
+
+
+@pytest.mark.parametrize("limit_name", ["max_live_row_count", "max_fair_row_count"])
+@use_runner
+async def test_live_rows_of_a_pass_are_limited(runner, limit_name):
     worker = SummingWorker(runner)
-    worker.queue.max_live_row_count = 2
+    setattr(worker.queue, limit_name, 2)
     await worker.train(1)
     await asyncio.gather(*map(worker.train, (2, 3, 4)), worker.replay(20))
     assert worker.groups == [[1], [20, 2, 3], [4]]

@@ -19,19 +19,18 @@ async def run_ready_tasks():
 
 
 class SimulatedWorker:
-    """Computes one batch at a time, in the order of ComputeQueue. Its clock counts rows."""
+    """Computes one batch at a time, in the order of ComputeQueue."""
 
     def __init__(self, window_size=WINDOW_SIZE):
         self.flow, self.computed = FlowControl(lambda: window_size), []
-        self._scheduler, self._clock = ReplicaScheduler(), 0
+        self._scheduler = ReplicaScheduler()
 
     async def send_batch(self, client, row_count, body_size=1, transfer_seconds=0, unread_size=0):
         credit = self.flow.open_credit(client, body_size)
         try:
             await self.flow.reserve_body(credit, ROW_SIZE)
             await self.flow.reserve_rows(credit, row_count)
-            await self._scheduler.acquire(self._clock + row_count - credit.lag_row_count, True)
-            self._clock += row_count
+            await self._scheduler.acquire(credit.finish_tag, True)
             self.computed.append((client, row_count))
             self._scheduler.release(2)
             self.flow.release_rows(credit, unread_size)
@@ -126,6 +125,20 @@ async def test_unread_replies_that_exceed_their_bodies_are_bounded():
     assert 2 * POOL_BYTES < len(worker.computed) * size <= 2 * POOL_BYTES + 2 * size
     assert all(reader.cancel() for reader in readers)
     await asyncio.wait_for(worker.send_batch("other", 64), 10)
+
+
+async def test_batch_that_is_refused_while_it_waits_costs_its_client_no_turn():
+    flow = FlowControl(lambda: 5)
+    for client in ("first", "second"):
+        await flow.reserve_rows(flow.open_credit(client, 1), 8)
+    for _ in range(2):
+        credit = flow.open_credit("resending", 1)
+        task = asyncio.create_task(flow.reserve_rows(credit, 64))
+        await run_ready_tasks()
+        flow.refuse_waiter(credit, "the connection was lost")
+        with pytest.raises(UnavailableError):
+            await task
+        assert credit.finish_tag == 64
 
 
 async def test_refused_and_cancelled_batches_return_all_their_credit():

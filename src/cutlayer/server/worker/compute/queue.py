@@ -11,6 +11,7 @@ from typing import TypeVar
 
 import torch
 
+from cutlayer.model.batch_size import REFERENCE_BATCH_SIZE
 from cutlayer.model.layout import FlatArray
 from cutlayer.model.losses import LabelCounts
 from cutlayer.protocol.errors import InvalidBatchError, UnavailableError
@@ -33,6 +34,7 @@ from cutlayer.tail.replica import GroupOutput, Replica, StepInput, StepOutput
 
 MIN_OVERDUE_SECONDS = 1.0
 FIRST_OVERDUE_SECONDS = 10.0
+FIRST_OVERDUE_SECONDS_PER_ROW = 1.0
 OVERDUE_FACTOR = 4
 MAX_GROUP_ROW_COUNT = 256
 MAX_GROUP_SECONDS = 0.5
@@ -68,13 +70,12 @@ _Member = _QueuedStep | _QueuedReplay
 
 
 class ComputeQueue:
-    """Turns go by arrival time plus expected cost, so small batches pass large ones briefly.
-
-    A client that is `lag_row_count` rows behind its fair share passes that many rows.
+    """Turns go by the `finish_tag` that FlowControl gives each batch.
 
     A step or replay batch that gets its turn computes the next waiting ones in the same pass. It
     never waits for more to arrive (journal/grouped-passes.md). Replay follows a pass, so
-    `max_live_row_count` bounds how far it trails.
+    `max_live_row_count` bounds how far it trails. `max_fair_row_count` keeps passes so short that
+    clients with small batches get their share.
 
     A computation `is_overdue` after OVERDUE_FACTOR times its expected duration. It continues, and
     other requests are refused, so that they fail over (journal/slow-batches.md).
@@ -93,7 +94,7 @@ class ComputeQueue:
     ) -> None:
         self.busy_since: float | None = None
         self.device_error: Exception | None = None
-        self.max_live_row_count = math.inf
+        self.max_live_row_count = self.max_fair_row_count = math.inf
         self.input_dtype = replica.input_dtype
         self._replica = replica
         self._link = link
@@ -121,14 +122,14 @@ class ComputeQueue:
         scaling: InputScaling | None = None,
         reference_rms: float = 0.0,
         *,
-        lag_row_count: int = 0,
+        finish_tag: float = 0.0,
     ) -> tuple[StepOutput, Step]:
         """Take the local step, and hand its gradient to the node."""
         row_count = len(batch.activations)
         inputs = StepInput(batch, label_counts, scaling, reference_rms)
         queued = _QueuedStep(row_count, request, client, step_id, inputs)
         try:
-            await self._compute_member(queued, row_count - lag_row_count)
+            await self._compute_member(queued, finish_tag)
             return await defer_cancellation(queued.result)
         finally:
             del queued.result  # Its exception's traceback holds `queued`.
@@ -153,16 +154,19 @@ class ComputeQueue:
         compute: Callable[[Replica], ResultT],
         *,
         is_retryable: bool = False,
-        lag_row_count: int = 0,
+        finish_tag: float = 0.0,
     ) -> tuple[ResultT, NewVersion]:
         """Call `compute` with the latest committed weights loaded, and return their version.
 
         With `is_retryable`, raises UnavailableError instead of waiting for an overdue computation.
         """
         queued_at = time.monotonic()
-        await self._acquire_replica(row_count - lag_row_count, is_retryable)
         if is_retryable:
+            await self._scheduler.acquire(finish_tag, is_retryable)
             self._link.stage_times.seconds["queue"].append(time.monotonic() - queued_at)
+        else:
+            seconds = BACKGROUND_COST_FACTOR * row_count * (self.seconds_per_row or 0.0)
+            await self._scheduler.acquire(math.inf, is_retryable, max_wait_seconds=seconds)
         try:
             while (version := self._link.version).weights != self._committed:
                 self._committed = None
@@ -177,9 +181,9 @@ class ComputeQueue:
         finally:
             self._scheduler.release()
 
-    async def _compute_member(self, member: _Member, delay_row_count: float) -> None:
+    async def _compute_member(self, member: _Member, tag: float) -> None:
         """Compute `member` and those behind it, unless an earlier caller takes it into its pass."""
-        if await self._acquire_replica(delay_row_count, isinstance(member, _QueuedStep), member):
+        if await self._scheduler.acquire(tag, isinstance(member, _QueuedStep), member):
             try:
                 await self._rebase(member.row_count)
                 await self._compute_group(
@@ -192,13 +196,14 @@ class ComputeQueue:
         """Replayed rows weigh several times as much, so a local step takes one batch of them."""
         row_count = sum(member.row_count for member in group)
         replays = [member for member in group if isinstance(member, _QueuedReplay)]
+        live_row_count = row_count - sum(replay.row_count for replay in replays)
         return (
-            self._replica.should_group_batches
+            (self._replica.should_group_batches or row_count <= REFERENCE_BATCH_SIZE)
             # A step that arrived during the rebase may have been admitted on a newer version.
             and self._base is self._link.version
             and len(group) <= self._replica.group_limits.max_size
             and len(replays) <= 1
-            and row_count - sum(replay.row_count for replay in replays) <= self.max_live_row_count
+            and live_row_count <= min(self.max_live_row_count, self.max_fair_row_count)
             and row_count <= MAX_GROUP_ROW_COUNT
             and row_count * (self.seconds_per_row or math.inf) <= MAX_GROUP_SECONDS
         )
@@ -318,7 +323,7 @@ class ComputeQueue:
         started_at = self.busy_since = time.monotonic()
         estimate = self.seconds_per_row
         try:
-            result = await self._watch_computation(compute, estimate and estimate * row_count)
+            result = await self._watch_computation(compute, row_count)
         except torch.OutOfMemoryError as error:
             raise _report_lack_of_memory(row_count, error) from None
         except torch.AcceleratorError as error:
@@ -336,11 +341,11 @@ class ComputeQueue:
             self.seconds_per_row = observed
         return result
 
-    async def _watch_computation(
-        self, compute: Callable[[], ResultT], expected_seconds: float | None
-    ) -> ResultT:
-        overdue_seconds, is_short = FIRST_OVERDUE_SECONDS, False
-        if expected_seconds is not None:
+    async def _watch_computation(self, compute: Callable[[], ResultT], row_count: int) -> ResultT:
+        overdue_seconds = max(FIRST_OVERDUE_SECONDS, FIRST_OVERDUE_SECONDS_PER_ROW * row_count)
+        is_short = False
+        if self.seconds_per_row is not None:
+            expected_seconds = self.seconds_per_row * row_count
             overdue_seconds = max(MIN_OVERDUE_SECONDS, OVERDUE_FACTOR * expected_seconds)
             is_short = expected_seconds < MAX_BLOCKING_SECONDS
         timer = asyncio.get_running_loop().call_later(overdue_seconds, self._refuse_waiters)
@@ -353,13 +358,6 @@ class ComputeQueue:
     def _refuse_waiters(self) -> None:
         logger.warning("a computation is overdue; refusing other batches until it ends")
         self._scheduler.refuse_waiters()
-
-    async def _acquire_replica(
-        self, delay_row_count: float, is_retryable: bool, member: _Member | None = None
-    ) -> bool:
-        delay_seconds = delay_row_count * self.seconds_per_row if self.seconds_per_row else 0.0
-        delay_seconds *= 1 if is_retryable else BACKGROUND_COST_FACTOR
-        return await self._scheduler.acquire(delay_seconds, is_retryable, member)
 
 
 def _remove_failed_steps(steps: list[_QueuedStep]) -> list[_QueuedStep]:

@@ -1,11 +1,11 @@
 """Decides in which order a worker's computations use its replica, and which share a pass."""
 
 import asyncio
-import heapq
-import itertools
+import math
 import time
 from collections.abc import Callable
-from typing import Generic, NamedTuple, TypeVar
+from dataclasses import dataclass
+from typing import Generic, TypeVar
 
 from cutlayer.protocol.errors import UnavailableError
 from cutlayer.server.worker.compute.runner import repeat_cancellation
@@ -17,28 +17,33 @@ MemberT = TypeVar("MemberT")
 _OVERDUE_MESSAGE = "not applied: this worker is computing an unexpectedly slow batch"
 
 
-class _Waiter(NamedTuple, Generic[MemberT]):
+@dataclass(eq=False)
+class _Waiter(Generic[MemberT]):
+    tag: float
     due_at: float
-    arrival_index: int
     grant: asyncio.Future[bool]
     is_retryable: bool
     member: MemberT | None
 
 
 class ReplicaScheduler(Generic[MemberT]):
-    """A lock that is granted by due time. Its holder may take the next waiters into its group."""
+    """A lock that goes to the lowest tag. Its holder may take the next waiters into its group."""
 
     def __init__(self) -> None:
         self.is_overdue = False
         self._waiting: list[_Waiter[MemberT]] = []
-        self._arrivals = itertools.count()
         self._is_locked = False
 
     async def acquire(
-        self, delay_seconds: float, is_retryable: bool, member: MemberT | None = None
+        self,
+        tag: float,
+        is_retryable: bool,
+        member: MemberT | None = None,
+        max_wait_seconds: float = math.inf,
     ) -> bool:
         """Return True with the lock, or False if its holder has taken `member`.
 
+        After `max_wait_seconds` the tag becomes 0, which precedes that of every batch.
         With `is_retryable`, raises UnavailableError instead of waiting for an overdue computation.
         """
         if self.is_overdue and is_retryable:
@@ -47,9 +52,8 @@ class ReplicaScheduler(Generic[MemberT]):
             self._is_locked = True
             return True
         grant: asyncio.Future[bool] = asyncio.get_running_loop().create_future()
-        due_at = time.monotonic() + delay_seconds
-        waiter = _Waiter(due_at, next(self._arrivals), grant, is_retryable, member)
-        heapq.heappush(self._waiting, waiter)
+        waiter = _Waiter(tag, time.monotonic() + max_wait_seconds, grant, is_retryable, member)
+        self._waiting.append(waiter)
         try:
             return await grant
         except asyncio.CancelledError:
@@ -61,14 +65,15 @@ class ReplicaScheduler(Generic[MemberT]):
             repeat_cancellation()  # The pass includes `member`, so the caller must record it.
             return False
         finally:
+            self._waiting.remove(waiter)
             del grant, waiter  # An exception's traceback holds this frame.
 
     def release(self, iteration_count: int = IO_ITERATIONS_PER_COMPUTATION) -> None:
         """Let the event loop run first: replies and uploads each need several iterations."""
         if iteration_count:
             asyncio.get_running_loop().call_soon(self.release, iteration_count - 1)
-        elif self._get_next_waiter():
-            heapq.heappop(self._waiting).grant.set_result(True)
+        elif waiter := self._get_next_waiter():
+            waiter.grant.set_result(True)
         else:
             self._is_locked = False
 
@@ -81,7 +86,7 @@ class ReplicaScheduler(Generic[MemberT]):
             if not is_allowed([*group, waiter.member]):
                 break
             group.append(waiter.member)
-            heapq.heappop(self._waiting).grant.set_result(False)
+            waiter.grant.set_result(False)
         return group
 
     def refuse_waiters(self) -> None:
@@ -90,9 +95,7 @@ class ReplicaScheduler(Generic[MemberT]):
         for waiter in self._waiting:
             if waiter.is_retryable and not waiter.grant.done():
                 waiter.grant.set_exception(UnavailableError(_OVERDUE_MESSAGE))
-        self._waiting = sorted(each for each in self._waiting if not each.grant.done())
 
     def _get_next_waiter(self) -> _Waiter[MemberT] | None:
-        while self._waiting and self._waiting[0].grant.done():
-            heapq.heappop(self._waiting)
-        return self._waiting[0] if self._waiting else None
+        now, waiters = time.monotonic(), (each for each in self._waiting if not each.grant.done())
+        return min(waiters, key=lambda each: each.tag if now < each.due_at else 0, default=None)

@@ -37,7 +37,7 @@ from cutlayer.tail.replica import Replica
 MAX_PROGRESS_SILENCE_SECONDS = 0.5
 """A batch advances only while the node runs. After this silence its client gets no frames."""
 MAX_WINDOW_ROW_COUNT = 384
-MAX_WINDOW_BYTES = 192 << 20
+MAX_WINDOW_BYTES = 128 << 20
 MAX_WINDOW_SECONDS = 2.0
 """The window's steps are admitted, and a resend of one waits for it, so they must end soon."""
 MIN_WINDOW_ROW_COUNT = 5
@@ -187,6 +187,7 @@ class BatchService:
         labeled = job.step_id > 0
         row_count = await self._validate(job, partial(read_row_count, body, labeled=labeled))
         await self._flow.reserve_rows(job.credit, row_count)
+        self._queue.max_fair_row_count = self._flow.get_max_pass_size()
         stage_seconds = self._link.stage_times.seconds
         stage_seconds["upload"].append(upload_seconds)
         stage_seconds["credit"].append(time.monotonic() - job.started_at - upload_seconds)
@@ -276,7 +277,7 @@ class BatchService:
                 job.entry.label_counts,
                 job.entry.input_scaling,
                 job.reference_scaling.expected_rms if job.reference_scaling else 0.0,
-                lag_row_count=job.credit.lag_row_count,
+                finish_tag=job.credit.finish_tag,
             )
         except BaseException:
             self._link.send(messages.Abandoned(job.request.request_id))
@@ -291,7 +292,7 @@ class BatchService:
     async def _compute_on_committed_weights(
         self, job: BatchJob, batch: Batch
     ) -> tuple[Sequence[memoryview], messages.NewVersion]:
-        row_count, lag_row_count = len(batch.activations), job.credit.lag_row_count
+        row_count, finish_tag = len(batch.activations), job.credit.finish_tag
         scaling = job.entry.input_scaling if job.entry.step_id else job.reference_scaling
         if not job.step_id:
             predict = partial(
@@ -301,14 +302,14 @@ class BatchService:
                 label_counts=job.entry.label_counts,
             )
             outputs, version = await self._queue.run_committed(
-                row_count, predict, is_retryable=True, lag_row_count=lag_row_count
+                row_count, predict, is_retryable=True, finish_tag=finish_tag
             )
             return encode_tensor("outputs", outputs, "float32"), version
         recompute = partial(
             Replica.recompute, batch=batch, label_counts=job.entry.label_counts, scaling=scaling
         )
         output, version = await self._queue.run_committed(
-            row_count, recompute, is_retryable=True, lag_row_count=lag_row_count
+            row_count, recompute, is_retryable=True, finish_tag=finish_tag
         )
         job.loss = output.loss
         return encode_gradient(output.gradient, batch), version

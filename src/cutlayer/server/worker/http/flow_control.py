@@ -1,6 +1,7 @@
 """Decides when a worker reads and decodes each batch. Until then it waits at its client.
 
-A batch takes credit twice, by fair queueing of rows (journal/flow-control.md):
+Weighted fair queueing of rows gives each batch one finish tag (journal/flow-control.md). In the
+order of these tags it takes credit twice, and then its turn on the replica:
 
 1. Bytes of a transfer pool, from before its upload until its reply is sent. Transfers that are
    expected to be fast, slow or either have separate pools, so that slow ones delay no others.
@@ -9,8 +10,9 @@ A batch takes credit twice, by fair queueing of rows (journal/flow-control.md):
 
 import asyncio
 import bisect
+import math
 import time
-from collections import defaultdict
+from collections import defaultdict, deque
 from collections.abc import Callable
 from dataclasses import dataclass, field
 
@@ -23,16 +25,23 @@ MAX_BATCHES_PER_CLIENT = 8
 FAST_TRANSFER_SECONDS = 4.0
 INITIAL_FAST_BODY_BYTES = 1 << 20
 MAX_UNMEASURED_BODY_BYTES = 8 << 20
-MAX_LAG_ROW_COUNT = 512
+MAX_LAG_ROW_COUNT = 128
 """How many rows a client that got less than its share may catch up on."""
+OVERTAKING_FACTOR = 1.5
+"""The window is this much larger for a batch whose turn precedes that of a decoded one."""
+RECENT_BATCH_COUNT = 16
+PASS_SIZE_FACTOR = 0.75
+"""A client with a batch in every second pass then gets two thirds of its share."""
+MIN_BATCH_SIZE_RATIO = 0.6
+"""A client whose batches have this part of the mean size gets enough rows from equal turns."""
 
 
 @dataclass
 class _Account:
     """One client. `finish_tag` is the virtual time, in rows, at which its last batch ends."""
 
-    finish_tag: int = 0
-    lag_row_count: int = 0
+    finish_tag: int
+    mean_row_count: float = 0.0
     batch_count: int = 0
     byte_count: int = 0
     max_fast_body_size: float = INITIAL_FAST_BODY_BYTES
@@ -49,10 +58,7 @@ class _Pool:
 
 @dataclass(eq=False)
 class Credit:
-    """What one batch holds. `lag_row_count` is how many rows the other clients are ahead of it.
-
-    `finish_tag` is an estimate until the body has arrived.
-    """
+    """What one batch holds. `finish_tag` is an estimate until the body has arrived."""
 
     account: _Account
     pool: _Pool
@@ -60,7 +66,6 @@ class Credit:
     start_tag: int
     finish_tag: float = 0.0
     row_count: int = 0
-    lag_row_count: int = 0
     charged_byte_count: int = 0
     charged_row_count: int = 0
     transfer_seconds: float = 0.0
@@ -76,9 +81,11 @@ class FlowControl:
 
     def __init__(self, get_window_size: Callable[[], int]) -> None:
         self._get_window_size = get_window_size
-        self._accounts: defaultdict[str, _Account] = defaultdict(_Account)
+        self._accounts: dict[str, _Account] = defaultdict(lambda: _Account(self._virtual_time))
         self._fast_pool, self._unmeasured_pool, self._slow_pool = _Pool(), _Pool(), _Pool()
         self._compute_waiters: list[Credit] = []
+        self._window: set[Credit] = set()
+        self._recent_accounts: deque[_Account] = deque(maxlen=RECENT_BATCH_COUNT)
         self._batch_count = self._row_count = 0
         self._virtual_time = 0
 
@@ -96,8 +103,7 @@ class FlowControl:
             pool = self._unmeasured_pool
         else:
             pool = self._slow_pool
-        # Only time spent on this worker earns a lag, so neither a pause nor a move does.
-        start_tag = max(account.finish_tag, self._virtual_time - account.lag_row_count)
+        start_tag = max(account.finish_tag, self._virtual_time - MAX_LAG_ROW_COUNT)
         return Credit(account, pool, body_size, start_tag)
 
     async def reserve_body(self, credit: Credit, dense_row_size: int) -> None:
@@ -111,11 +117,24 @@ class FlowControl:
         credit.start_tag = max(credit.start_tag, account.finish_tag)
         credit.finish_tag = account.finish_tag = credit.start_tag + row_count
         account.rows_per_byte = row_count / credit.body_size
-        await self._wait_for_grant(credit, self._compute_waiters)
+        account.mean_row_count = (7 * (account.mean_row_count or row_count) + row_count) / 8
+        try:
+            await self._wait_for_grant(credit, self._compute_waiters)
+        except BaseException:
+            account.finish_tag -= row_count  # A resend keeps its position.
+            raise
+
+    def get_max_pass_size(self) -> float:
+        """Return how many rows may share a pass, so that small batches get their share.
+
+        A client's next batch misses the pass after its last one, so it has every second at best.
+        """
+        sizes = [account.mean_row_count for account in self._recent_accounts]
+        is_uniform = min(sizes) >= MIN_BATCH_SIZE_RATIO * sum(sizes) / len(sizes)
+        return math.inf if is_uniform else PASS_SIZE_FACTOR * min(sizes) * self._batch_count
 
     def release_rows(self, credit: Credit, held_byte_count: int) -> None:
         """Free the decoded batch and its body. What remains has `held_byte_count` bytes."""
-        credit.account.lag_row_count = self._get_lag(credit.account.finish_tag)
         credit.account.computed_at = time.monotonic()
         self._set_charges(credit, held_byte_count, 0)
         self._grant_credit()
@@ -167,12 +186,12 @@ class FlowControl:
             if credit.grant.done() or credit.pool.byte_count > 2 * POOL_BYTES:
                 continue
             row_count = _limit_charge(credit.row_count, window_size)
-            if self._row_count + row_count > window_size:
+            is_overtaking = any(credit.finish_tag < each.finish_tag for each in self._window)
+            if self._row_count + row_count > window_size * OVERTAKING_FACTOR**is_overtaking:
                 break
             self._set_charges(credit, credit.body_size, row_count)
             self._virtual_time = max(self._virtual_time, credit.start_tag)
-            # One row of virtual time is a row of every client.
-            credit.lag_row_count = self._get_lag(credit.account.finish_tag) * self._batch_count
+            self._recent_accounts.append(credit.account)
             credit.grant.set_result("")
 
     def _set_charges(self, credit: Credit, byte_count: int, row_count: int) -> None:
@@ -181,9 +200,7 @@ class FlowControl:
         credit.account.byte_count += byte_count - credit.charged_byte_count
         self._row_count += row_count - credit.charged_row_count
         credit.charged_byte_count, credit.charged_row_count = byte_count, row_count
-
-    def _get_lag(self, tag: int) -> int:
-        return min(max(0, self._virtual_time - tag), MAX_LAG_ROW_COUNT)
+        (self._window.add if row_count else self._window.discard)(credit)
 
 
 def _limit_charge(amount: int, limit: int) -> int:
