@@ -9,6 +9,15 @@ from cutlayer.protocol.jit import compile_kernel
 def double_value(value):
     return 2 * value
 """
+DEPENDENT_SOURCE = """
+@compile_kernel("i8(f8)")
+def truncate_value(value):
+    return value
+
+@compile_kernel("f8(f8)")
+def add_half(value):
+    return truncate_value(value) + 0.5
+"""
 
 
 def test_damaged_cache_is_repaired(tmp_path):
@@ -30,6 +39,19 @@ def test_damaged_cache_is_repaired(tmp_path):
         assert [count_cache_hits(), count_cache_hits()] == [0, 1]
     source_file.write_text(f"{source}\nCHANGED_CONSTANT = 1")
     assert count_cache_hits() == 0
+
+
+def test_forks_compile_the_kernels_after_a_cache_miss_with_their_declared_types(tmp_path):
+    (tmp_path / "kernels.py").write_text(f"{SOURCE}{DEPENDENT_SOURCE}")
+    source = """
+from cutlayer.protocol.jit import compile_in_parallel
+with compile_in_parallel(3):
+    from kernels import add_half, truncate_value
+print(add_half(2.75), len(truncate_value.signatures), sum(add_half.stats.cache_hits.values()))
+"""
+    environment = os.environ | {"NUMBA_CACHE_DIR": str(tmp_path / "cache")}
+    output = subprocess.check_output([sys.executable, "-c", source], cwd=tmp_path, env=environment)
+    assert output.split() == [b"2.5", b"1", b"1"]
 
 
 def test_kernel_works_without_a_cache_directory():

@@ -1,16 +1,19 @@
 """Compiles numerical Python functions with Numba, which needs no compiler on the machine."""
 
+import contextlib
 import hashlib
 import inspect
 import logging
+import multiprocessing
 import pickle
 import sys
-from collections.abc import Callable
+from collections.abc import Callable, Iterable, Iterator
 from pathlib import Path
 from typing import Any, TypeVar, cast
 
 import numba
 from numba.core.serialize import dumps
+from numba.extending import is_jitted
 
 from cutlayer.protocol.checked_format import decode_checked, encode_checked
 from cutlayer.system.files import write_atomically
@@ -20,6 +23,7 @@ _FORMAT_VERSION = 1
 _Function = TypeVar("_Function", bound=Callable[..., object])
 
 _logger = logging.getLogger(__name__)
+_deferred_kernels: dict[Any, tuple[str, ...]] | None = None
 
 
 class _KernelFiles:
@@ -41,7 +45,10 @@ class _KernelFiles:
 
     def save(self, key: object, compiled: object) -> None:
         content = dumps(compiled)  # type: ignore[no-untyped-call]
-        write_atomically(self._get_path(key), encode_checked(content, _FORMAT_VERSION))
+        try:
+            write_atomically(self._get_path(key), encode_checked(content, _FORMAT_VERSION))
+        except OSError as error:
+            _logger.info("cannot cache the kernel %s: %r", self._prefix.name, error)
 
     def _get_path(self, key: object) -> Path:
         """Numba's `key` has the signature, the CPU's features and a hash of the bytecode."""
@@ -57,19 +64,57 @@ def compile_kernel(*signatures: str) -> Callable[[_Function], _Function]:
     """
 
     def compile_function(function: _Function) -> _Function:
-        def build_kernel(cache: bool) -> _Function:
-            kernel: Any = numba.njit(cache=cache, nogil=True, error_model="numpy")(function)
-            if cache:
-                kernel._cache._cache_file = _KernelFiles(Path(kernel.stats.cache_path), function)
-            for signature in signatures:
-                kernel.compile(signature)
-            kernel.disable_compile()
-            return cast(_Function, kernel)
-
+        kernel: Any = numba.njit(nogil=True, error_model="numpy")(function)
         try:
-            return build_kernel(cache=True)
-        except Exception as error:  # No directory is writable, or the disk is full.
+            kernel.enable_caching()
+            kernel._cache._cache_file = _KernelFiles(Path(kernel.stats.cache_path), function)
+        except RuntimeError as error:  # No directory is writable.
             _logger.info("compiling %s without Numba's cache: %r", function.__name__, error)
-            return build_kernel(cache=False)
+        if _deferred_kernels:
+            _deferred_kernels[kernel] = signatures
+        else:
+            _compile_signatures(kernel, signatures)
+            if _deferred_kernels is not None and kernel.stats.cache_misses:
+                _deferred_kernels[kernel] = ()
+        return cast(_Function, kernel)
 
     return compile_function
+
+
+@contextlib.contextmanager
+def compile_in_parallel(process_count: int) -> Iterator[None]:
+    """After the first cache miss in the body, compile the other kernels in forks when it ends.
+
+    The body must only import modules, and the process must have no other thread.
+    """
+    global _deferred_kernels
+    kernels = _deferred_kernels = {}
+    try:
+        yield
+    finally:
+        _deferred_kernels = None
+    create_process = multiprocessing.get_context("fork").Process
+    processes = [
+        create_process(target=_fill_cache, args=(list(kernels)[index::process_count], kernels))
+        for index in range(min(process_count, len(kernels)))
+    ]
+    for process in processes:
+        process.start()
+    for process in processes:
+        process.join()
+    for kernel, signatures in kernels.items():
+        _compile_signatures(kernel, signatures)
+
+
+def _fill_cache(selected: Iterable[Any], kernels: dict[Any, tuple[str, ...]]) -> None:
+    """A kernel's callees are compiled first, because they must get their declared signatures."""
+    for kernel in selected:
+        values = map(kernel.py_func.__globals__.get, kernel.py_func.__code__.co_names)
+        _fill_cache([each for each in values if is_jitted(each) and each in kernels], kernels)
+        _compile_signatures(kernel, kernels.pop(kernel, ()))
+
+
+def _compile_signatures(kernel: Any, signatures: tuple[str, ...]) -> None:
+    for signature in signatures:
+        kernel.compile(signature)
+    kernel.disable_compile()

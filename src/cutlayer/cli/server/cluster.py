@@ -63,7 +63,13 @@ def server_command(
     """Run one server in the foreground. It uses ports PORT to PORT+3."""
     _limit_library_threads()
     gc.disable()  # Collections free almost nothing during imports, and add a sixth to their time.
-    from cutlayer.server.node.process import run_node
+    from cutlayer.protocol.jit import compile_in_parallel
+
+    with compile_in_parallel(count_cores()):
+        from cutlayer.protocol.tensors import load_kernels
+        from cutlayer.server.node.process import run_node
+
+        load_kernels()
 
     gc.freeze()  # A collection in a forked worker would copy every page of these objects.
     gc.enable()

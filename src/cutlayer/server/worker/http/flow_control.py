@@ -81,13 +81,13 @@ class FlowControl:
 
     def __init__(self, get_window_size: Callable[[], int]) -> None:
         self._get_window_size = get_window_size
+        self._virtual_time = 0
         self._accounts: dict[str, _Account] = defaultdict(lambda: _Account(self._virtual_time))
         self._fast_pool, self._unmeasured_pool, self._slow_pool = _Pool(), _Pool(), _Pool()
         self._compute_waiters: list[Credit] = []
         self._window: set[Credit] = set()
         self._recent_accounts: deque[_Account] = deque(maxlen=RECENT_BATCH_COUNT)
         self._batch_count = self._row_count = 0
-        self._virtual_time = 0
 
     def open_credit(self, client: str, body_size: int) -> Credit:
         account = self._accounts[client]
