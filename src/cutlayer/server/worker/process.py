@@ -42,7 +42,9 @@ MIN_DRAIN_SECONDS = 2.0
 MAX_COMPUTE_SECONDS = 300.0
 MAX_NODE_SILENCE_SECONDS = 90.0
 """A hung node cannot replace its workers after a leave, so they erase their memory by exiting."""
-CPU_WARM_UP_ROW_COUNT = 32
+CPU_WARM_UP_ROW_COUNTS = range(8, 65, 8)
+"""oneDNN generates code for each new batch size, which doubles the time of its first pass."""
+MAX_WARM_UP_SECONDS = 0.3
 DESCRIPTOR_ERROR_INTERVAL_SECONDS = 10.0
 
 logger = logging.getLogger("cutlayer.server.worker.process")
@@ -160,14 +162,17 @@ def _warm_up(replica: Replica, task: TaskSettings, device: str) -> None:
     On a GPU this reserves the memory of the largest batch, so a worker that does not fit fails now.
     The replica is rebased before its first real step. A custom loss may refuse these labels.
     """
-    row_count = task.max_batch_size
-    if device == "cpu":
-        row_count = min(row_count, CPU_WARM_UP_ROW_COUNT)
+    row_counts = {min(each, task.max_batch_size) for each in CPU_WARM_UP_ROW_COUNTS}
+    deadline = time.monotonic() + MAX_WARM_UP_SECONDS
     dtypes, row_shape, *_ = get_label_format(task)
-    labels = torch.zeros(row_count, *row_shape, dtype=dtypes[0])
-    batch = Batch(torch.zeros(row_count, *task.activation_shape), labels, "float32", b"")
-    with contextlib.suppress(InvalidBatchError):
-        replica.train(batch, (), np.empty(replica.layout.slot_size, np.float32))
+    slot = np.empty(replica.layout.slot_size, np.float32)
+    for row_count in sorted(row_counts) if device == "cpu" else [task.max_batch_size]:
+        labels = torch.zeros(row_count, *row_shape, dtype=dtypes[0])
+        batch = Batch(torch.zeros(row_count, *task.activation_shape), labels, "float32", b"")
+        with contextlib.suppress(InvalidBatchError):
+            replica.train(batch, (), slot)
+        if time.monotonic() > deadline:
+            return
 
 
 async def _create_worker(options: WorkerOptions, runner: ComputeRunner) -> Worker:
