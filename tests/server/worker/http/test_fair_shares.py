@@ -2,6 +2,7 @@
 
 import asyncio
 import random
+import time
 from collections import Counter
 
 import pytest
@@ -10,7 +11,7 @@ from cutlayer.server.worker.compute.scheduler import ReplicaScheduler
 from cutlayer.server.worker.http.flow_control import FlowControl
 from experiments.overload.clients import BATCH_SIZES
 from experiments.overload.figures import compute_fair_shares
-from tests.simulation.cache.environment import VirtualClock
+from tests.virtual_time import run_in_virtual_time
 
 # The fixed seconds of a pass, its seconds for each row, its most rows, and the window's rows.
 TAILS = {
@@ -23,7 +24,7 @@ TAILS = {
 def simulate_worker(tail, batch_sizes, pause_seconds):
     """Return the worst client's part of its max-min fair share, and the mean rows of a pass."""
     pass_seconds, row_seconds, max_pass_size, window_size = TAILS[tail]
-    flow, scheduler, clock = FlowControl(lambda: window_size), ReplicaScheduler(), VirtualClock()
+    flow, scheduler, end_time = FlowControl(lambda: window_size), ReplicaScheduler(), 0.0
     generator, row_counts, pass_sizes = random.Random(0), Counter(), []
 
     def is_allowed(group):
@@ -50,15 +51,13 @@ def simulate_worker(tail, batch_sizes, pause_seconds):
             row_counts[index] += size
 
     async def run_clients():
+        nonlocal end_time
         await asyncio.gather(*(send_batches(*each) for each in enumerate(batch_sizes)))
+        end_time = time.monotonic()
 
-    with asyncio.Runner(loop_factory=lambda: asyncio.SelectorEventLoop(clock)) as runner:
-        runner.get_loop().time = lambda: clock.now
-        runner.run(run_clients())
+    run_in_virtual_time(run_clients())
     step_seconds = [pause_seconds + pass_seconds + size * row_seconds for size in batch_sizes]
-    demands = [
-        size * clock.now / each for size, each in zip(batch_sizes, step_seconds, strict=True)
-    ]
+    demands = [size * end_time / each for size, each in zip(batch_sizes, step_seconds, strict=True)]
     shares = compute_fair_shares(demands, row_counts.total())
     min_share = min(row_counts[index] / share for index, share in enumerate(shares))
     return min_share, row_counts.total() / len(pass_sizes)
