@@ -3,8 +3,8 @@ SERVERS ?= 1
 BIN := .venv/bin
 PIP_INSTALL := $(BIN)/pip install --quiet --no-compile --constraint constraints.txt
 SUDO := $(if $(filter 0,$(shell id -u)),,sudo)
-# A test process runs a cluster of its own, so it gets several cores.
-TEST_PROCESSES ?= $(shell echo $$(( ($$(nproc) + 3) / 4 )))
+# A test process runs a cluster of its own, so it gets the two cores that the tests need.
+TEST_PROCESSES ?= $(shell echo $$(( ($$(nproc) + 1) / 2 )))
 
 # Compiling all of torch at installation takes a minute; its first import compiles what is used.
 unexport PYTHONDONTWRITEBYTECODE
@@ -18,7 +18,7 @@ demo: .venv/installed $(if $(filter 1,$(SERVERS)),,etcd)
 
 test: .venv/installed-dev etcd
 	@$(call install-packages,curl chromium nftables iproute2 faketime)
-	$(BIN)/pytest -q --numprocesses $(TEST_PROCESSES) --dist loadfile
+	$(BIN)/pytest -q --numprocesses $(TEST_PROCESSES) --dist loadfile --no-loadscope-reorder
 
 lint: .venv/installed-dev
 	$(BIN)/ruff check .

@@ -7,6 +7,7 @@ clients. A test that injects faults, makes a client leave or needs another task 
 
 import itertools
 import os
+from pathlib import Path
 
 import pytest
 import torch
@@ -15,7 +16,24 @@ import torch
 os.environ["OMP_NUM_THREADS"] = os.environ["OPENBLAS_NUM_THREADS"] = "1"
 torch.set_num_threads(1)
 
+# Each takes minutes, so parallel runs start them first instead of waiting for them at the end.
+SLOW_FILES = (
+    "bench/faults/test_faults.py",
+    "server/cache/test_memory_erasure.py",
+    "cli/clinic/test_training.py",
+    "client/test_process_exit.py",
+    "client/test_documented_examples.py",
+    "client/steps/test_pending_cluster.py",
+    "admin/test_servers.py",
+)
+
 _client_numbers = itertools.count()
+
+
+def pytest_collection_modifyitems(items):
+    ranks = {Path(__file__).parent / name: rank for rank, name in enumerate(SLOW_FILES)}
+    assert all(map(Path.exists, ranks)), "SLOW_FILES names a file that does not exist"
+    items.sort(key=lambda item: ranks.get(item.path, len(ranks)))
 
 
 def _run_cluster(tmp_path_factory, server_count):
