@@ -9,6 +9,9 @@ A CPU-second does less work while other cores are busy, as they share caches and
 So two more ratios compare like with like: both servers on one core, and cutlayer
 against one independent peer on each core. Those peers share no tail, so they are no competitor
 for throughput.
+
+cutlayer is measured as it runs after its first 320,000 samples, when batches share passes. Its task
+lowers `merge.decay_start_samples`, so that the warm-up reaches that state on one core too.
 """
 
 import contextlib
@@ -32,6 +35,7 @@ import safetensors.torch
 
 from cutlayer.bench.cluster.cpus import build_pinning_prefix, parse_cpu_list, split_cpus
 from cutlayer.bench.cluster.processes import start_process
+from cutlayer.bench.cluster.task_variant import write_task_variant
 from cutlayer.bench.load.workload import (
     BUSY_BATCH_SIZES,
     REGULAR_BATCH_SIZES,
@@ -41,6 +45,7 @@ from cutlayer.bench.load.workload import (
 from cutlayer.deployment.certificates import SERVER_NAME
 from cutlayer.deployment.directories import ServerDirectory
 from cutlayer.protocol.records import ServerAddress
+from cutlayer.protocol.task import REFERENCE_TASK_FILE
 from cutlayer.protocol.tensors import encode_batch
 from cutlayer.server.setup.initialize import create_cluster_directory
 from cutlayer.system.runtime import tune_process
@@ -53,6 +58,7 @@ CLIENTS_PER_INDEPENDENT_PEER = 2
 PEER_BATCH_SIZES = 4 * REGULAR_BATCH_SIZES + BUSY_BATCH_SIZES
 CUTLAYER_CLIENTS_PER_CORE = 8
 WARMUP_SECONDS = 4.0
+UNGROUPED_SAMPLE_COUNT = 1000
 
 
 class Measurement(NamedTuple):
@@ -119,7 +125,10 @@ def measure_cutlayer(cpus: list[int], duration: float, load: str = "dense") -> M
         f"--warmup {WARMUP_SECONDS} --duration {duration} --load {load}"
     )
     command = [sys.executable, "-m", "cutlayer", "bench", *options.split()]
-    result = json.loads(subprocess.check_output(command))
+    changes = {"merge": {"decay_start_samples": UNGROUPED_SAMPLE_COUNT}}
+    with tempfile.TemporaryDirectory() as directory:
+        task_file = write_task_variant(REFERENCE_TASK_FILE, Path(directory), changes)
+        result = json.loads(subprocess.check_output([*command, "--task", str(task_file)]))
     return Measurement(result["samples_per_second"], 1000 / result["server_cpu_ms_per_sample"])
 
 

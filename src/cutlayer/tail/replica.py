@@ -25,6 +25,7 @@ from cutlayer.protocol.tensors import Batch
 from cutlayer.tail.allocation import convert_allocation_failure
 from cutlayer.tail.bound_module import BoundModule
 from cutlayer.tail.cpu import kernels
+from cutlayer.tail.cpu.workspace import reserve_huge_pages
 from cutlayer.tail.grouping import GroupLimits, find_group_limits
 from cutlayer.tail.local_step import create_local_optimizer
 from cutlayer.tail.merge import MAX_GRADIENT, schedule
@@ -89,6 +90,7 @@ class Replica:
         self.live_weight = 1.0  # See ReplayPlan. It takes effect at the next `rebase`.
         self._merge_weight = 1.0
         self.should_group_batches = False
+        reserve_huge_pages()
         self._local = BoundModule(task, task_directory, self._device)
         flat = self._local.flat
         self.has_one_instance = flat.is_cpu and flat.nbytes > MAX_DUPLICATED_BYTES

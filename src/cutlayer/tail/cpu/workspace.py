@@ -4,14 +4,17 @@ A product evicts PyTorch's code from the CPU's cache, after which even creating 
 microseconds. So the views are created once, and compiled loops fill them.
 """
 
+import contextlib
 from typing import NamedTuple
 
+import numpy as np
 import torch
 from torch import Tensor
 
 from cutlayer.protocol.bfloat16 import Array, view_as_array
 
 MAX_MATRIX_COUNT = 1024
+HUGE_PAGE_HEAP_BYTES = 128 << 20
 
 # In float32 `torch.mm` calls MKL, which uses no AVX-512 on AMD CPUs. With AVX2 it is faster.
 _USES_ONEDNN = torch.cpu.get_capabilities().get("avx512_f") and hasattr(
@@ -49,6 +52,16 @@ class Workspace:
                 self._matrices.clear()
             self._matrices[key] = create_matrix(self._buffers[role][:size].view(row_count, -1))
         return self._matrices[key]
+
+
+def reserve_huge_pages() -> None:
+    """Back the heap's next HUGE_PAGE_HEAP_BYTES with huge pages, which saves a pass TLB misses.
+
+    NumPy requests them for a large array, and after `tune_process` glibc keeps its range in the
+    heap. Nothing becomes resident before it is used.
+    """
+    with contextlib.suppress(MemoryError):
+        np.empty(HUGE_PAGE_HEAP_BYTES, np.uint8)
 
 
 def create_matrix(tensor: Tensor) -> Matrix:
