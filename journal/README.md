@@ -71,6 +71,7 @@ is of the code at that time; [the manual](../README.md#documentation) describes 
 - [replay-shares](replay-shares.md): How much to replay, and whose rows.
 - [finding-offsets](finding-offsets.md): Keeping a clinic's labelling habits out of the tail.
 - [head-optimizer](head-optimizer.md): Whitened Muon for new heads, and the time to accuracy.
+- [releases](releases.md): Immutable tails, and the clinic's state that is pinned with them.
 - [scores](scores.md): Thresholds for findings, and confidence intervals.
 - [input-gain](input-gain.md): One input gain, stored with each clinic's model.
 - [pixel-normalization](pixel-normalization.md): A pretrained model's own normalization against one for each image.

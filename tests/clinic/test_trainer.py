@@ -53,6 +53,8 @@ class LedgerClient:
             clinic=self.clinic,
             public_files=PublicFiles(),
             get_input_scaling=lambda: None,
+            releases=(),
+            version=0,
             last_step_id=len(self.batches),
             label_counts=tuple(np.bincount(self.list_samples(), minlength=1000).tolist()),
             sample_count=sum(map(len, self.batches)),

@@ -20,7 +20,7 @@ from safetensors.torch import load_file, save_file
 from torch.nn import functional
 
 from cutlayer.bench.cluster.local import LocalCluster
-from cutlayer.cli.clinic import training as clinic
+from cutlayer.cli.clinic import finetuning as clinic
 from cutlayer.client.steps import encoded_batch
 from cutlayer.clinic import head_rules, offline_model, trainer
 from cutlayer.clinic.checkpoint import CheckpointStore

@@ -6,10 +6,13 @@ import os
 import subprocess
 import sys
 
+import numpy as np
+import onnxruntime
 import pytest
 import torch
 import transformers
 from click.testing import CliRunner
+from PIL import Image
 from safetensors.torch import load_file
 
 from cutlayer.bench.cluster.local import LocalCluster
@@ -62,6 +65,10 @@ def test_split_transformer_trains_and_works_offline_with_no_file_of_code(tmp_pat
         )
     run(*finetune, "--state", state, "--epochs", 0)
     assert predict_images(images, "--model", model) == pytest.approx(online, abs=2e-3)
+    run("export-onnx", "--model", model, "--output", tmp_path / "model.onnx")
+    pixels = np.asarray(Image.open(images / "scan-001.png"), np.float32)[None, None] / 255
+    session = onnxruntime.InferenceSession(tmp_path / "model.onnx")
+    assert session.run(None, {"images": pixels})[0][0, 0] == pytest.approx(online[1], abs=2e-3)
     result = CliRunner().invoke(main, list(map(str, ["split", source, task, *options])))
     assert "exists; choose another DIRECTORY" in result.output
 

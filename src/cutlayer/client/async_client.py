@@ -10,6 +10,7 @@ from typing import Self, TypedDict, Unpack, get_args
 import torch
 
 from cutlayer.client.enrollment import redeem_invitation
+from cutlayer.client.releases import PinnedRelease, PinStore
 from cutlayer.client.session import Session
 from cutlayer.client.state import StateDirectory
 from cutlayer.client.steps.encoded_batch import EncodedBatch
@@ -25,6 +26,7 @@ from cutlayer.protocol.api import SessionReply
 from cutlayer.protocol.cache_records import ErasureReport
 from cutlayer.protocol.invitation import Invitation
 from cutlayer.protocol.records import ServerAddress
+from cutlayer.protocol.releases import find_release
 from cutlayer.protocol.tensors import WireFormat, compute_batch_digest, encode_batch
 from cutlayer.transport.blocking import CLOSE_TIMEOUT_SECONDS, preserve_interrupt
 from cutlayer.transport.call import limit_call
@@ -228,16 +230,39 @@ class AsyncClient:
         self._unresolved_steps.record_report(self.last_step_id)
 
     async def predict(
-        self, activations: torch.Tensor, *, timeout: float | None = None
+        self,
+        activations: torch.Tensor,
+        *,
+        release: str | PinnedRelease | None = None,
+        timeout: float | None = None,
     ) -> torch.Tensor:
-        """Return the committed tail's outputs. Nothing is trained or cached."""
-        return await self.send_prediction(self.encode(activations, None), timeout=timeout)
+        """Return the outputs of the latest tail or of `release`. Nothing is trained or cached."""
+        if isinstance(release, str):
+            release = await self.pin_release(release, timeout=timeout)
+        batch = self.encode(activations, None, release)
+        return await self.send_prediction(batch, release, timeout=timeout)
+
+    async def pin_release(self, name: str, *, timeout: float | None = None) -> PinnedRelease:
+        """Return a release with this client's input gain and label counts as of the first call.
+
+        Passing it to `predict` saves a round trip. An unknown `name` raises InvalidRequestError.
+        """
+        session = await self.get_session(timeout=timeout)
+        release = find_release(session.releases, name)
+        return await asyncio.to_thread(PinStore(self.state.path).pin_release, session, release)
 
     async def leave(self, *, timeout: float | None = None) -> ErasureReport:
         """Leave permanently. Returns once this client's cached activations are unrecoverable."""
         return await self._session.leave(timeout)
 
-    def encode(self, activations: torch.Tensor, labels: torch.Tensor | None) -> EncodedBatch:
+    def encode(
+        self,
+        activations: torch.Tensor,
+        labels: torch.Tensor | None,
+        release: PinnedRelease | None = None,
+    ) -> EncodedBatch:
+        if release:
+            activations = release.scale_activations(activations)
         wire_format, session = self.wire_format, self._session.reply
         if session and self.uses_task_wire_format and not self._has_explicit_wire_format:
             wire_format = session.clinic.wire_format
@@ -249,8 +274,21 @@ class AsyncClient:
             raise errors.InvalidBatchError("labels is None; a step needs a tensor of labels")
         return self.encode(activations, labels)
 
-    async def send_prediction(self, batch: EncodedBatch, *, timeout: float | None) -> torch.Tensor:
-        return await self._sender.send_prediction(batch, timeout)
+    async def send_prediction(
+        self, batch: EncodedBatch, release: PinnedRelease | None, *, timeout: float | None
+    ) -> torch.Tensor:
+        if release is None:
+            return (await self._sender.send_prediction(batch, timeout))[0]
+        outputs, _ = await self._sender.send_prediction(batch, timeout, release.release)
+        return release.adjust_outputs(outputs)
+
+    async def fetch_release_gradient(
+        self, batch: EncodedBatch, release: PinnedRelease
+    ) -> tuple[torch.Tensor, float]:
+        """Return the gradient and the loss of a labelled batch. Nothing is trained or cached."""
+        return await self._sender.send_prediction(
+            batch, None, release.release, release.label_counts
+        )
 
     async def send_step(
         self, batch: EncodedBatch, *, step_id: int | None, timeout: float | None

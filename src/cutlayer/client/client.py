@@ -12,6 +12,7 @@ from typing import Self, Unpack
 import torch
 
 from cutlayer.client.async_client import AsyncClient, ClientOptions
+from cutlayer.client.releases import PinnedRelease
 from cutlayer.client.steps.pending_step import AsyncPendingStep, PendingStep, StepResult
 from cutlayer.client.steps.sender import SendMode
 from cutlayer.protocol.tensors import compute_batch_digest
@@ -156,12 +157,31 @@ class Client(BlockingWrapper[AsyncClient]):
         with preserve_interrupt():
             run_blocking(self._get_instance().close_explicitly(None, is_failing=is_failing))
 
-    def predict(self, activations: torch.Tensor, *, timeout: float | None = None) -> torch.Tensor:
-        """Return the committed tail's outputs. Nothing is trained or cached."""
+    def predict(
+        self,
+        activations: torch.Tensor,
+        *,
+        release: str | PinnedRelease | None = None,
+        timeout: float | None = None,
+    ) -> torch.Tensor:
+        """Return the outputs of the latest tail or of `release`. Nothing is trained or cached."""
+        if isinstance(release, str):
+            release = self.pin_release(release, timeout=timeout)
         client = self._get_instance()
-        batch = client.encode(activations, None)
-        return run_blocking(client.send_prediction(batch, timeout=timeout))
+        batch = client.encode(activations, None, release)
+        return run_blocking(client.send_prediction(batch, release, timeout=timeout))
 
+    def backpropagate_release(
+        self, release: PinnedRelease, activations: torch.Tensor, labels: torch.Tensor
+    ) -> float:
+        """Backpropagate the task's loss from `release` into `activations`, and return the loss."""
+        client, inputs = self._get_instance(), release.scale_activations(activations)
+        batch = client.encode_step(inputs, labels)
+        gradient, loss = run_blocking(client.fetch_release_gradient(batch, release))
+        torch.autograd.backward(inputs, gradient)
+        return loss
+
+    pin_release = make_blocking(AsyncClient.pin_release)
     flush = make_blocking(AsyncClient.flush)
     leave = make_blocking(AsyncClient.leave)
     get_session = make_blocking(AsyncClient.get_session)

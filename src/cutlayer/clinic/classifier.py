@@ -65,17 +65,22 @@ class Classifier:
         with torch.no_grad():
             batches = torch.split(images, self.description.default_batch_size)
             logits = torch.cat([self._compute_logits(batch) for batch in batches])
+        logits = self.calibrate_logits(logits)
+        return logits.sigmoid() if self.description.is_multilabel else logits.softmax(1)
+
+    def calibrate_logits(self, logits: Tensor) -> Tensor:
+        """Add a constant for each class, so that the logits fit the clinic's label frequencies."""
         balance_labels = self.description.task.balance_labels
         loss = self.description.create_loss()
         if not isinstance(loss, MultilabelLoss):
-            logits -= loss.class_weights.log()
-            return adjust_logits(logits, self.label_counts, balanced=not balance_labels).softmax(1)
+            logits = logits - loss.class_weights.log()
+            return adjust_logits(logits, self.label_counts, balanced=not balance_labels)
         counts = torch.tensor(self.label_counts or (0, 0), dtype=torch.float32)
-        logits -= loss.compute_positive_weights(counts).log()
+        logits = logits - loss.compute_positive_weights(counts).log()
         is_unlabeled = counts.view(2, -1).sum(dim=0) == 0
         if not is_unlabeled.all():
             logits[:, is_unlabeled] = math.nan
-        return logits.sigmoid()
+        return logits
 
     def predict_dataset(self, dataset: Dataset[Any]) -> tuple[Tensor, Tensor]:
         """Return the probabilities and the labels of a dataset of (image, label) pairs."""

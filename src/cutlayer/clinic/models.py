@@ -77,7 +77,9 @@ def build_tail(description: TaskDescription, own_function: str | None = None) ->
     return tail.eval().requires_grad_(False)
 
 
-def load_weights(module: nn.Module, weights: Mapping[str, Tensor], role: str, path: Path) -> None:
+def load_weights(
+    module: nn.Module, weights: Mapping[str, Tensor], role: str, path: Path | str
+) -> None:
     """Load the `weights` read from `path` into the head or tail, as `role` says."""
     try:
         load_folded_state(module, weights)

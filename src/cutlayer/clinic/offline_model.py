@@ -1,6 +1,8 @@
 """A model to keep: a head fine-tuned against an exported tail, stored with it in one file."""
 
 import logging
+import math
+from collections.abc import Callable
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
@@ -8,6 +10,7 @@ from typing import Any
 import msgspec
 import safetensors
 import torch
+from msgspec.structs import replace
 from torch import nn
 from torch.utils.data import DataLoader, Dataset
 from tqdm import tqdm
@@ -22,7 +25,9 @@ from cutlayer.clinic.thresholds import Thresholds
 from cutlayer.model.input_scaling import InputScaler
 from cutlayer.model.layout import EXPORT_FORMAT_KEY, EXPORT_FORMAT_VERSION, INPUT_GAIN_KEY
 from cutlayer.protocol.errors import ConfigurationError, FormatVersionError
+from cutlayer.protocol.public_files import compute_file_digest
 from cutlayer.protocol.records import InputScaling
+from cutlayer.protocol.releases import FINDING_OFFSETS_KEY, RELEASE_NAME_KEY, format_tail_name
 from cutlayer.tail.input_folding import attach_scaling
 
 UNKNOWN_TAIL_NAME = "an export of unknown version"
@@ -74,14 +79,15 @@ class OfflineModel:
         return Classifier(
             header.description,
             self.head,
-            self._run_tail,
+            lambda activations: self.adjust_outputs(self.tail(activations)),
             header.label_counts,
             lambda: header.tail_name,
         )
 
-    def _run_tail(self, activations: torch.Tensor) -> torch.Tensor:
+    def adjust_outputs(self, outputs: torch.Tensor) -> torch.Tensor:
+        """Return the tail's `outputs` as the servers would return them to this clinic."""
         loss = self.header.description.create_loss()
-        return loss.adjust_predictions(self.tail(activations), self.header.label_counts)
+        return loss.adjust_predictions(outputs, self.header.label_counts)
 
 
 def is_model_file(path: Path) -> bool:
@@ -107,10 +113,17 @@ def load_export(tail: nn.Module, path: Path, description: TaskDescription) -> bo
     return not InputScaler(tail, description.task.activation_shape).has_trained_statistics()
 
 
-def read_export_name(path: Path) -> str:
+def describe_export(path: Path, description: TaskDescription) -> tuple[TaskDescription, str]:
+    """Return the task with which an exported tail was trained, and the tail's name."""
     with safetensors.safe_open(path, "pt") as file:
-        version = (file.metadata() or {}).get("version")
-    return f"version {version}" if version else UNKNOWN_TAIL_NAME
+        metadata = file.metadata() or {}
+    if name := metadata.get(RELEASE_NAME_KEY):
+        has_offsets = metadata.get(FINDING_OFFSETS_KEY) == str(True)
+        task = replace(description.task, finding_offsets=has_offsets)
+        tail_name = format_tail_name(name, compute_file_digest(path.read_bytes()))
+        return replace(description, task=task), tail_name
+    version = metadata.get("version")
+    return description, f"version {version}" if version else UNKNOWN_TAIL_NAME
 
 
 def finetune_head(
@@ -130,34 +143,62 @@ def finetune_head(
     class that `dataset` lacks is still predicted. `tail` keeps `input_scaling`, or else an
     estimate from one batch. With `epochs` = 0, the model stays the one that the servers compute.
     """
-    loss = description.create_loss()
-    loader = DataLoader(dataset, batch_size=description.default_batch_size, shuffle=True)
     if epochs or not label_counts:
-        for _, labels in loader:
-            label_counts = loss.add_label_counts(label_counts, labels)
-    counts = torch.tensor(label_counts, dtype=torch.float32)
+        label_counts = add_label_counts(description, dataset, label_counts)
+    loss, counts = description.create_loss(), torch.tensor(label_counts, dtype=torch.float32)
     shape = description.task.activation_shape
     if input_scaling is None:
         attach_scaling(tail, InputScaling(), 1 + len(shape))  # It may have another clinic's gain.
         with torch.no_grad():
-            activations = run_head(head.eval(), next(iter(loader))[0])
+            activations = run_head(head.eval(), next(iter(_create_loader(description, dataset)))[0])
         input_scaling = InputScaler(tail, shape).estimate_scaling(activations)
     attach_scaling(tail, input_scaling, 1 + len(shape))
-    optimizer = create_head_optimizer(head.train(), "adam")
     tail.eval()
+
+    def backpropagate(activations: torch.Tensor, labels: torch.Tensor) -> float:
+        batch_loss = loss.compute(tail(activations), labels, counts)
+        torch.autograd.backward(batch_loss)
+        return batch_loss.item()
+
+    fit_head(description, head, dataset, backpropagate, epochs, update_count)
+    return label_counts
+
+
+def add_label_counts(
+    description: TaskDescription, dataset: Dataset[Any], label_counts: tuple[int, ...]
+) -> tuple[int, ...]:
+    loss = description.create_loss()
+    for _, labels in _create_loader(description, dataset):
+        label_counts = loss.add_label_counts(label_counts, labels)
+    return label_counts
+
+
+def fit_head(
+    description: TaskDescription,
+    head: nn.Module,
+    dataset: Dataset[Any],
+    backpropagate: Callable[[torch.Tensor, torch.Tensor], float],
+    epochs: int,
+    update_count: int,
+) -> None:
+    """`backpropagate` takes the activations and the labels, and returns their loss."""
+    loader = _create_loader(description, dataset)
+    optimizer = create_head_optimizer(head.train(), "adam")
     for epoch in range(1, epochs + 1):
         loss_sum = 0.0
         for images, labels in tqdm(loader, f"epoch {epoch}/{epochs}", unit="batch", disable=None):
             with discard_initial_statistics(head, update_count):
                 activations = run_head(head, images)
-            batch_loss = loss.compute(tail(activations), labels, counts)
-            if not batch_loss.isfinite():
-                raise ConfigurationError(f"the loss is {batch_loss.item()}; export the tail again")
-            torch.autograd.backward(batch_loss)
+            batch_loss = backpropagate(activations, labels)
+            if not math.isfinite(batch_loss):
+                raise ConfigurationError(f"the loss is {batch_loss}; export the tail again")
             update_count += 1
             step_head_optimizer(
                 optimizer, update_count, description.clinic.head_learning_rate_scale
             )
-            loss_sum += batch_loss.item()
+            loss_sum += batch_loss
         _logger.info("epoch %d/%d: loss %.4f", epoch, epochs, loss_sum / len(loader))
-    return label_counts
+
+
+def _create_loader(description: TaskDescription, dataset: Dataset[Any]) -> DataLoader[Any]:
+    return DataLoader(dataset, batch_size=description.default_batch_size, shuffle=True)

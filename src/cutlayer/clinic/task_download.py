@@ -3,14 +3,17 @@
 import logging
 from pathlib import Path
 
+import safetensors.torch
 from torch import nn
 
 from cutlayer.client.client import Client
+from cutlayer.clinic.models import load_weights
 from cutlayer.clinic.task_description import TaskDescription
 from cutlayer.clinic.tensor_file import read_safetensors
 from cutlayer.protocol.api import SessionReply
 from cutlayer.protocol.errors import ConfigurationError
 from cutlayer.protocol.public_files import compute_file_digest
+from cutlayer.protocol.releases import Release
 from cutlayer.system.files import write_atomically
 
 _logger = logging.getLogger("cutlayer.client")
@@ -41,6 +44,13 @@ def load_public_weights(
             "own weights with `train --head-weights` or Trainer(..., keep_weights=True) "
             f"({' '.join(str(error).split()):.300})"
         ) from error
+
+
+def load_release(client: Client, release: Release, tail: nn.Module) -> None:
+    """Download the weights of `release` into `tail`. The operator must have allowed that."""
+    _logger.info("Downloading %s, %.1f MiB", release.tail_name, release.byte_count / 2**20)
+    weights = safetensors.torch.load(client.download_file(release.digest))
+    load_weights(tail, weights, "tail", release.tail_name)
 
 
 def _fetch_file(client: Client, digest: str, timeout: float | None) -> Path:

@@ -1,6 +1,7 @@
 """Resumable training of a clinic's head on any PyTorch dataset."""
 
 import contextlib
+import copy
 import functools
 import logging
 import math
@@ -23,6 +24,7 @@ from cutlayer.clinic.head_rules import (
     create_head_optimizer,
     step_head_optimizer,
 )
+from cutlayer.clinic.kept_heads import KeptHeads
 from cutlayer.clinic.models import list_layer_types
 from cutlayer.clinic.running_statistics import discard_initial_statistics
 from cutlayer.clinic.schedule import Fence, Schedule, compute_sample_ids, split_into_batches
@@ -30,7 +32,9 @@ from cutlayer.clinic.scoring import Evaluation
 from cutlayer.clinic.step_pipeline import StepPipeline
 from cutlayer.clinic.task_download import fetch_description, load_public_weights
 from cutlayer.clinic.whitened_muon import WhitenedMuon
+from cutlayer.protocol.api import SessionReply
 from cutlayer.protocol.errors import ConfigurationError
+from cutlayer.protocol.releases import find_release
 
 MIN_CHECKPOINT_INTERVAL_SECONDS = 2.0
 MAX_CHECKPOINT_BYTES_PER_SECOND = 1 << 20
@@ -120,10 +124,10 @@ class Trainer:
             initial_checkpoint = self._checkpoint
             pipeline = StepPipeline(self._client, self.head, self._description.clinic)
             try:
-                while True:
-                    plan = self._plan_epoch(sample_ids, batch_size, summary)
+                for session in self._generate_sessions():
+                    plan = self._plan_epoch(session, sample_ids, batch_size, summary)
                     if summary.completed_epochs >= epochs:
-                        return summary
+                        break
                     loader = DataLoader(
                         dataset, batch_sampler=plan.batches, num_workers=worker_count
                     )
@@ -134,22 +138,43 @@ class Trainer:
                 is_changed = has_other_counts or self._checkpoint != initial_checkpoint
                 if self._checkpoint.update_count and is_changed:
                     self._save_checkpoint()
+        return summary
 
-    def predict(self, images: Tensor) -> Tensor:
+    def predict(self, images: Tensor, *, release: str | None = None) -> Tensor:
         """Return class or finding probabilities, as (N, class_count). It trains nothing."""
-        return self.create_classifier().predict(images)
+        return self.create_classifier(release).predict(images)
 
     def evaluate(
-        self, dataset: Dataset[Any], patients: Sequence[object] | None = None
+        self,
+        dataset: Dataset[Any],
+        patients: Sequence[object] | None = None,
+        *,
+        release: str | None = None,
     ) -> Evaluation:
         """Score the head with the latest tail on (image, label) pairs. See Classifier.score."""
-        classifier = self.create_classifier()
+        classifier = self.create_classifier(release)
         return classifier.score(*classifier.predict_dataset(dataset), patients)
 
-    def create_classifier(self) -> Classifier:
-        """Pair the head with the servers' tail, for many predictions."""
-        label_counts, tail = self._client.get_session().label_counts, LatestTail(self._client)
-        return Classifier(self._description, self.head, tail, label_counts, tail.get_name)
+    def create_classifier(self, release: str | None = None) -> Classifier:
+        """Pair the head with the latest tail, or `release` with the head that is kept for it."""
+        session, tail = self._client.get_session(), LatestTail(self._client)
+        if release is None:
+            counts = session.label_counts
+            return Classifier(self._description, self.head, tail, counts, tail.get_name)
+        heads, head = KeptHeads(self._client, session, self._description), copy.deepcopy(self.head)
+        header = heads.require_head(find_release(session.releases, release), head)
+        return heads.create_classifier(header, head)
+
+    def _generate_sessions(self) -> Iterator[SessionReply]:
+        """Yield a new session for each epoch, once the head is kept for the releases it matches."""
+        first = previous = session = self._client.get_session(timeout=math.inf)
+        while True:
+            if update_count := self._checkpoint.update_count:
+                heads = KeptHeads(self._client, session, self._description)
+                releases = heads.list_matching_releases(previous, first.version)
+                heads.keep_head(releases, self.head, update_count)
+            yield session
+            previous, session = session, self._client.get_session(timeout=math.inf)
 
     def _check_arguments(self, size: int, batch_size: int, keys: Sequence[str] | None) -> None:
         if size == 0:
@@ -178,10 +203,13 @@ class Trainer:
                 self._optimizer.remove_hooks()
 
     def _plan_epoch(
-        self, sample_ids: list[int], batch_size: int, summary: TrainingSummary
+        self,
+        session: SessionReply,
+        sample_ids: list[int],
+        batch_size: int,
+        summary: TrainingSummary,
     ) -> _Plan:
         """Read the ledger into `summary`, store the schedule, and return the next batches."""
-        session = self._client.get_session(timeout=math.inf)
         self._label_counts = session.label_counts
         self._description = msgspec.structs.replace(self._description, task=session.task)
         batch_size = min(batch_size, session.task.max_batch_size)

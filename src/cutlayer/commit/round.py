@@ -94,6 +94,7 @@ def merge_round(
         servers=registry.servers,
         update=update,
         escrow_keys=registry.escrow_keys,
+        releases=registry.releases,
         tensors=registry.tensors,
         checksum=None if update is None else compute_checksum(tensors),
         backup_number=registry.backup_number,

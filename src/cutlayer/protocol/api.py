@@ -10,6 +10,7 @@ import msgspec
 from cutlayer.protocol.cache_records import CacheHealth
 from cutlayer.protocol.public_files import PublicFiles
 from cutlayer.protocol.records import ClientName, ClientState, InputScaling, ServerAddress
+from cutlayer.protocol.releases import Release
 from cutlayer.protocol.task import ClinicSettings, TaskSettings, WireFormat
 
 API_PREFIX = "/v1"
@@ -102,6 +103,7 @@ class SessionReply(msgspec.Struct, frozen=True):
 
     `recent_digests` is the hex form of the ledger's short digests, which end at `last_step_id`.
     `input_gain` and `input_channels` are the InputScaling of this client's predictions.
+    `last_batch_index` is the number of all clients' batches up to this client's last step.
     """
 
     name: str
@@ -121,6 +123,8 @@ class SessionReply(msgspec.Struct, frozen=True):
     input_gain: float | None = None
     input_channels: bytes = b""
     wire_format: WireFormat | None = None  # Overrides that of `clinic`, which 0.4.0 follows.
+    releases: tuple[Release, ...] = ()
+    last_batch_index: int = 0
 
     def __post_init__(self) -> None:
         if self.wire_format:

@@ -53,10 +53,11 @@ class RestoreRequest(msgspec.Struct, frozen=True):
 
 
 class RestoreReply(msgspec.Struct, frozen=True):
-    """`version` is the first with the tail of `backup_version`."""
+    """`version` is the first with the tail of `backup_version`. `warnings` are about releases."""
 
     backup_version: int
     version: int
+    warnings: tuple[str, ...] = ()
 
 
 class RenewalRequest(msgspec.Struct, frozen=True):

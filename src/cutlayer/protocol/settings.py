@@ -21,7 +21,10 @@ TUNABLE_KEYS = tuple(
     if TUNABLE_MARKER in getattr(field.type, "__metadata__", ())
 )
 _INIT_ONLY_KEYS = ("task.initial_weights", "clinic.head_weights")
-_SERVER_ONLY_NAMES = ("precision",)
+SERVER_ONLY_NAMES = (
+    "precision",
+    "allow_release_download",
+)
 REQUIRED_SESSION_NAMES = (
     *("tail", "activation_shape", "class_count", "loss", "initial_weights", "max_batch_size"),
     *("max_activation", "max_label_values", "balance_labels", "class_names"),
@@ -100,5 +103,5 @@ def describe_table(table: Settings) -> dict[str, object]:
         field.name: sys.float_info.max if value == math.inf else value
         for field, value in zip(fields(table), msgspec.structs.astuple(table), strict=True)
         if field.name in REQUIRED_SESSION_NAMES
-        or (value != field.default and field.name not in _SERVER_ONLY_NAMES)
+        or (value != field.default and field.name not in SERVER_ONLY_NAMES)
     }

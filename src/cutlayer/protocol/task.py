@@ -108,6 +108,9 @@ class ClinicSettings(Settings, frozen=True):
     # trains adapts to its clinic; turn it on for slow clinics (journal/pretrained-heads.md).
     freeze_head: bool = False
     augment: Tunable[bool] = True
+    # Lets a clinic predict offline and export ONNX. It is off because a clinic keeps a copy even
+    # after it leaves; turn it on if clinics may own the model (journal/releases.md).
+    allow_release_download: Tunable[bool] = False
 
     def __post_init__(self) -> None:
         if self.head_weights is None and is_graph_file(self.head):

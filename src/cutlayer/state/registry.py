@@ -1,4 +1,4 @@
-"""Commands that change the client registry, the invitations or the server list.
+"""Commands that change the client registry, the invitations, the server list or the releases.
 
 A command whose precondition fails changes nothing. Its submitter reads the outcome from the
 committed version. A command with `seen_version` leaves alone what a later version has changed.
@@ -11,6 +11,7 @@ from msgspec.structs import replace
 
 from cutlayer.protocol.cache_records import EscrowKey
 from cutlayer.protocol.records import ClientRecord, ClientState, InvitationRecord, ServerAddress
+from cutlayer.state.release_table import ReleaseTable
 from cutlayer.state.version import Tensors, Version
 
 
@@ -72,6 +73,12 @@ class SetEscrowKey(_Command, frozen=True):
     key: EscrowKey
 
 
+class SetReleases(_Command, frozen=True):
+    """Replace the release table, if `table` is of the next revision."""
+
+    table: ReleaseTable
+
+
 RegistryCommand = (
     Invite
     | RevokeInvitations
@@ -81,6 +88,7 @@ RegistryCommand = (
     | SetServerAddress
     | RestoreTail
     | SetEscrowKey
+    | SetReleases
 )
 
 
@@ -94,6 +102,7 @@ class RegistryChanges:
         self.tensors: Tensors | None = None
         self.backup_number: int | None = None
         self.escrow_keys: dict[int, EscrowKey] = {}
+        self.releases: ReleaseTable | msgspec.UnsetType = msgspec.UNSET
         self._version = version
         self._all_clients = ChainMap(self.clients, version.clients)
 
@@ -125,6 +134,8 @@ class RegistryChanges:
                 current = self._version.escrow_keys.get(command.index, EscrowKey())
                 if command.key.generation == current.generation + 1:
                     self.escrow_keys[command.index] = command.key
+            case SetReleases(table) if table.revision == self._version.get_releases().revision + 1:
+                self.releases = self.releases or table
             case RestoreTail() if self._version.restored_number <= command.seen_version:
                 self.tensors, self.backup_number = command.tensors, command.backup_number
 

@@ -27,6 +27,7 @@ from cutlayer.protocol.records import (
 )
 from cutlayer.protocol.task import MergeSettings
 from cutlayer.state.checksum import hash_difference
+from cutlayer.state.release_table import EMPTY_TABLE, ReleaseTable
 from cutlayer.state.task_state import TaskRecord
 from cutlayer.system.buffers import Buffer, encode_parts, join_parts
 
@@ -98,6 +99,10 @@ class Version(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     task: TaskRecord | None = None
     feature_level: int = 0
     state_checksum: StateChecksum | None = None
+    releases: ReleaseTable | msgspec.UnsetType = msgspec.UNSET
+
+    def get_releases(self) -> ReleaseTable:
+        return self.releases or EMPTY_TABLE
 
     @property
     def tensor_byte_count(self) -> int:
@@ -130,6 +135,7 @@ class Delta(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     task: TaskRecord | None = None
     feature_level: int = 0
     state_checksum: StateChecksum | None = None
+    releases: ReleaseTable | msgspec.UnsetType = msgspec.UNSET
 
 
 @dataclass(frozen=True)
@@ -279,4 +285,5 @@ def build_version(parent: Version, candidate: Candidate, tensors: Tensors) -> Ve
         feature_level=delta.feature_level,
         state_checksum=delta.state_checksum,
         escrow_keys=parent.escrow_keys | delta.escrow_keys,
+        releases=delta.releases or parent.releases,
     )

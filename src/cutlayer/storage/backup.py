@@ -19,7 +19,7 @@ from cutlayer.state.version import Tensors, Version
 from cutlayer.system.buffers import Buffer, encode_parts, join_parts
 from cutlayer.tail.merge import get_state_sizes
 
-FORMAT_VERSION = 2
+FORMAT_VERSION = 3
 _MAGIC = b"cutlayer backup\n"
 _HEADER = struct.Struct(f">{len(_MAGIC)}sI32s")
 """Magic, format version, and the BLAKE3 digest of the content."""
@@ -33,6 +33,7 @@ class Backup(msgspec.Struct, frozen=True):
 
     A server's recovery file has this format too. Once RecoveryFileEraser has put a later, complete
     version in it, `first_record` names the version from which the cluster started.
+    `release_files` has the releases by digest. A recovery file has none.
     """
 
     cluster_id: str
@@ -41,6 +42,7 @@ class Backup(msgspec.Struct, frozen=True):
     version: Version
     retiring_keys: frozenset[str] = frozenset()
     first_record: CommitRecord | None = None
+    release_files: dict[str, Buffer] = {}
 
     @property
     def membership(self) -> RegistrySnapshot:
@@ -170,6 +172,8 @@ def describe_membership(version: Version) -> RegistrySnapshot:
 
 
 def _strip_version(version: Version) -> Version:
+    if version.releases:
+        version = replace(version, releases=replace(version.releases, staged=()))
     return replace(
         version, cache={}, invitations={}, cursors={}, escrow_keys={}, state_checksum=None
     )

@@ -143,7 +143,7 @@ class Replica:
         self, scaling: InputScaling | None, activations: Tensor, reference_rms: float = 0.0
     ) -> InputScaling | None:
         """Return the `scaling` with which to train on `activations` (see InputScaler)."""
-        with _reject_batch_on_error():
+        with reject_batch_on_error():
             return self._local.input_scaler.update_scaling(scaling, activations, reference_rms)
 
     def train_group(
@@ -219,10 +219,10 @@ class Replica:
         """Return the committed tail's outputs in evaluation mode. Raises InvalidBatchError."""
         activations = scale_activations(activations, scaling)
         in_float32 = self._predicts_in_float32 and not is_teacher
-        with self._committed.preserve_buffers(), torch.no_grad(), _reject_batch_on_error():
+        with self._committed.preserve_buffers(), torch.no_grad(), reject_batch_on_error():
             outputs = self._committed.forward(activations, training=False, in_float32=in_float32)
             outputs = outputs.to("cpu", torch.float32, copy=True)
-        _check_finite("the tail's output", outputs)
+        check_finite("the tail's output", outputs)
         return self._loss.adjust_predictions(outputs, label_counts)
 
     def _scale_step(self, step: StepInput) -> StepInput:
@@ -287,7 +287,7 @@ class Replica:
             batches.append(scale_activations(inputs[-1], step.scaling))
             labels.append(step.batch.labels.to(self._device))
             label_counts.append(counts)
-        with _reject_batch_on_error(), ExitStack() as hooks:
+        with reject_batch_on_error(), ExitStack() as hooks:
             if replay:
                 activations, weights = self._prepare_replay(replay)
                 batches.insert(0, activations)
@@ -319,7 +319,7 @@ class Replica:
         if not all(map(math.isfinite, loss_values)):
             raise _create_overflow_error("the loss")
         for gradient in gradients:
-            _check_finite("the activations' gradient", gradient)
+            check_finite("the activations' gradient", gradient)
         # A reply to a slow client must not hold the whole group's memory.
         gradients = [
             each.clone() if each.untyped_storage().nbytes() > each.nbytes else each
@@ -381,7 +381,7 @@ def _parse_device(name: str) -> torch.device:
 
 
 @contextmanager
-def _reject_batch_on_error() -> Iterator[None]:
+def reject_batch_on_error() -> Iterator[None]:
     try:
         with convert_allocation_failure():
             yield
@@ -397,6 +397,6 @@ def _create_overflow_error(name: str) -> InvalidBatchError:
     )
 
 
-def _check_finite(name: str, tensor: Tensor) -> None:
+def check_finite(name: str, tensor: Tensor) -> None:
     if not kernels.is_finite(view_as_array(tensor).ravel("K")):
         raise _create_overflow_error(name)

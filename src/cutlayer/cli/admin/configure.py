@@ -6,7 +6,12 @@ import click
 
 from cutlayer.admin.client import Admin
 from cutlayer.cli.options import admin_option
-from cutlayer.protocol.settings import REQUIRED_SESSION_NAMES, TUNABLE_KEYS, format_value
+from cutlayer.protocol.settings import (
+    REQUIRED_SESSION_NAMES,
+    SERVER_ONLY_NAMES,
+    TUNABLE_KEYS,
+    format_value,
+)
 
 
 @click.command()
@@ -37,6 +42,7 @@ def configure_command(assignments: tuple[str, ...], confirm: bool, admin_directo
         settings = admin.get_settings()
     for key in changes:
         click.echo(f"{key} = {format_value(settings[key])}  # was {format_value(previous[key])}")
-        is_in_session = key.startswith(("clinic.", "task.")) and key != "task.precision"
-        if is_in_session and key.partition(".")[2] not in REQUIRED_SESSION_NAMES:
+        name = key.partition(".")[2]
+        is_in_session = key.startswith(("clinic.", "task.")) and name not in SERVER_ONLY_NAMES
+        if is_in_session and name not in REQUIRED_SESSION_NAMES:
             click.echo(f"Clinics need release 0.4.0 unless {key} has its default.", err=True)

@@ -7,10 +7,12 @@ import click
 import msgspec
 
 from cutlayer.admin.client import COMMAND_TIMEOUT_SECONDS, Admin
+from cutlayer.admin.releases import export_release
 from cutlayer.cli.options import admin_option, json_option
 from cutlayer.cli.tables import format_table
 from cutlayer.protocol.api import ServerStatus, StatusReply
 from cutlayer.protocol.errors import UnavailableError
+from cutlayer.protocol.releases import MISSING_GAUGE
 from cutlayer.system.files import write_atomically
 from cutlayer.transport.blocking import run_blocking
 
@@ -23,7 +25,9 @@ def check_output_file(file: Path) -> None:
 def _describe_server_state(server: ServerStatus) -> str:
     if server.healthy:
         return "coordinator" if server.coordinator else "healthy"
-    if server.report and server.report.cache.missing_byte_count:
+    if server.report and (
+        server.report.cache.missing_byte_count or server.gauges.get(MISSING_GAUGE)
+    ):
         return "repairing"
     return "unavailable" if server.report else "down"
 
@@ -97,10 +101,14 @@ def status_command(admin_directory: Path, as_json: bool) -> None:
     show_default=True,
     help="Seconds to keep retrying.",
 )
-def export_command(file: Path, admin_directory: Path, timeout: float) -> None:
+@click.option("--release", metavar="NAME", help="Write this release instead.")
+def export_command(file: Path, admin_directory: Path, timeout: float, release: str | None) -> None:
     """Write the latest committed tail to FILE: its state_dict as safetensors."""
     check_output_file(file)
     with Admin(admin_directory) as admin:
-        content = admin.export(timeout=timeout)
+        if release is None:
+            content = admin.export(timeout=timeout)
+        else:
+            content = run_blocking(export_release(admin.async_admin, release, timeout))
     write_atomically(file, content)
     click.echo(f"Wrote {len(content):,} bytes to {file}.")

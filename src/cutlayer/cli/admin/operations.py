@@ -16,7 +16,7 @@ from cutlayer.system.files import write_atomically
 from cutlayer.transport.blocking import run_blocking
 
 _BACKUP_FILE = click.Path(exists=True, dir_okay=False, path_type=Path)
-_timeout_option = click.option(
+timeout_option = click.option(
     "--timeout",
     default=COMMAND_TIMEOUT_SECONDS,
     show_default=True,
@@ -76,9 +76,9 @@ def revoke_command(name: str, admin_directory: Path) -> None:
 @click.command()
 @click.argument("file", type=click.Path(dir_okay=False, path_type=Path))
 @admin_option
-@_timeout_option
+@timeout_option
 def backup_command(file: Path, admin_directory: Path, timeout: float) -> None:
-    """Write the tail, its optimizer state, the ledger and the registry to FILE."""
+    """Write the tail, its optimizer state, the ledger, the registry and the releases to FILE."""
     check_output_file(file)
     with Admin(admin_directory) as admin:
         content = run_blocking(operations.create_backup(admin.async_admin, timeout))
@@ -89,13 +89,18 @@ def backup_command(file: Path, admin_directory: Path, timeout: float) -> None:
 @click.command()
 @click.argument("file", type=_BACKUP_FILE)
 @admin_option
-@_timeout_option
+@timeout_option
 def restore_command(file: Path, admin_directory: Path, timeout: float) -> None:
-    """Commit the tail of the backup FILE as a new version. The ledger and registry stay."""
+    """Commit the tail of the backup FILE as a new version. The ledger and registry stay.
+
+    The backup's releases are added to those of the cluster.
+    """
     with Admin(admin_directory) as admin:
         reply = run_blocking(
             operations.restore_backup(admin.async_admin, file.read_bytes(), timeout)
         )
+    for warning in reply.warnings:
+        click.echo(f"A release of the backup was not restored: {warning}.", err=True)
     click.echo(f"Version {reply.version} has the tail of version {reply.backup_version}.")
 
 

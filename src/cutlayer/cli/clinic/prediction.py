@@ -18,6 +18,7 @@ from cutlayer.cli.clinic.scores import format_evaluation
 from cutlayer.cli.options import json_option, proxy_option
 from cutlayer.clinic.checkpoint import CheckpointStore
 from cutlayer.clinic.classifier import Classifier, LatestTail
+from cutlayer.clinic.kept_heads import KeptHeads
 from cutlayer.clinic.offline_model import OfflineModel
 from cutlayer.clinic.prediction_file import is_prediction_file, write_predictions
 from cutlayer.clinic.scans.dataset import preprocess_pixels
@@ -30,9 +31,13 @@ from cutlayer.clinic.scans.views import ViewSelection
 from cutlayer.clinic.task_description import TaskDescription
 from cutlayer.clinic.task_download import fetch_description
 from cutlayer.clinic.thresholds import MIN_PATIENT_COUNT, Thresholds
+from cutlayer.protocol.releases import find_release
 
 model_option = click.option(
     "--model", type=EXISTING_FILE, help="Work offline, with the file from `finetune`."
+)
+release_option = click.option(
+    "--release", metavar="NAME", help="Use this release and the head that is kept for it."
 )
 
 
@@ -52,6 +57,7 @@ class _OpenModel:
 @click.option("--all", "includes_trained", is_flag=True, help="Include the training patients.")
 @clinic_input.output_option("--output", help="Also write the predictions to this CSV file.")
 @model_option
+@release_option
 @clinic_input.head_option
 @clinic_input.tail_option
 @clinic_input.device_option
@@ -64,6 +70,7 @@ def evaluate_command(
     includes_trained: bool,
     output: Path | None,
     model: Path | None,
+    release: str | None,
     head: str | None,
     tail: str | None,
     device: torch.device,
@@ -73,7 +80,7 @@ def evaluate_command(
     """Score each finding on the patients that were never trained on, and fit its threshold."""
     clinic_input.refuse_overwrite(output, is_prediction_file, source.labels)
     with (
-        _open_classifier(state, model, head, tail, device, proxy) as opened,
+        _open_classifier(state, model, release, head, tail, device, proxy) as opened,
         source.open(state, opened.classifier.description) as (inventory, cache),
     ):
         classifier, thresholds = opened.classifier, opened.thresholds
@@ -108,6 +115,7 @@ def evaluate_command(
 @clinic_input.view_option
 @clinic_input.output_option("--output", required=True, help="The CSV file to write.")
 @model_option
+@release_option
 @clinic_input.head_option
 @clinic_input.tail_option
 @clinic_input.device_option
@@ -120,6 +128,7 @@ def predict_command(
     view_aliases: dict[str, str],
     output: Path,
     model: Path | None,
+    release: str | None,
     head: str | None,
     tail: str | None,
     device: torch.device,
@@ -158,7 +167,7 @@ def predict_command(
                 names.append(name)
                 yield preprocess_pixels(result.pixels, description.clinic)
 
-    with _open_classifier(state, model, head, tail, device, proxy) as opened:
+    with _open_classifier(state, model, release, head, tail, device, proxy) as opened:
         classifier = opened.classifier
         inputs = generate_inputs(classifier.description)
         probabilities = []
@@ -199,11 +208,14 @@ def _describe_thresholds(description: TaskDescription, thresholds: Thresholds | 
 def _open_classifier(
     state: Path | None,
     model: Path | None,
+    release: str | None,
     head: str | None,
     tail: str | None,
     device: torch.device,
     proxy: str | None,
 ) -> Iterator[_OpenModel]:
+    if model and release is not None:
+        raise click.UsageError("pass --model or --release, not both; a model holds its own tail")
     if model:
         offline_model = OfflineModel.load(model, head, tail)
         offline_model.head.to(device)
@@ -213,10 +225,13 @@ def _open_classifier(
     if state is None:
         raise click.UsageError("pass --state, or --model to work offline")
     store = CheckpointStore(state)
-    if store.read_checkpoint() is None:
+    if release is None and store.read_checkpoint() is None:
         raise click.ClickException(f"--state {state} has no trained head; run `cutlayer train`")
     with clinic_input.connect(state, proxy=proxy) as (client, session):
         description = fetch_description(client, session)
+        if release is not None:
+            yield _open_release(KeptHeads(client, session, description), release, head, device)
+            return
         head_module = store.build_head(description, head)
         checkpoint = store.load_head(head_module.to(device))
         assert checkpoint
@@ -227,3 +242,18 @@ def _open_classifier(
             store.read_thresholds(checkpoint.step_id),
             functools.partial(store.save_thresholds, checkpoint.step_id),
         )
+
+
+def _open_release(
+    heads: KeptHeads, name: str, function: str | None, device: torch.device
+) -> _OpenModel:
+    """A release's thresholds are fitted once, so that its predictions stay the same."""
+    release = find_release(heads.session.releases, name)
+    head = heads.build_head(release, function).to(device)
+    kept = heads.require_head(release, head)
+    return _OpenModel(
+        heads.create_classifier(kept, head),
+        kept.model.trained_ids,
+        kept.model.thresholds,
+        None if kept.model.thresholds else functools.partial(heads.save_thresholds, kept, head),
+    )

@@ -1,4 +1,4 @@
-"""The commands that train a clinic's head: `train` and `finetune`."""
+"""`cutlayer train`."""
 
 import contextlib
 import math
@@ -14,39 +14,25 @@ from torch import nn
 
 from cutlayer.cli.clinic import input as clinic_input
 from cutlayer.cli.clinic.input import EXISTING_FILE, DatasetSource
-from cutlayer.cli.clinic.scores import format_evaluation
 from cutlayer.cli.options import json_option, proxy_option
 from cutlayer.client.async_client import ClientOptions
 from cutlayer.client.client import Client
-from cutlayer.clinic.checkpoint import Checkpoint, CheckpointStore, load_initial_head
+from cutlayer.clinic.checkpoint import CheckpointStore, load_initial_head
 from cutlayer.clinic.head_rules import OptimizerName, choose_head_optimizer
-from cutlayer.clinic.models import build_tail, list_layer_types
-from cutlayer.clinic.offline_model import (
-    ModelHeader,
-    OfflineModel,
-    finetune_head,
-    is_model_file,
-    load_export,
-    read_export_name,
-)
 from cutlayer.clinic.scans.dataset import ScanDataset
-from cutlayer.clinic.scans.predicted_samples import PredictedSamples
 from cutlayer.clinic.scans.preview import render_preview
 from cutlayer.clinic.scans.samples import Sample
 from cutlayer.clinic.scans.training_record import TrainingRecord
-from cutlayer.clinic.schedule import compute_sample_ids
 from cutlayer.clinic.task_description import TaskDescription
-from cutlayer.clinic.task_download import fetch_description, load_public_weights
+from cutlayer.clinic.task_download import fetch_description
 from cutlayer.clinic.trainer import Trainer
-from cutlayer.model.normalization import find_running_statistics
 from cutlayer.protocol.errors import CutlayerError
-from cutlayer.protocol.records import InputScaling
 from cutlayer.protocol.task import WireFormat
 from cutlayer.system.files import write_atomically
 from cutlayer.system.runtime import tune_process
 
 _BYTES_PER_MEGABIT = 125_000
-_OFFLINE_TIMEOUT_SECONDS = 5.0
+OFFLINE_TIMEOUT_SECONDS = 5.0
 _MAX_SINGLE_THREAD_PARAMETER_COUNT = 100_000
 
 
@@ -132,7 +118,7 @@ def train_command(
     """Train on a directory of scans and a label file. Run it again to resume."""
     store = CheckpointStore(state)
     if check:
-        description = _load_description(state, proxy)
+        description = load_description(state, proxy)
         if head:
             store.build_head(description, head)
         _check_dataset(state, source, description, holdout, as_json)
@@ -168,7 +154,7 @@ def train_command(
             source.require_samples(inventory, description)
             # Not earlier, and in no other command: an unmounted share would empty the cache.
             cache.remove_deleted_files()
-            samples, held_out = _split_samples(state, inventory.samples, holdout, save=True)
+            samples, held_out = split_samples(state, inventory.samples, holdout, save=True)
             click.echo(f"{len(samples)} training images, {len(held_out)} held out", err=True)
             summary = trainer.train(
                 ScanDataset(samples, cache, description.clinic, augment=augment),
@@ -186,96 +172,6 @@ def train_command(
         )
 
 
-@click.command("finetune")
-@clinic_input.state_option(required=True)
-@clinic_input.dataset_options
-@click.option(
-    "--tail-weights", type=EXISTING_FILE, required=True, help="The file from `cutlayer export`."
-)
-@clinic_input.output_option("--output", required=True, help="The model file to write.")
-@click.option("--epochs", type=click.IntRange(0), default=2, show_default=True)
-@clinic_input.holdout_option
-@clinic_input.head_option
-@clinic_input.tail_option
-@clinic_input.device_option
-@proxy_option
-@clinic_input.show_log()
-def finetune_command(
-    state: Path,
-    source: DatasetSource,
-    tail_weights: Path,
-    output: Path,
-    epochs: int,
-    holdout: float,
-    head: str | None,
-    tail: str | None,
-    device: torch.device,
-    proxy: str | None,
-) -> None:
-    """Fit a copy of the head to an exported tail, and save both for offline use."""
-    clinic_input.refuse_overwrite(output, is_model_file)
-    description = _load_description(state, proxy)
-    store = CheckpointStore(state)
-    head_module, tail_module = store.build_head(description, head), build_tail(description, tail)
-    is_unscaled_export = load_export(tail_module, tail_weights, description)
-    checkpoint = store.load_head(head_module) or Checkpoint(description, 0, 0)
-    if not (checkpoint.update_count or epochs):
-        raise click.UsageError(
-            f"--state {state} has no trained head; run `cutlayer train`, or raise --epochs"
-        )
-    if description.clinic.head_weights and not checkpoint.update_count:
-        with clinic_input.connect(state, proxy=proxy) as (client, session):
-            if digest := session.public_files.head_weights:
-                load_public_weights(client, digest, head_module, math.inf)
-    input_scaling = None
-    if checkpoint.update_count and find_running_statistics(tail_module):
-        if is_unscaled_export:
-            input_scaling = _find_input_scaling(checkpoint, state, proxy)
-        if input_scaling is None:
-            click.echo(
-                "The head's input gain is estimated from the images. For the servers' exact gain, "
-                "pass a new export as --tail-weights while the servers are reachable",
-                err=True,
-            )
-    head_module.to(device)
-    with source.open(state, description) as (inventory, cache):
-        source.require_samples(inventory, description)
-        samples, _ = _split_samples(state, inventory.samples, holdout, save=True)
-        label_counts = finetune_head(
-            description,
-            head_module,
-            tail_module,
-            ScanDataset(samples, cache, description.clinic),
-            epochs=epochs,
-            update_count=checkpoint.update_count,
-            label_counts=checkpoint.label_counts,
-            input_scaling=input_scaling,
-        )
-        trained_ids = store.read_trained_ids().union(compute_sample_ids(s.key for s in samples))
-        layer_types, tail_name = list_layer_types(head_module), read_export_name(tail_weights)
-        header = ModelHeader(description, label_counts, trained_ids, layer_types, tail_name)
-        # A low score reveals a tail that belongs to another network.
-        if held_out := TrainingRecord(state).select_untrained(inventory.samples, trained_ids):
-            classifier = OfflineModel(header, head_module, tail_module).create_classifier()
-            predicted = PredictedSamples(classifier, held_out, cache)
-            header = msgspec.structs.replace(header, thresholds=predicted.fit_thresholds())
-            click.echo("On the held-out patients:")
-            click.echo(format_evaluation(predicted.score(header.thresholds)))
-        OfflineModel(header, head_module, tail_module).save(output)
-    click.echo(f"Wrote {output}. Pass it to `evaluate` or `predict` as --model.")
-
-
-def _find_input_scaling(
-    checkpoint: Checkpoint, state: Path, proxy: str | None
-) -> InputScaling | None:
-    """Only a checkpoint of an interrupted run, or of an earlier release, needs a server."""
-    if not checkpoint.is_scaling_current:
-        with contextlib.suppress(CutlayerError), Client(state, proxy=proxy) as client:
-            session = client.get_session(timeout=_OFFLINE_TIMEOUT_SECONDS)
-            return session.get_input_scaling() or checkpoint.input_scaling
-    return checkpoint.input_scaling
-
-
 def _tune_process_for(head: nn.Module) -> None:
     """Give a small head one thread: on a busy machine, more are 2 to 4 times slower."""
     thread_count = torch.get_num_threads()
@@ -284,21 +180,21 @@ def _tune_process_for(head: nn.Module) -> None:
         torch.set_num_threads(thread_count)
 
 
-def _load_description(state: Path, proxy: str | None) -> TaskDescription:
+def load_description(state: Path, proxy: str | None) -> TaskDescription:
     """Return the servers' task. Without a server, return it as the checkpoint has it."""
     if (checkpoint := CheckpointStore(state).read_checkpoint()) is None:
         with clinic_input.connect(state, proxy=proxy) as (client, session):
             return fetch_description(client, session)
     try:
         with Client(state, proxy=proxy) as client:
-            session = client.get_session(timeout=_OFFLINE_TIMEOUT_SECONDS)
+            session = client.get_session(timeout=OFFLINE_TIMEOUT_SECONDS)
     except CutlayerError:
         click.echo("No session with a server; using the settings of the last `train`", err=True)
         return checkpoint.description
     return msgspec.structs.replace(checkpoint.description, task=session.task, clinic=session.clinic)
 
 
-def _split_samples(
+def split_samples(
     state: Path, samples: list[Sample], holdout: float, *, save: bool
 ) -> tuple[list[Sample], list[Sample]]:
     trained_ids = CheckpointStore(state).read_trained_ids()
@@ -313,7 +209,7 @@ def _check_dataset(
         if inventory.samples:
             preview = render_preview(inventory.samples, cache, description.class_names)
             write_atomically(preview_path, preview)
-    training, held_out = _split_samples(state, inventory.samples, holdout, save=False)
+    training, held_out = split_samples(state, inventory.samples, holdout, save=False)
     report = {
         "usable_samples": len(inventory.samples),
         "training_samples": len(training),

@@ -22,6 +22,7 @@ from cutlayer.client.steps.window import StepWindow
 from cutlayer.client.steps.window_step import PendingStepsError, WindowStep
 from cutlayer.protocol import errors
 from cutlayer.protocol.api import MAX_STEP_ID, BatchResult
+from cutlayer.protocol.releases import LABEL_COUNTS_HEADER, RELEASES_PATH, Release
 from cutlayer.protocol.tensors import compute_batch_digest, decode_batch
 from cutlayer.transport.call import Call, limit_call
 from cutlayer.transport.connection import BadReplyError, Reply, Request, decode_message
@@ -63,23 +64,34 @@ class BatchSender:
         self._window = window
         self.was_last_step_cancelled = False
 
-    async def send_prediction(self, batch: EncodedBatch, timeout: float | None) -> torch.Tensor:
-        def parse_reply(reply: Reply) -> torch.Tensor:
+    async def send_prediction(
+        self,
+        batch: EncodedBatch,
+        timeout: float | None,
+        release: Release | None = None,
+        label_counts: tuple[int, ...] = (),
+    ) -> tuple[torch.Tensor, float]:
+        """Return the outputs or, with `label_counts`, the gradient on `release` and the loss."""
+        path, headers = "/predictions", {}
+        if release:
+            path = f"{RELEASES_PATH}/{release.digest}/{'gradient' if label_counts else 'outputs'}"
+        if label_counts:
+            headers[LABEL_COUNTS_HEADER] = ",".join(map(str, label_counts))
+
+        def parse_reply(reply: Reply) -> tuple[torch.Tensor, float]:
             result = decode_message(reply.body, BatchResult)
-            outputs = batch.decode_reply(reply.tensors, is_step=False)
+            outputs = batch.decode_reply(reply.tensors, is_step=bool(label_counts))
             if result.step_id:
                 raise BadReplyError(f"the reply is for step {result.step_id}; expected 0")
             self._session.observe_version(result.version, result.receipt)
             self._session.observe_result(result)
-            return outputs
+            return outputs, result.loss
 
         async with limit_call("the prediction", timeout) as call, self._channel.lock:
             await self._window.wait_until_empty(call)
             await self._check_size(batch, call)
-            headers = self._session.get_receipt_headers()
-            request = Request(
-                "POST", "/predictions", batch.body, headers, _MAX_FRAME_SIZE, is_streamed=True
-            )
+            headers |= self._session.get_receipt_headers()
+            request = Request("POST", path, batch.body, headers, _MAX_FRAME_SIZE, is_streamed=True)
             return await self._channel.send(request, parse_reply, call, is_read_only=True)
 
     async def send_step(

@@ -14,7 +14,7 @@ from cutlayer.clinic.scans.images import WHITE
 from cutlayer.clinic.scans.samples import Sample
 from cutlayer.protocol.task import ClinicSettings
 
-_MIN_DEVIATION = 1e-4
+MIN_DEVIATION = 1e-4
 
 
 def preprocess_pixels(
@@ -27,7 +27,7 @@ def preprocess_pixels(
         brightness = augment_image(image, changes_exposure=changes_exposure).numpy()
     mean, deviation = settings.pixel_mean, settings.pixel_std
     if settings.normalization == "per_image":
-        mean, deviation = float(brightness.mean()), max(float(brightness.std()), _MIN_DEVIATION)
+        mean, deviation = float(brightness.mean()), max(float(brightness.std()), MIN_DEVIATION)
     return torch.from_numpy((brightness - mean) / deviation)
 
 

@@ -17,6 +17,7 @@ from cutlayer.clinic.scans.dicom_display import DisplayError, compute_brightness
 from cutlayer.clinic.scans.jpeg_plugin import select_plugin
 
 WHITE = 65535
+REDUCING_GAP = 3
 MAX_PIXEL_COUNT = 64_000_000
 DICOM_PREFIX_SIZE = 132
 DECODER_REVISION = 4
@@ -74,19 +75,23 @@ def decode_image(path: Path, image_size: int) -> DecodedImage | DecodeFailure:
                 brightness, patient = _read_raster_image(path, image_size), ""
             except UnidentifiedImageError:
                 brightness, patient = _read_dicom(path)
-        resized = Image.fromarray(brightness).resize(
-            (image_size, image_size), Image.Resampling.BILINEAR, reducing_gap=3
-        )
+        pixels = resize_image(brightness, image_size)
     except (_SkippedFileError, DisplayError) as error:
         return DecodeFailure(*error.args)
     except Exception as error:  # The decoders raise many unrelated types on damaged input.
         is_system_error = isinstance(error, OSError) and error.errno is not None
         detail = " ".join(str(error).split())[:200] or type(error).__name__
         return DecodeFailure("unreadable" if is_system_error else "damaged", detail)
-    pixels = np.rint(np.asarray(resized).clip(0, 1) * WHITE).astype(np.uint16)
     if pixels.min() == pixels.max():
         return DecodeFailure("blank", "it is uniformly gray, or its DICOM window hides every pixel")
     return DecodedImage(pixels, patient)
+
+
+def resize_image(brightness: Brightness, image_size: int) -> NDArray[np.uint16]:
+    resized = Image.fromarray(brightness).resize(
+        (image_size, image_size), Image.Resampling.BILINEAR, reducing_gap=REDUCING_GAP
+    )
+    return np.array(np.rint(np.asarray(resized).clip(0, 1) * WHITE), np.uint16)
 
 
 def has_dicom_prefix(prefix: bytes) -> bool:

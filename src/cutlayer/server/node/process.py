@@ -17,7 +17,9 @@ from cutlayer.server.node.control.configuration import Configuration
 from cutlayer.server.node.control.enrollment import Enrollment
 from cutlayer.server.node.control.erasure import ErasureApi
 from cutlayer.server.node.control.inspection import Inspection
+from cutlayer.server.node.control.releases import ReleaseApi
 from cutlayer.server.node.node import Node
+from cutlayer.server.node.replication.release_files import ReleaseFiles
 from cutlayer.server.node.supervision.cache_process import CacheSupervisor
 from cutlayer.server.node.supervision.worker_process import WorkerProcess, fork_workers
 from cutlayer.system.files import sync_directory
@@ -86,7 +88,8 @@ async def _serve_node(
     node = Node(directory, data_directory, listen_host, device)
     node.pool.forked_processes += workers
     Enrollment(node)
-    Administration(node)
+    release_files = ReleaseFiles(node)
+    Administration(node, ReleaseApi(node, release_files))
     configuration = Configuration(node)
     cache = CacheSupervisor(node)
     Inspection(node, lambda: cache.health)
@@ -98,6 +101,7 @@ async def _serve_node(
             tasks.create_task(node.run(len(workers))),
             tasks.create_task(cache.run()),
             tasks.create_task(configuration.run()),
+            tasks.create_task(release_files.run()),
         ]
         await stop_requested.wait()
         logger.info("draining")

@@ -31,6 +31,7 @@ from cutlayer.server.setup.initialize import (
 from cutlayer.state.profile import Profile, find_conflict
 from cutlayer.state.version import Version, apply_changes
 from cutlayer.storage.backup import Backup, describe_membership
+from cutlayer.storage.releases import ReleaseStore
 from cutlayer.storage.task_code import compute_code_digest, read_task_files
 from cutlayer.storage.versions import VersionStore
 from cutlayer.system.files import write_atomically
@@ -57,7 +58,7 @@ def create_recovery_directory(
     evidence = [_read_evidence(path, backup) for path in (old_admin.path, *evidence_paths)]
     membership = functools.reduce(RegistrySnapshot.merge, evidence, backup.membership)
     backup = replace(backup, version=_apply_membership(saved, membership)).prepare_recovery(servers)
-    encoded = backup.encode()
+    encoded = replace(backup, release_files={}).encode()
     config = replace(old_admin.config, servers=servers, servers_revision=backup.version.number)
     with stage_cluster_directory(directory) as staging_directory:
         admin = AdminDirectory(staging_directory / "admin")
@@ -68,6 +69,8 @@ def create_recovery_directory(
         for index in range(len(servers)):
             server = write_server_directory(staging_directory / f"server-{index}", admin, index)
             write_atomically(server.recovery_file, encoded)
+            for digest, content in backup.release_files.items():
+                ReleaseStore(server.path).write_file(digest, content)
     return backup, _describe_changes(saved, backup.version)
 
 

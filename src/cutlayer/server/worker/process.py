@@ -26,6 +26,7 @@ from cutlayer.server.worker.compute.queue import ComputeQueue
 from cutlayer.server.worker.compute.runner import ComputeRunner
 from cutlayer.server.worker.http.api import HttpApi
 from cutlayer.server.worker.http.batch_service import BatchService
+from cutlayer.server.worker.http.release_service import ReleaseService
 from cutlayer.server.worker.http.server import HttpServer
 from cutlayer.server.worker.node_link import NodeLink
 from cutlayer.server.worker.replay_cache import WorkerCache
@@ -81,7 +82,10 @@ class Worker:
             self._cache_link,
         )
         self._batches = BatchService(task.task, self._link, self._queue, self._cache)
-        http_api = HttpApi(directory, self._link, self._batches)
+        self._releases = ReleaseService(
+            task, code_directory, Path(options.data_directory), options.device
+        )
+        http_api = HttpApi(directory, self._link, self._batches, self._releases)
         self._http_server = HttpServer(directory.create_client_port_context(), http_api.handle)
         self._connections = socket.socket(fileno=options.connections_descriptor)
         self._descriptor_error_logged_at = -math.inf
@@ -90,6 +94,7 @@ class Worker:
     def _set_task(self, task: Task) -> None:
         self._replica.set_task(task)
         self._batches.set_limits(task.task)
+        self._releases.task = task
 
     async def run(self) -> None:
         async with self._tasks as tasks:

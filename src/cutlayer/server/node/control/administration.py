@@ -4,12 +4,15 @@ import asyncio
 import logging
 import time
 
+from msgspec.structs import replace
+
 from cutlayer.deployment.directories import check_addresses, parse_address, store_addresses
 from cutlayer.deployment.membership import RegistrySnapshot
 from cutlayer.protocol import operations
 from cutlayer.protocol.errors import InvalidRequestError
 from cutlayer.protocol.records import Identity
 from cutlayer.server.node.control.recovery_file import RecoveryFileEraser
+from cutlayer.server.node.control.releases import ReleaseApi
 from cutlayer.server.node.node import Node
 from cutlayer.state import registry
 from cutlayer.state.version import Version
@@ -20,7 +23,8 @@ logger = logging.getLogger(__name__)
 
 
 class Administration:
-    def __init__(self, node: Node) -> None:
+    def __init__(self, node: Node, releases: ReleaseApi) -> None:
+        self._releases = releases
         self._node = node
         self._driver = node.driver
         node.driver.version_listeners.append(self._store_addresses)
@@ -128,7 +132,9 @@ class Administration:
         return False
 
     async def _create_backup(self, identity: Identity, body: bytes) -> Buffer:
-        backup = Backup.from_version(self._node.directory, await self._driver.read())
+        version = await self._driver.read()
+        files = await self._releases.read_files(version)
+        backup = replace(Backup.from_version(self._node.directory, version), release_files=files)
         return await asyncio.to_thread(backup.encode)
 
     async def _restore_backup(
@@ -139,11 +145,15 @@ class Administration:
         version, number = await self._driver.read(), backup.version.number
         backup.check_task(directory.task, version.tensors)
         backup.check_history(version)
+        warnings: list[str] = []
+        if version.restored_number <= request.seen_version:
+            saved = backup.version.get_releases()
+            warnings = await self._releases.restore_releases(saved, backup.release_files)
         command = registry.RestoreTail(backup.version.tensors, number, request.seen_version)
         version = await self._submit_command(command, backup_version=number)
         for restore in version.restores:
             if restore.backup_number == number and restore.number > request.seen_version:
-                return operations.RestoreReply(number, restore.number)
+                return operations.RestoreReply(number, restore.number, tuple(warnings))
         raise InvalidRequestError(
             f"the backup of version {number} was not restored, because another restore committed "
             f"version {version.restored_number} meanwhile; try again to replace that tail"

@@ -127,6 +127,8 @@ class Enrollment:
             public_files=node.local_task.code.get_public_files(),
             input_gain=scaling.gain if scaling else 1.0,
             input_channels=scaling.channels if scaling else b"",
+            releases=version.get_releases().confirmed,
+            last_batch_index=entry.batch_index,
         )
         tables = {"task": describe_table(reply.task), "clinic": describe_table(reply.clinic)}
         if reply.clinic.wire_format == "int4" and has_features_last(reply.task.activation_shape):

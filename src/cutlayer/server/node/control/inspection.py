@@ -2,23 +2,21 @@
 
 import asyncio
 import itertools
-import tempfile
 import time
 from collections.abc import Callable, Iterator, Sequence
-from pathlib import Path
 
 import msgspec
-import safetensors.torch
 
 from cutlayer.deployment.certificates import list_expiry_warnings
-from cutlayer.model.layout import EXPORT_FORMAT_KEY, EXPORT_FORMAT_VERSION
 from cutlayer.protocol import api
 from cutlayer.protocol.cache_records import CacheHealth
 from cutlayer.protocol.errors import UnavailableError
 from cutlayer.protocol.metrics import format_metrics
 from cutlayer.protocol.records import Identity
+from cutlayer.protocol.releases import MISSING_GAUGE
 from cutlayer.replay.quota import EMPTY_CACHE_ENTRY, Quota, get_quota
 from cutlayer.server.node.control.cache_status import find_exposed_clients, list_cache_warnings
+from cutlayer.server.node.control.export import encode_tail
 from cutlayer.server.node.node import Node
 from cutlayer.server.node.steps.queue_balancer import estimate_required_servers
 from cutlayer.state.ledger import EMPTY_ENTRY
@@ -141,6 +139,7 @@ class Inspection:
                     address=str(address),
                     healthy=weights[index] > 0
                     and bool(has_cache)
+                    and not gauges.get(MISSING_GAUGE)
                     and not (report and report.problem),
                     coordinator=index == status.coordinator,
                     version=heartbeat.number if heartbeat else 0,
@@ -156,17 +155,7 @@ class Inspection:
 
     async def _export_tail(self, identity: Identity, body: bytes) -> bytes:
         version = await self._node.driver.read()
-        return await asyncio.to_thread(self._encode_tail, version)
-
-    def _encode_tail(self, version: Version) -> bytes:
-        weights = self._node.merge_rule.get_weights(version.tensors)
-        state_dict = self._node.layout.build_state_dict(weights, version.batch_count)
-        metadata = {"version": str(version.number), EXPORT_FORMAT_KEY: EXPORT_FORMAT_VERSION}
-        # `safetensors.torch.save` holds the GIL, for a large tail past the failure timeout.
-        with tempfile.TemporaryDirectory() as directory:
-            path = Path(directory) / "tail.safetensors"
-            safetensors.torch.save_file(state_dict, path, metadata)
-            return path.read_bytes()
+        return await asyncio.to_thread(encode_tail, self._node, version)
 
 
 def _list_server_warnings(servers: Sequence[api.ServerStatus]) -> Iterator[str]:
@@ -176,6 +165,8 @@ def _list_server_warnings(servers: Sequence[api.ServerStatus]) -> Iterator[str]:
             yield f"{name} is refused: {server.refusal}"
         elif report and report.problem:
             yield f"{name}: {report.problem}"
+        elif report and (count := server.gauges.get(MISSING_GAUGE)):
+            yield f"{name} lacks {count:.0f} release(s), and is fetching them"
         elif not server.healthy and (report is None or report.cache.is_complete):
             yield f"{name} is stopping or has no worker" if report else f"{name} is unreachable"
         if report:

@@ -10,9 +10,15 @@ from cutlayer.deployment.directories import ServerDirectory
 from cutlayer.protocol import api, errors
 from cutlayer.protocol.public_files import DIGEST_PATTERN, FILES_PATH
 from cutlayer.protocol.records import Identity, require_role
+from cutlayer.protocol.releases import LABEL_COUNTS_HEADER, RELEASES_PATH
 from cutlayer.server.ipc import worker_messages as messages
 from cutlayer.server.worker.http.batch_reply import PlainReply, StreamReply, create_error_response
 from cutlayer.server.worker.http.batch_service import BatchService, Caller, create_result
+from cutlayer.server.worker.http.release_service import (
+    ReleaseCall,
+    ReleaseService,
+    parse_label_counts,
+)
 from cutlayer.server.worker.http.step_stream import StepStreamHandler
 from cutlayer.server.worker.http.uploads import read_body
 from cutlayer.server.worker.node_link import NodeLink
@@ -23,13 +29,21 @@ MAX_ADMIN_BODY_BYTES = 4 << 30
 
 _STEP_PATH = re.compile(rf"{api.API_PREFIX}/steps/(.*)", re.DOTALL)
 _FILE_PATH = re.compile(f"{api.API_PREFIX}{FILES_PATH}/({DIGEST_PATTERN})")
+_RELEASE_PATH = re.compile(f"{api.API_PREFIX}{RELEASES_PATH}/({DIGEST_PATTERN})/(outputs|gradient)")
 _OPEN_RANGE = re.compile("bytes=([0-9]{1,18})-")
 _PREDICTION_PATH = f"{api.API_PREFIX}/predictions"
 _STREAM_PATH = f"{api.API_PREFIX}/step-stream"
 
 
 class HttpApi:
-    def __init__(self, directory: ServerDirectory, link: NodeLink, batches: BatchService) -> None:
+    def __init__(
+        self,
+        directory: ServerDirectory,
+        link: NodeLink,
+        batches: BatchService,
+        releases: ReleaseService,
+    ) -> None:
+        self._releases = releases
         self._directory = directory
         self._link = link
         self._batches = batches
@@ -37,12 +51,11 @@ class HttpApi:
     async def handle(self, request: web.BaseRequest) -> web.StreamResponse:
         identity = self._directory.identify(_get_certificate(request))
         step_match = _STEP_PATH.fullmatch(request.path)
-        is_batch = step_match or request.path in (_PREDICTION_PATH, _STREAM_PATH)
+        release_match = _RELEASE_PATH.fullmatch(request.path)
+        is_batch = step_match or release_match or request.path in (_PREDICTION_PATH, _STREAM_PATH)
         try:
             if request.method == "GET" and (file_match := _FILE_PATH.fullmatch(request.path)):
-                require_role(identity, "client")
-                await self._batches.verify_caller(Caller(identity, _get_receipt(request), False))
-                return self._create_file_response(file_match[1])
+                return await self._create_file_response(request, identity, file_match[1])
             if request.method != "POST" or not is_batch:
                 return await self._forward_to_node(request, identity)
             require_role(identity, "client")
@@ -53,20 +66,36 @@ class HttpApi:
                 _send_continue(request)
                 return await StepStreamHandler(request, caller, self._batches, self._link).run()
             step_id = _parse_step_id(step_match[1]) if step_match else 0
-            return await self._handle_batch(request, caller, step_id)
+            release_call = release_match and self._parse_release_call(request, release_match)
+            return await self._handle_batch(request, caller, step_id, release_call)
         except errors.CutlayerError as error:
             return create_error_response(request, error)
 
-    def _create_file_response(self, digest: str) -> web.StreamResponse:
-        path = self._directory.public_directory / digest
-        if not path.is_file():
+    async def _create_file_response(
+        self, request: web.BaseRequest, identity: Identity, digest: str
+    ) -> web.StreamResponse:
+        if not (is_admin := identity.role == "admin"):
+            require_role(identity, "client")
+            await self._batches.verify_caller(Caller(identity, _get_receipt(request), False))
+        path = self._releases.find_download(digest, is_admin=is_admin)
+        if not (path := path or self._directory.public_directory / digest).is_file():
             raise errors.CutlayerError(
-                f"public-files/{digest} is missing; the operator can copy it from another server"
+                f"public-files/{digest} is missing, and no release here has that digest; the "
+                "operator can copy it from another server"
             )
         return web.FileResponse(path)
 
+    def _parse_release_call(self, request: web.BaseRequest, match: re.Match[str]) -> ReleaseCall:
+        text = request.headers.get(LABEL_COUNTS_HEADER, "")
+        label_counts = parse_label_counts(text) if match[2] == "gradient" else None
+        return ReleaseCall(self._releases, match[1], label_counts)
+
     async def _handle_batch(
-        self, request: web.BaseRequest, caller: Caller, step_id: int
+        self,
+        request: web.BaseRequest,
+        caller: Caller,
+        step_id: int,
+        release_call: ReleaseCall | None,
     ) -> web.StreamResponse:
         """Answer a step, or a prediction if `step_id` is 0."""
         if request.content_length is None:
@@ -74,6 +103,7 @@ class HttpApi:
         is_streamed = api.STREAM_CONTENT_TYPE in request.headers.get("Accept", "")
         reply = (StreamReply if is_streamed else PlainReply)(request)
         job = self._batches.open_job(caller, step_id, request.content_length, request.content)
+        job.release_call = release_call
         try:
             if job.body_size <= self._batches.max_body_size:
                 _send_continue(request)

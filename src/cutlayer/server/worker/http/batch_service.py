@@ -27,6 +27,7 @@ from cutlayer.replay.admission import Selection
 from cutlayer.server.ipc import worker_messages as messages
 from cutlayer.server.worker.compute.queue import ComputeQueue
 from cutlayer.server.worker.http.flow_control import Credit, FlowControl
+from cutlayer.server.worker.http.release_service import ReleaseCall
 from cutlayer.server.worker.http.uploads import Upload
 from cutlayer.server.worker.node_link import NodeLink, PendingRequest
 from cutlayer.server.worker.replay_cache import WorkerCache
@@ -78,6 +79,7 @@ class BatchJob:
     cache_rows: Selection | None = None
     loss: float = 0.0
     move_to: int | None = None
+    release_call: ReleaseCall | None = None
 
 
 class BatchService:
@@ -184,14 +186,14 @@ class BatchService:
             body = await job.upload.read_body(job.body_size)
         finally:
             upload_seconds = job.credit.transfer_seconds = time.monotonic() - granted_at
-        labeled = job.step_id > 0
+        labeled = job.step_id > 0 or bool(job.release_call and job.release_call.label_counts)
         row_count = await self._validate(job, partial(read_row_count, body, labeled=labeled))
         await self._flow.reserve_rows(job.credit, row_count)
         self._queue.max_fair_row_count = self._flow.get_max_pass_size()
         stage_seconds = self._link.stage_times.seconds
         stage_seconds["upload"].append(upload_seconds)
         stage_seconds["credit"].append(time.monotonic() - job.started_at - upload_seconds)
-        dtype = self._queue.input_dtype if labeled else torch.float32
+        dtype = self._queue.input_dtype if job.step_id else torch.float32
         return await self._validate(job, partial(decode_batch, body, labeled=labeled, dtype=dtype))
 
     async def _compute_batch(
@@ -293,6 +295,12 @@ class BatchService:
         self, job: BatchJob, batch: Batch
     ) -> tuple[Sequence[memoryview], messages.NewVersion]:
         row_count, finish_tag = len(batch.activations), job.credit.finish_tag
+        if job.release_call:
+            run_pass = await job.release_call.prepare_pass(batch)
+            (parts, job.loss), version = await self._queue.run_committed(
+                row_count, run_pass, is_retryable=True, finish_tag=finish_tag
+            )
+            return parts, version
         scaling = job.entry.input_scaling if job.entry.step_id else job.reference_scaling
         if not job.step_id:
             predict = partial(

@@ -1,0 +1,238 @@
+"""`cutlayer finetune`: fits a copy of the head to an exported tail or to a release."""
+
+import contextlib
+import functools
+import math
+from collections.abc import Callable
+from dataclasses import dataclass
+from pathlib import Path
+
+import click
+import torch
+from msgspec.structs import replace
+from torch import nn
+
+from cutlayer.cli.clinic import input as clinic_input
+from cutlayer.cli.clinic.input import EXISTING_FILE, DatasetSource
+from cutlayer.cli.clinic.scores import format_evaluation
+from cutlayer.cli.clinic.training import OFFLINE_TIMEOUT_SECONDS, load_description, split_samples
+from cutlayer.cli.options import proxy_option
+from cutlayer.client.client import Client
+from cutlayer.clinic import offline_model
+from cutlayer.clinic.checkpoint import Checkpoint, CheckpointStore
+from cutlayer.clinic.classifier import Classifier
+from cutlayer.clinic.kept_heads import KeptHeader, KeptHeads
+from cutlayer.clinic.models import build_tail, list_layer_types
+from cutlayer.clinic.offline_model import ModelHeader, OfflineModel
+from cutlayer.clinic.scans.dataset import ScanDataset
+from cutlayer.clinic.scans.predicted_samples import PredictedSamples
+from cutlayer.clinic.scans.training_record import TrainingRecord
+from cutlayer.clinic.schedule import compute_sample_ids
+from cutlayer.clinic.task_download import fetch_description, load_public_weights, load_release
+from cutlayer.model.normalization import find_running_statistics
+from cutlayer.protocol.errors import CutlayerError
+from cutlayer.protocol.records import InputScaling
+from cutlayer.protocol.releases import find_release
+
+
+@dataclass(frozen=True)
+class _Finetuning:
+    """The options that both kinds of tail use."""
+
+    state: Path
+    source: DatasetSource
+    epochs: int
+    holdout: float
+
+    def fit_model(
+        self,
+        header: ModelHeader,
+        fit_head: Callable[[ScanDataset], tuple[int, ...]],
+        create_classifier: Callable[[ModelHeader], Classifier],
+    ) -> ModelHeader:
+        """Fit the head and then the thresholds. `fit_head` returns the new label counts."""
+        state, description = self.state, header.description
+        with self.source.open(state, description) as (inventory, cache):
+            self.source.require_samples(inventory, description)
+            samples, _ = split_samples(state, inventory.samples, self.holdout, save=True)
+            header = replace(
+                header,
+                label_counts=fit_head(ScanDataset(samples, cache, description.clinic)),
+                trained_ids=header.trained_ids.union(compute_sample_ids(s.key for s in samples)),
+                thresholds=None if self.epochs else header.thresholds,
+            )
+            # A low score reveals a tail that belongs to another network.
+            record = TrainingRecord(state)
+            if held_out := record.select_untrained(inventory.samples, header.trained_ids):
+                predicted = PredictedSamples(create_classifier(header), held_out, cache)
+                header = replace(header, thresholds=header.thresholds or predicted.fit_thresholds())
+                click.echo("On the held-out patients:")
+                click.echo(format_evaluation(predicted.score(header.thresholds)))
+        return header
+
+    def fit_offline_model(
+        self, model: OfflineModel, update_count: int, input_scaling: InputScaling | None
+    ) -> OfflineModel:
+        fit_head = functools.partial(
+            offline_model.finetune_head,
+            *(model.header.description, model.head, model.tail),
+            epochs=self.epochs,
+            update_count=update_count,
+            label_counts=model.header.label_counts,
+            input_scaling=input_scaling,
+        )
+        header = self.fit_model(
+            model.header,
+            fit_head,
+            lambda header: OfflineModel(header, model.head, model.tail).create_classifier(),
+        )
+        return OfflineModel(header, model.head, model.tail)
+
+    def fit_on_servers(self, heads: KeptHeads, kept: KeptHeader, head: nn.Module) -> ModelHeader:
+        description = kept.model.description
+
+        def fit_head(dataset: ScanDataset) -> tuple[int, ...]:
+            counts = kept.model.label_counts
+            if self.epochs or not counts:
+                counts = offline_model.add_label_counts(description, dataset, counts)
+            backpropagate = functools.partial(
+                heads.client.backpropagate_release, replace(kept.pinned, label_counts=counts)
+            )
+            with heads.client.use_task_wire_format():
+                offline_model.fit_head(
+                    description, head, dataset, backpropagate, self.epochs, kept.update_count
+                )
+            return counts
+
+        return self.fit_model(
+            kept.model,
+            fit_head,
+            lambda header: heads.create_classifier(kept.replace_model(header), head),
+        )
+
+    def require_trained_head(self, update_count: int) -> None:
+        if not (update_count or self.epochs):
+            raise click.UsageError(
+                f"--state {self.state} has no trained head; run `cutlayer train`, or raise --epochs"
+            )
+
+
+@click.command("finetune")
+@clinic_input.state_option(required=True)
+@clinic_input.dataset_options
+@click.option("--tail-weights", type=EXISTING_FILE, help="The file from `cutlayer export`.")
+@click.option("--release", metavar="NAME", help="Fit the head that is kept for this release.")
+@clinic_input.output_option("--output", help="The model file to write, which holds the tail too.")
+@click.option("--epochs", type=click.IntRange(0), default=2, show_default=True)
+@clinic_input.holdout_option
+@clinic_input.head_option
+@clinic_input.tail_option
+@clinic_input.device_option
+@proxy_option
+@clinic_input.show_log()
+def finetune_command(
+    state: Path,
+    source: DatasetSource,
+    tail_weights: Path | None,
+    release: str | None,
+    output: Path | None,
+    epochs: int,
+    holdout: float,
+    head: str | None,
+    tail: str | None,
+    device: torch.device,
+    proxy: str | None,
+) -> None:
+    """Fit a copy of the head to a release or an exported tail, and save both for offline use."""
+    if (release is None) == (tail_weights is None) or (tail_weights and not output):
+        raise click.UsageError("pass either --release, or --tail-weights with --output")
+    clinic_input.refuse_overwrite(output, offline_model.is_model_file)
+    run = _Finetuning(state, source, epochs, holdout)
+    model: OfflineModel | None
+    if tail_weights:
+        model = _fit_to_export(run, tail_weights, head, tail, device, proxy)
+    else:
+        with clinic_input.connect(state, proxy=proxy) as (client, session):
+            heads = KeptHeads(client, session, fetch_description(client, session))
+            tail_module = build_tail(heads.description, tail) if output else None
+            model = _fit_to_release(run, heads, release or "", head, tail_module, device)
+    if model and output:
+        model.save(output)
+        click.echo(f"Wrote {output}. Pass it to `evaluate`, `predict` or `export-onnx` as --model.")
+
+
+def _fit_to_release(
+    run: _Finetuning,
+    heads: KeptHeads,
+    name: str,
+    head_function: str | None,
+    tail: nn.Module | None,
+    device: torch.device,
+) -> OfflineModel | None:
+    """With `tail`, download the release into it. Otherwise the servers compute the gradients."""
+    release, store = find_release(heads.session.releases, name), CheckpointStore(run.state)
+    head = heads.build_head(release, head_function).to(device)
+    if tail:
+        load_release(heads.client, release, tail)
+    if not (kept := heads.load_head(release, head)):
+        checkpoint = store.load_head(head)
+        kept = heads.create_header(release, head, checkpoint.update_count if checkpoint else 0)
+        run.require_trained_head(kept.update_count)
+        if not checkpoint and (digest := heads.session.public_files.head_weights):
+            load_public_weights(heads.client, digest, head, math.inf)
+    model = None
+    if tail:
+        model = OfflineModel(kept.model, head, tail)
+        model = run.fit_offline_model(model, kept.update_count, kept.pinned.input_scaling)
+    header = model.header if model else run.fit_on_servers(heads, kept, head)
+    heads.save_head(kept.replace_model(header), head)
+    click.echo(f"`evaluate` and `predict` now use this head for {release.tail_name}.")
+    return model
+
+
+def _fit_to_export(
+    run: _Finetuning,
+    tail_weights: Path,
+    head_function: str | None,
+    tail_function: str | None,
+    device: torch.device,
+    proxy: str | None,
+) -> OfflineModel:
+    description, store = load_description(run.state, proxy), CheckpointStore(run.state)
+    head, tail = (
+        store.build_head(description, head_function),
+        build_tail(description, tail_function),
+    )
+    is_unscaled_export = offline_model.load_export(tail, tail_weights, description)
+    description, tail_name = offline_model.describe_export(tail_weights, description)
+    checkpoint = store.load_head(head) or Checkpoint(description, 0, 0)
+    run.require_trained_head(checkpoint.update_count)
+    if description.clinic.head_weights and not checkpoint.update_count:
+        with clinic_input.connect(run.state, proxy=proxy) as (client, session):
+            if digest := session.public_files.head_weights:
+                load_public_weights(client, digest, head, math.inf)
+    input_scaling = None
+    if checkpoint.update_count and find_running_statistics(tail):
+        if is_unscaled_export:
+            input_scaling = _find_input_scaling(checkpoint, run.state, proxy)
+        if input_scaling is None:
+            click.echo(
+                "The head's input gain is estimated from the images. For the servers' exact gain, "
+                "pass a new export as --tail-weights while the servers are reachable",
+                err=True,
+            )
+    trained_ids, layer_types = store.read_trained_ids(), list_layer_types(head)
+    header = ModelHeader(description, checkpoint.label_counts, trained_ids, layer_types, tail_name)
+    model = OfflineModel(header, head.to(device), tail)
+    return run.fit_offline_model(model, checkpoint.update_count, input_scaling)
+
+
+def _find_input_scaling(
+    checkpoint: Checkpoint, state: Path, proxy: str | None
+) -> InputScaling | None:
+    """Only a checkpoint of an interrupted run, or of an earlier release, needs a server."""
+    if not checkpoint.is_scaling_current:
+        with contextlib.suppress(CutlayerError), Client(state, proxy=proxy) as client:
+            session = client.get_session(timeout=OFFLINE_TIMEOUT_SECONDS)
+            return session.get_input_scaling() or checkpoint.input_scaling
+    return checkpoint.input_scaling

@@ -1,0 +1,70 @@
+"""A release together with the client's own state that its predictions depend on.
+
+The servers run a release on exactly what they receive. The client applies its input gain before,
+and its label offsets after, so that neither changes with its training nor outlives its leave.
+"""
+
+from pathlib import Path
+
+from msgspec.structs import replace
+from torch import Tensor
+
+from cutlayer.deployment.directories import ConfigFile, read_config, write_config
+from cutlayer.model.input_scaling import scale_activations
+from cutlayer.model.losses import create_builtin_loss
+from cutlayer.protocol.api import SessionReply
+from cutlayer.protocol.records import InputScaling
+from cutlayer.protocol.releases import MAX_RELEASE_COUNT, Release
+from cutlayer.protocol.task import TaskSettings
+
+
+class PinnedRelease(ConfigFile, frozen=True, kw_only=True):
+    release: Release
+    task: TaskSettings
+    label_counts: tuple[int, ...]
+    input_scaling: InputScaling
+
+    @classmethod
+    def from_session(cls, session: SessionReply, release: Release) -> "PinnedRelease":
+        return cls(
+            release=release,
+            task=replace(session.task, finding_offsets=release.finding_offsets),
+            label_counts=session.label_counts,
+            input_scaling=session.get_input_scaling() or InputScaling(),
+        )
+
+    def scale_activations(self, activations: Tensor) -> Tensor:
+        if self.input_scaling.channels:
+            return scale_activations(activations.cpu(), self.input_scaling).to(activations.device)
+        return scale_activations(activations, self.input_scaling)
+
+    def adjust_outputs(self, outputs: Tensor) -> Tensor:
+        if self.task.has_custom_loss:
+            return outputs
+        loss = create_builtin_loss(self.task)
+        return loss.adjust_predictions(outputs.cpu(), self.label_counts).to(outputs.device)
+
+
+class PinStore:
+    """The `releases` subdirectory of a state directory. File names start with a digest."""
+
+    def __init__(self, state_directory: Path) -> None:
+        self.directory = state_directory / "releases"
+
+    def pin_release(self, session: SessionReply, release: Release) -> PinnedRelease:
+        """Return what is stored for `release`. The first call stores the session's state."""
+        if (path := self.directory / f"{release.digest}.json").exists():
+            return read_config(path, PinnedRelease, "delete it to pin the current state")
+        self.save_pin(pinned := PinnedRelease.from_session(session, release), session)
+        return pinned
+
+    def save_pin(self, pinned: PinnedRelease, session: SessionReply) -> None:
+        """The latest deleted releases keep their files, since a `restore` can bring them back."""
+        self.directory.mkdir(mode=0o700, exist_ok=True)
+        write_config(self.directory / f"{pinned.release.digest}.json", pinned)
+        listed = {release.digest for release in session.releases}
+        unlisted = [path for path in self.directory.glob("*.json") if path.stem not in listed]
+        unlisted.sort(key=lambda path: path.stat().st_mtime, reverse=True)
+        for pin_path in unlisted[MAX_RELEASE_COUNT:]:
+            for path in self.directory.glob(f"{pin_path.stem}.*"):
+                path.unlink(missing_ok=True)

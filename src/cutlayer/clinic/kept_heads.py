@@ -1,0 +1,135 @@
+"""The head that a clinic keeps for each release, while its own head goes on training."""
+
+import functools
+import logging
+from collections.abc import Iterable
+from dataclasses import dataclass
+from pathlib import Path
+
+import msgspec
+from msgspec.structs import replace
+from torch import nn
+
+from cutlayer.client.client import Client
+from cutlayer.client.releases import PinnedRelease, PinStore
+from cutlayer.clinic.checkpoint import CheckpointStore
+from cutlayer.clinic.classifier import Classifier
+from cutlayer.clinic.models import build_head, list_layer_types, load_weights
+from cutlayer.clinic.offline_model import ModelHeader
+from cutlayer.clinic.task_description import TaskDescription
+from cutlayer.clinic.tensor_file import read_tensor_file, write_tensor_file
+from cutlayer.clinic.thresholds import Thresholds
+from cutlayer.protocol.api import SessionReply
+from cutlayer.protocol.errors import ConfigurationError
+from cutlayer.protocol.releases import Release
+
+_logger = logging.getLogger("cutlayer.client")
+
+
+class KeptHeader(msgspec.Struct, frozen=True):
+    """`update_count` continues the head's learning rate schedule in `finetune`."""
+
+    model: ModelHeader
+    pinned: PinnedRelease
+    update_count: int
+
+    def replace_model(self, model: ModelHeader) -> "KeptHeader":
+        pinned = replace(self.pinned, label_counts=model.label_counts)
+        return KeptHeader(model, pinned, self.update_count)
+
+
+@dataclass(frozen=True)
+class KeptHeads:
+    """The kept heads of `client`, as of `session`. Their files lie beside the client's pins."""
+
+    client: Client
+    session: SessionReply
+    description: TaskDescription
+
+    def is_head_matching(self, release: Release) -> bool:
+        """Return whether the head has not changed since `release` was created."""
+        has_no_later_step = self.session.last_batch_index <= release.batch_count
+        return has_no_later_step or self.description.clinic.freeze_head
+
+    def list_matching_releases(self, previous: SessionReply, start_version: int) -> list[Release]:
+        """Also accept those created since the `previous` session of a run from `start_version`.
+
+        The head is then ahead of them by less than an epoch.
+        """
+        return [
+            release
+            for release in self.session.releases
+            if self.is_head_matching(release)
+            or (release not in previous.releases and release.version >= start_version)
+        ]
+
+    def keep_head(self, releases: Iterable[Release], head: nn.Module, update_count: int) -> None:
+        """Copy the trained `head` for each of `releases` that has none."""
+        for release in releases:
+            if not self._get_path(release).exists():
+                self.save_head(self.create_header(release, head, update_count), head)
+                _logger.info("Kept a copy of the head for %s", release.tail_name)
+
+    def create_header(self, release: Release, head: nn.Module, update_count: int) -> KeptHeader:
+        """Describe the clinic's current head and state."""
+        pinned = PinnedRelease.from_session(self.session, release)
+        model = ModelHeader(
+            replace(self.description, task=pinned.task),
+            pinned.label_counts,
+            CheckpointStore(self.client.state_directory).read_trained_ids(),
+            list_layer_types(head),
+            release.tail_name,
+        )
+        return KeptHeader(model, pinned, update_count)
+
+    def build_head(self, release: Release, own_function: str | None) -> nn.Module:
+        """Build a head that can take the weights of `load_head`."""
+        if not (path := self._get_path(release)).exists():
+            store = CheckpointStore(self.client.state_directory)
+            return store.build_head(self.description, own_function)
+        model = read_tensor_file(path, KeptHeader)[0].model
+        return build_head(model.description, own_function, model.layer_types)
+
+    def load_head(self, release: Release, head: nn.Module) -> KeptHeader | None:
+        """Load the kept head, or keep the checkpoint's if it matches. Return None for neither."""
+        if not (path := self._get_path(release)).exists():
+            checkpoint = CheckpointStore(self.client.state_directory).load_head(head)
+            if not (checkpoint and self.is_head_matching(release)):
+                return None
+            self.keep_head([release], head, checkpoint.update_count)
+        header, sections = read_tensor_file(path, KeptHeader)
+        load_weights(head, sections.get("head", {}), "head", path)
+        # The operator may have lowered the servers' limit since.
+        description = header.model.description
+        task = replace(description.task, max_batch_size=self.session.task.max_batch_size)
+        return header.replace_model(
+            replace(header.model, description=replace(description, task=task))
+        )
+
+    def require_head(self, release: Release, head: nn.Module) -> KeptHeader:
+        """Like `load_head`, but raise ConfigurationError if no head matches."""
+        if header := self.load_head(release, head):
+            return header
+        raise ConfigurationError(
+            f"this clinic has no head for release {release.name!r}, because it has trained only "
+            "since then or kept no copy; fit one with `cutlayer finetune --release`"
+        )
+
+    def save_head(self, header: KeptHeader, head: nn.Module) -> None:
+        PinStore(self.client.state_directory).save_pin(header.pinned, self.session)
+        path = self._get_path(header.pinned.release)
+        write_tensor_file(path, header, {"head": head.state_dict()})
+
+    def save_thresholds(self, header: KeptHeader, head: nn.Module, thresholds: Thresholds) -> None:
+        self.save_head(header.replace_model(replace(header.model, thresholds=thresholds)), head)
+
+    def create_classifier(self, header: KeptHeader, head: nn.Module) -> Classifier:
+        """Pair `head` with the release on the servers."""
+        model = header.model
+        run_tail = functools.partial(self.client.predict, release=header.pinned)
+        return Classifier(
+            model.description, head, run_tail, model.label_counts, lambda: model.tail_name
+        )
+
+    def _get_path(self, release: Release) -> Path:
+        return PinStore(self.client.state_directory).directory / f"{release.digest}.safetensors"

@@ -1,0 +1,22 @@
+"""A version's tail as a safetensors file."""
+
+import tempfile
+from pathlib import Path
+
+import safetensors.torch
+
+from cutlayer.model.layout import EXPORT_FORMAT_KEY, EXPORT_FORMAT_VERSION
+from cutlayer.server.node.node import Node
+from cutlayer.state.version import Version
+
+
+def encode_tail(node: Node, version: Version, **metadata: str) -> bytes:
+    """Call this in a thread."""
+    weights = node.merge_rule.get_weights(version.tensors)
+    state_dict = node.layout.build_state_dict(weights, version.batch_count)
+    metadata |= {"version": str(version.number), EXPORT_FORMAT_KEY: EXPORT_FORMAT_VERSION}
+    # `safetensors.torch.save` holds the GIL, for a large tail past the failure timeout.
+    with tempfile.TemporaryDirectory() as directory:
+        path = Path(directory) / "tail.safetensors"
+        safetensors.torch.save_file(state_dict, path, metadata)
+        return path.read_bytes()

@@ -1,0 +1,88 @@
+"""A worker's releases: their files for downloads, and batches that run through them."""
+
+import asyncio
+import re
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass
+from pathlib import Path
+
+from cutlayer.model.losses import LabelCounts
+from cutlayer.protocol.errors import AuthenticationError, InvalidBatchError, UnavailableError
+from cutlayer.protocol.releases import LABEL_COUNTS_HEADER
+from cutlayer.protocol.task import Task
+from cutlayer.protocol.tensors import Batch, encode_gradient, encode_tensor
+from cutlayer.storage.releases import ReleaseStore
+from cutlayer.tail.released import ReleasedTail
+
+Pass = Callable[[object], tuple[Sequence[memoryview], float]]
+"""Returns the reply's tensors and the loss. It ignores its argument, the replica."""
+
+
+class ReleaseService:
+    def __init__(self, task: Task, code_directory: Path, data_directory: Path, device: str) -> None:
+        self.task = task
+        self._code_directory = code_directory
+        self._device = device
+        self._store = ReleaseStore(data_directory)
+        self._tail: ReleasedTail | None = None
+        self._lock = asyncio.Lock()
+
+    def find_download(self, digest: str, *, is_admin: bool) -> Path | None:
+        """Return None if this server has no such release."""
+        if not (path := self._store.directory / digest).is_file():
+            return None
+        if not (is_admin or self.task.clinic.allow_release_download):
+            raise AuthenticationError(
+                "clinics may not download releases; the operator can allow it with "
+                "`cutlayer configure clinic.allow_release_download=true`"
+            )
+        return path
+
+    async def open_release(self, digest: str) -> tuple[ReleasedTail, Path]:
+        """Verify the file. That and the first build of the module do not hold up training."""
+        async with self._lock:
+            if not await asyncio.to_thread(self._store.is_intact, digest):
+                raise _create_missing_error(digest)
+            self._tail = self._tail or await asyncio.to_thread(
+                ReleasedTail, self.task, self._code_directory, self._device
+            )
+        return self._tail, self._store.directory / digest
+
+
+@dataclass(frozen=True)
+class ReleaseCall:
+    """A request for a release's outputs or, with `label_counts`, for a batch's gradient."""
+
+    service: ReleaseService
+    digest: str
+    label_counts: LabelCounts | None
+
+    async def prepare_pass(self, batch: Batch) -> Pass:
+        tail, path = await self.service.open_release(self.digest)
+
+        def run_pass(_: object) -> tuple[Sequence[memoryview], float]:
+            try:
+                if self.label_counts is None:
+                    outputs = tail.compute_outputs(path, batch.activations)
+                    return encode_tensor("outputs", outputs, "float32"), 0.0
+                gradient, loss = tail.compute_gradient(path, batch, self.label_counts)
+            except OSError:
+                raise _create_missing_error(self.digest) from None
+            return encode_gradient(gradient, batch), loss
+
+        return run_pass
+
+
+def parse_label_counts(text: str) -> LabelCounts:
+    if not re.fullmatch("[0-9]{1,15}(,[0-9]{1,15})*", text):
+        raise InvalidBatchError(
+            f"{LABEL_COUNTS_HEADER} is {text[:100]!r}; send integers from 0, joined by commas"
+        )
+    return tuple(map(int, text.split(",")))
+
+
+def _create_missing_error(digest: str) -> UnavailableError:
+    return UnavailableError(
+        f"not applied: this server lacks the release {digest[:12]}; it is still being copied, "
+        "or it was deleted"
+    )

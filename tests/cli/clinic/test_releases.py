@@ -1,0 +1,164 @@
+"""A clinic's predictions with a release: kept heads, fitted heads, offline models and ONNX."""
+
+import csv
+import inspect
+
+import numpy as np
+import onnxruntime
+import pytest
+import torch
+from PIL import Image
+from torch.utils.data import TensorDataset
+
+from cutlayer import Client, Trainer
+from cutlayer.bench.cluster.local import LocalCluster
+from cutlayer.clinic.offline_model import OfflineModel
+from cutlayer.protocol.errors import ConfigurationError
+from tests.cli.clinic.test_training import run, run_json
+from tests.pretrained.plain_model import build_batch_norm_tail
+from tests.pretrained.test_one_function import write_reference_head
+from tests.scan_files import write_scans
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    """Its predictions depend on a clinic's input gain and on its finding offsets."""
+    directory = tmp_path_factory.mktemp("releases")
+    (directory / "task").mkdir()
+    imports = "from torch import nn\nfrom cutlayer.reference import model as reference\n"
+    (directory / "task/norm_tail.py").write_text(imports + inspect.getsource(build_batch_norm_tail))
+    (directory / "task/task.toml").write_text(
+        '[task]\ntail = "norm_tail:build_batch_norm_tail"\nloss = "multilabel"\n'
+        "activation_shape = [64, 16, 16]\nclass_count = 10\n"
+    )
+    with LocalCluster(directory, task_file=directory / "task/task.toml") as local_cluster:
+        yield local_cluster
+
+
+@pytest.fixture
+def dataset(tmp_path, state_directory):
+    images, labels = write_scans(tmp_path, 96, ("No Finding", "1"))
+    return ["--state", state_directory, "--images", images, "--labels", labels]
+
+
+def run_admin(cluster, *arguments):
+    return run(*arguments, "--admin", cluster.admin_directory)
+
+
+def get_tail_option(cluster):
+    return ["--tail", f"{cluster.directory}/task/norm_tail.py:build_batch_norm_tail"]
+
+
+def predict(dataset, *options):
+    output = dataset[5].with_name("predictions.csv")
+    run("predict", *dataset[:4], "--output", output, *options)
+    with output.open(newline="") as file:
+        return {row["image"]: row for row in csv.DictReader(file)}
+
+
+def get_probabilities(rows):
+    return np.array([float(row["1"]) for row in rows.values()])
+
+
+def test_predictions_stay_the_same_online_offline_and_in_onnx(cluster, dataset, client, tmp_path):
+    train = ["train", *dataset, "--holdout", 0.4, *write_reference_head(tmp_path, scale=5)]
+    run(*train, "--epochs", 1)
+    assert client.get_session().input_gain != 1
+    latest = predict(dataset)
+    run_admin(cluster, "release", "spring")
+    labels = dataset[5].read_text()
+    dataset[5].write_text(labels.replace("No Finding", "1", 40))
+    assert "Kept a copy of the head for release spring" in run(*train, "--epochs", 2).stderr
+    dataset[5].write_text(labels)
+    run_admin(cluster, "configure", "task.finding_offsets=false", "--yes")
+    evaluation = run_json("evaluate", *dataset, "--release", "spring")
+    released = predict(dataset, "--release", "spring")
+    np.testing.assert_allclose(get_probabilities(released), get_probabilities(latest), atol=1e-5)
+    assert abs(get_probabilities(predict(dataset)) - get_probabilities(latest)).max() > 0.01
+    assert {row["tail"] for row in released.values()} == {evaluation["tail"]}
+    assert evaluation["tail"].startswith("release spring (")
+
+    model, tail, onnx_file = tmp_path / "model", get_tail_option(cluster), tmp_path / "model.onnx"
+    finetune = ["finetune", *dataset, "--release", "spring", "--epochs", 0, "--holdout", 0.4]
+    finetune += [*tail, "--output", model]
+    assert "allow_release_download" in run(*finetune, exit_code=1).stderr
+    run_admin(
+        cluster,
+        "configure",
+        "clinic.allow_release_download=true",
+        "task.finding_offsets=true",
+        "--yes",
+    )
+    run(*finetune)
+    assert predict(dataset, "--release", "spring") == released
+    assert run_json("evaluate", *dataset, "--model", model, *tail) == evaluation
+
+    for size in ((401, 1030), (64, 64), (17, 299)):
+        with Image.open(dataset[3] / "scan-001.png") as image:
+            image.resize(size, Image.Resampling.NEAREST).save(dataset[3] / f"{size}.png")
+    run("export-onnx", "--model", model, "--output", onnx_file, *tail)
+    assert str(tmp_path.parent).encode() not in onnx_file.read_bytes()
+    session = onnxruntime.InferenceSession(onnx_file)
+    assert session.get_modelmeta().custom_metadata_map["tail"] == evaluation["tail"]
+    for name, row in predict(dataset, "--release", "spring").items():
+        if name.endswith(".png"):
+            pixels = np.asarray(Image.open(dataset[3] / name), np.float32)[None, None] / 255
+            (probabilities,), (findings,) = session.run(None, {"images": pixels})
+            assert probabilities[1] == pytest.approx(float(row["1"]), abs=2e-5)
+            assert np.isnan(probabilities[0]) and row["0"] == ""
+            assert findings.nonzero()[0].tolist() == [1] * (row["prediction"] == "1")
+
+
+def test_later_clinic_fits_its_head_on_the_servers_as_it_would_offline(cluster, dataset, client):
+    run_admin(cluster, "release", "earlier")
+    # With one exact batch, the order of the images cannot matter.
+    changes = ("allow_release_download=true", "wire_format=float32", "batch_size=96")
+    run_admin(cluster, "configure", "--yes", *(f"clinic.{change}" for change in changes))
+    run("train", *dataset, "--epochs", 1, *write_reference_head(dataset[5].parent, scale=5))
+    evaluate = ["evaluate", *dataset, "--release", "earlier"]
+    assert "finetune --release" in run(*evaluate, exit_code=1).stderr
+    step_id, results = client.get_session().last_step_id, []
+    model = dataset[5].with_name("model")
+    for epochs, options in ((0, []), (1, []), (1, ["--output", model, *get_tail_option(cluster)])):
+        for path in (dataset[1] / "releases").glob("*"):
+            path.unlink()
+        run("finetune", *dataset, "--release", "earlier", "--epochs", epochs, *options)
+        results.append(get_probabilities(predict(dataset, "--release", "earlier")))
+    unfitted, remote, offline = results
+    assert abs(remote - offline).max() < 1e-3 < abs(remote - unfitted).max() / 10
+    assert client.get_session().last_step_id == step_id
+    header = OfflineModel.load(model, None, get_tail_option(cluster)[1]).header
+    assert header.tail_name == run_json(*evaluate)["tail"]
+
+
+def test_client_pins_its_gain_and_offsets(cluster, state_directory):
+    activations, labels = torch.rand(32, 64, 16, 16), torch.rand(32, 10).round()
+    with Client(state_directory) as client:
+        client.train_step(20 * activations, labels)
+        expected, gain = client.predict(20 * activations), client.get_session().input_gain
+        run_admin(cluster, "release", "pinned")
+        torch.testing.assert_close(client.predict(20 * activations, release="pinned"), expected)
+        for index in range(4):
+            client.train_step(activations / (100 + index), torch.ones_like(labels))
+        assert client.get_session().input_gain != gain
+    with Client(state_directory) as client:
+        torch.testing.assert_close(client.predict(20 * activations, release="pinned"), expected)
+
+
+def test_running_trainer_keeps_its_head_for_a_new_release(cluster, client):
+    images, names = torch.randn(8, 1, 64, 64), ["during"]
+
+    class ReleasingDataset(TensorDataset):
+        def __getitem__(self, index):
+            if names:
+                run_admin(cluster, "release", names.pop())
+            return super().__getitem__(index)
+
+    run_admin(cluster, "release", "before")
+    trainer, dataset = Trainer(client), ReleasingDataset(images, torch.rand(8, 10).round())
+    trainer.train(dataset, epochs=2)
+    expected = trainer.predict(images, release="during")
+    trainer.train(dataset, epochs=3)
+    assert torch.equal(trainer.predict(images, release="during"), expected)
+    with pytest.raises(ConfigurationError, match="no head for release 'before'"):
+        trainer.predict(images, release="before")
