@@ -17,6 +17,7 @@ from cutlayer.client.steps.sender import SendMode
 from cutlayer.clinic.classifier import run_head
 from cutlayer.protocol.errors import BatchTooLargeError, StepConflictError, StepExpiredError
 from cutlayer.protocol.task import ClinicSettings
+from cutlayer.system.runtime import raise_heap_thresholds
 from cutlayer.transport.blocking import wait_for_result
 
 _LATENCY_SAMPLE_COUNT = 3
@@ -57,6 +58,7 @@ class StepPipeline:
     """
 
     def __init__(self, client: Client, head: nn.Module, settings: ClinicSettings) -> None:
+        raise_heap_thresholds()
         self.wait_seconds = 0.0
         self.first_failed_id = sys.maxsize
         self._next_step_id = 1

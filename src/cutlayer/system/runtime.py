@@ -35,6 +35,15 @@ def tune_process(*, uses_one_arena: bool = False, max_heap_buffer_bytes: int = 1
             libc.mallopt(_M_ARENA_MAX, 1)
 
 
+def raise_heap_thresholds() -> None:
+    """Make glibc keep freed batch-sized buffers, unless the program has set its own thresholds.
+
+    Unlike `tune_process`, a library may call this. glibc raises its default thresholds to the size
+    of any mapped buffer that is freed, up to 32 MiB. The pages are never touched.
+    """
+    torch.empty(31 << 20, dtype=torch.uint8, device="cpu")
+
+
 class HeapTrimmer:
     """Keeps resident memory in proportion to the most that was ever in use.
 
