@@ -23,7 +23,7 @@ _VARIANCE_DECAY = 0.95
 _ADAM_RATE_SCALE = 0.1
 _EPSILON = 1e-12
 _INITIAL_REFRESH_COUNT = 8
-_REFRESH_INTERVAL = 3
+_REFRESH_INTERVAL = 8
 
 
 class WhitenedMuon(torch.optim.Optimizer):
