@@ -15,7 +15,7 @@ from experiments.learning.sequential import SequentialTail
 
 
 @dataclass(frozen=True)
-class Scenario:
+class WaveScenario:
     """Early clients train, then waves of joiners alone, then the last wave and the early clients.
 
     Step counts are per client. Evaluations in a wave start `min_interval` seconds apart.
@@ -39,21 +39,23 @@ class Scenario:
 _BATCH_NORM: Overrides = {"task.tail": "batch_norm_model:build_tail"}
 
 SCENARIOS = {
-    "quiet": Scenario(24, 400, 4, 8, 600, 120, 1000, 0.3, 3, 2, {}),
-    "peak": Scenario(150, 200, 1, 150, 150, 25, 600, 1.5, 3, 8, PEAK_MERGE_RATE),
-    "third_absent": Scenario(24, 400, 1, 48, 300, 20, 1000, 1.5, 1, 4, PEAK_MERGE_RATE),
-    "long": Scenario(24, 400, 17, 32, 600, 120, 600, 60.0, 1, 4, {}),
-    "short": Scenario(24, 200, 1, 8, 200, 20, 600, 1e6, 1, 4, PEAK_MERGE_RATE),
-    "few_steps": Scenario(16, 300, 3, 4, 30, 20, 600, 1e6, 1, 3, {}),
-    "small": Scenario(4, 400, 1, 1, 1200, 40, 1000, 1.0, 1, 1, {}),
-    "small_batch_norm": Scenario(4, 400, 1, 1, 1200, 40, 1000, 1.0, 1, 1, _BATCH_NORM),
-    "three_batch_norm": Scenario(3, 400, 1, 3, 400, 40, 1000, 0.5, 1, 2, _BATCH_NORM),
-    "foreign": Scenario(8, 400, 1, 1, 1024, 4, 1000, 1.0, 1, 2, {}, 32),
-    "foreign_large_batch": Scenario(8, 400, 1, 1, 64, 4, 1000, 1.0, 1, 2, {}, 512),
+    "quiet": WaveScenario(24, 400, 4, 8, 600, 120, 1000, 0.3, 3, 2, {}),
+    "peak": WaveScenario(150, 200, 1, 150, 150, 25, 600, 1.5, 3, 8, PEAK_MERGE_RATE),
+    "third_absent": WaveScenario(24, 400, 1, 48, 300, 20, 1000, 1.5, 1, 4, PEAK_MERGE_RATE),
+    "long": WaveScenario(24, 400, 17, 32, 600, 120, 600, 60.0, 1, 4, {}),
+    "short": WaveScenario(24, 200, 1, 8, 200, 20, 600, 1e6, 1, 4, PEAK_MERGE_RATE),
+    "few_steps": WaveScenario(16, 300, 3, 4, 30, 20, 600, 1e6, 1, 3, {}),
+    "small": WaveScenario(4, 400, 1, 1, 1200, 40, 1000, 1.0, 1, 1, {}),
+    "small_batch_norm": WaveScenario(4, 400, 1, 1, 1200, 40, 1000, 1.0, 1, 1, _BATCH_NORM),
+    "three_batch_norm": WaveScenario(3, 400, 1, 3, 400, 40, 1000, 0.5, 1, 2, _BATCH_NORM),
+    "foreign": WaveScenario(8, 400, 1, 1, 1024, 4, 1000, 1.0, 1, 2, {}, 32),
+    "foreign_large_batch": WaveScenario(8, 400, 1, 1, 64, 4, 1000, 1.0, 1, 2, {}, 512),
 }
 
 
-def create_joiners(scenario: Scenario, dataset: str, seed: int, wave_index: int) -> list[Learner]:
+def create_joiners(
+    scenario: WaveScenario, dataset: str, seed: int, wave_index: int
+) -> list[Learner]:
     first_index = scenario.early_count + wave_index * scenario.wave_size
     indices = range(first_index, first_index + scenario.wave_size)
     if not scenario.foreign_batch_size:
@@ -64,7 +66,7 @@ def create_joiners(scenario: Scenario, dataset: str, seed: int, wave_index: int)
     return joiners
 
 
-def run_sequentially(scenario: Scenario, dataset: str, seed: int) -> Result:
+def run_sequentially(scenario: WaveScenario, dataset: str, seed: int) -> Result:
     """Return the joiners' scores with one Adam tail, without replay or a decay of its rate."""
     early = create_learners(dataset, seed, range(scenario.early_count))
     batch_count = scenario.early_count * scenario.early_step_count

@@ -44,7 +44,7 @@ class Snapshot:
     content: bytes
 
 
-class Harness:
+class LearningHarness:
     """Trains and scores learners. Each keeps one identity in the cluster, named by its seed."""
 
     def __init__(self, cluster: LocalCluster, pool: ProcessPoolExecutor, task: Task) -> None:
@@ -120,7 +120,7 @@ def start_harness(
     *,
     server_count: int,
     worker_count: int,
-) -> Iterator[Harness]:
+) -> Iterator[LearningHarness]:
     """Start a cluster on the reference task with `overrides`, and one client process per core."""
     with tempfile.TemporaryDirectory(prefix="cutlayer-learning-") as directory:
         tables = tomllib.loads(REFERENCE_TASK_FILE.read_text())
@@ -133,7 +133,7 @@ def start_harness(
             LocalCluster(Path(directory), server_count, task_file, worker_count) as cluster,
             create_process_pool(_count_cores()) as pool,
         ):
-            yield Harness(cluster, pool, load_task(task_file))
+            yield LearningHarness(cluster, pool, load_task(task_file))
 
 
 def _count_cores() -> int:

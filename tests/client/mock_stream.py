@@ -36,7 +36,7 @@ class MockStream:
         return self.response
 
     async def fail(self, error):
-        await self._write((FrameKind.ERROR, errors.ErrorReply.from_error(error)))
+        await self._write_frames((FrameKind.ERROR, errors.ErrorReply.from_error(error)))
 
     def disconnect(self):
         self.request.transport.abort()
@@ -70,7 +70,7 @@ class MockStream:
         is_duplicate = self._check_ledger(step_id, batch.digest)
         if self.index not in self.cluster.paused_indexes:
             result = api.EarlyResult(step_id, self.cluster.version, "", 1.0, None, is_duplicate)
-            await self._write(
+            await self._write_frames(
                 (FrameKind.EARLY_RESULT, msgspec.structs.replace(result, **self.early_overrides)),
                 (
                     FrameKind.TENSORS,
@@ -85,17 +85,17 @@ class MockStream:
             while self.index not in self.cluster.paused_indexes:
                 step = await self.pending_steps.get()
                 await self.cluster.may_commit.wait()
-                await self._write((FrameKind.RESULT, self._apply_step(*step)))
+                await self._write_frames((FrameKind.RESULT, self._apply_step(*step)))
                 self.pending_steps.task_done()
         except errors.CutlayerError as error:
             await self.fail(error)
 
     async def _report(self):
         while self.index not in self.cluster.paused_indexes:
-            await self._write((FrameKind.PROGRESS, b""))
+            await self._write_frames((FrameKind.PROGRESS, b""))
             await asyncio.sleep(0.05)
 
-    async def _write(self, *frames):
+    async def _write_frames(self, *frames):
         content = b""
         for kind, message in frames:
             payload = message if isinstance(message, bytes) else msgspec.json.encode(message)

@@ -6,7 +6,7 @@ import pytest
 from cutlayer.replay.shares import MAX_WEIGHT, MIN_WEIGHT, ShareTracker
 
 
-class Network:
+class ShareModel:
     """Clients are named by their indices. All have just trained equally."""
 
     def __init__(self, client_count):
@@ -35,7 +35,7 @@ def get_drawn_fraction(plan, clients):
 
 @pytest.mark.parametrize("client_count", [1, 24, 600])
 def test_replay_is_minimal_while_all_clients_train(client_count):
-    assert Network(client_count).tracker.plan.weight == MIN_WEIGHT
+    assert ShareModel(client_count).tracker.plan.weight == MIN_WEIGHT
 
 
 def test_replay_grows_to_its_minimum_as_the_clients_of_a_new_network_earn_their_shares():
@@ -47,14 +47,14 @@ def test_replay_grows_to_its_minimum_as_the_clients_of_a_new_network_earn_their_
 
 
 def test_absent_third_gets_most_of_a_small_weight():
-    plan = Network(600).train(range(400), 20_000, 200)
+    plan = ShareModel(600).train(range(400), 20_000, 200)
     assert plan.weight == MIN_WEIGHT
     assert get_drawn_fraction(plan, range(400, 600)) > 0.75
 
 
 @pytest.mark.parametrize("client_count", [8, 600])
 def test_joiners_get_full_replay_from_their_first_batch(client_count):
-    network = Network(client_count)
+    network = ShareModel(client_count)
     assert network.tracker.plan.get_weight("1000") == MAX_WEIGHT
     assert network.train(range(1000, 1004), 16).weight == MAX_WEIGHT
     plan = network.train(range(1000, 1004), 800)
@@ -63,17 +63,17 @@ def test_joiners_get_full_replay_from_their_first_batch(client_count):
 
 
 def test_few_remaining_clients_of_a_large_network_get_full_replay_within_64_batches():
-    assert Network(600).train(range(4), 64).weight == MAX_WEIGHT
+    assert ShareModel(600).train(range(4), 64).weight == MAX_WEIGHT
 
 
 def test_absent_client_with_one_batch_does_not_restrain_the_others():
-    network = Network(1)
+    network = ShareModel(1)
     network.train(range(1, 9), 4, 1)
     assert network.train([0], 200).weight <= MIN_WEIGHT
 
 
 def test_clients_that_have_left_or_are_suspended_have_no_share():
-    network = Network(100)
+    network = ShareModel(100)
     network.sample_counts |= {str(client): 0 for client in range(5, 70)}
     network.suspended = set(map(str, range(70, 100)))
     assert network.train(range(5), 400).weight == MIN_WEIGHT
@@ -83,7 +83,7 @@ def test_clients_that_have_left_or_are_suspended_have_no_share():
 
 @pytest.mark.parametrize(("client_count", "active_count"), [(40, 8), (600, 100)])
 def test_restart_does_not_weaken_replay(client_count, active_count):
-    network = Network(client_count)
+    network = ShareModel(client_count)
     assert network.train(range(active_count), 32 * active_count).weight == MAX_WEIGHT
     network.restart()
     assert network.tracker.plan.weight == MAX_WEIGHT
@@ -91,6 +91,6 @@ def test_restart_does_not_weaken_replay(client_count, active_count):
 
 
 def test_replay_returns_to_its_minimum_after_a_restart_if_all_clients_train():
-    network = Network(600)
+    network = ShareModel(600)
     network.restart()
     assert network.train(range(600), 1800, 60).weight == MIN_WEIGHT

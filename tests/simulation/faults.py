@@ -42,24 +42,24 @@ class FaultInjector:
         ]
         self._faults = self._random.sample(faults, self._random.randint(1, len(faults)))
         self._mean_gap = self._random.choice((0.15, 0.4, 1.0))
-        world.schedule(self._random.uniform(0, 1), self._inject)
+        world.schedule(self._random.uniform(0, 1), self._inject_fault)
 
-    def _inject(self):
+    def _inject_fault(self):
         world = self._world
         if not world.has_faults:
             return
-        world.schedule(self._random.expovariate(1 / self._mean_gap), self._inject)
+        world.schedule(self._random.expovariate(1 / self._mean_gap), self._inject_fault)
         server = self._random.choice(world.servers)
         if self._random.random() < 0.3:
             self._backups[server.index] = server.disk.visible.copy()
             send_admin_command(world)
         fault = self._random.choice(self._faults)
         if self._random.random() < 0.5:
-            self._apply(fault, server)
+            self._apply_fault(fault, server)
         else:
             self._set_trigger(self._random.choice(_TRIGGER_TYPES), fault)
 
-    def _apply(self, fault, server):
+    def _apply_fault(self, fault, server):
         self._world.trace("fault", f"{fault.__name__} at node {server.index}")
         self._world.statistics[fault.__name__] += 1
         fault(server)
@@ -68,7 +68,7 @@ class FaultInjector:
         def trigger(server, action):
             if isinstance(getattr(action, "message", action), trigger_type):
                 self._world.trigger = None
-                self._apply(fault, server)
+                self._apply_fault(fault, server)
 
         self._world.trigger = trigger
 
@@ -151,15 +151,15 @@ class FaultInjector:
         }
         links = {(inside, outside) for inside in side for outside in set(others) - side}
         reverse_links = {link[::-1] for link in links}
-        self._cut(self._random.choice((links, reverse_links, links | reverse_links)))
+        self._cut_links(self._random.choice((links, reverse_links, links | reverse_links)))
         if self._random.random() < 0.5:
             self.isolate_from_log(server)
 
     def cut_links(self, _server):
         indexes = range(len(self._world.servers))
-        self._cut({(a, b) for a in indexes for b in indexes if self._random.random() < 0.3})
+        self._cut_links({(a, b) for a in indexes for b in indexes if self._random.random() < 0.3})
 
-    def _cut(self, links, seconds=None):
+    def _cut_links(self, links, seconds=None):
         self._world.network.cut_links |= links
         self._undo_later(self._world.network.cut_links.difference_update, links, seconds=seconds)
 
@@ -181,7 +181,7 @@ class FaultInjector:
         world = self._world
         coordinator = world.servers[world.log.record.coordinator]
         peers = [server.index for server in world.servers if server is not coordinator]
-        self._cut(
+        self._cut_links(
             {(coordinator.index, peer) for peer in self._random.sample(peers, len(peers) // 2)}
         )
 
@@ -201,21 +201,21 @@ class FaultInjector:
             if not (is_swap and action.new.epoch > action.expected.epoch):
                 return
             world.trigger = None
-            self._cut(self._list_links(server))
+            self._cut_links(self._list_links(server))
             for other in world.servers:
                 if other not in (server, old_coordinator) and self._random.random() < 0.5:
                     world.kill_server(other)
                     world.start_server(other)
             world.network.deliver_lost_proposals()
 
-        self._cut(self._list_links(old_coordinator), 1.2)
+        self._cut_links(self._list_links(old_coordinator), 1.2)
         world.trigger = release_proposal
 
     def replace_coordinator_silently(self, _server):
         """Pause the coordinator, and let it resume without hearing of its successor."""
         coordinator = self._world.servers[self._world.log.record.coordinator]
         self.pause(coordinator)
-        self._cut(self._list_links(coordinator), 3.0)
+        self._cut_links(self._list_links(coordinator), 3.0)
 
     def _list_links(self, server):
         links = {(server.index, other.index) for other in self._world.servers}

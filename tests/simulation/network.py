@@ -35,13 +35,13 @@ class Network:
 
     def deliver_lost_proposals(self):
         while self.lost_proposals:
-            self._world.schedule(0, self._deliver, *self.lost_proposals.popleft())
+            self._world.schedule(0, self._deliver_message, *self.lost_proposals.popleft())
 
     def _schedule_delivery(self, delay, *arguments):
         self.last_delivery_at = max(self.last_delivery_at, self._world.now + delay)
-        self._world.schedule(delay, self._deliver, *arguments)
+        self._world.schedule(delay, self._deliver_message, *arguments)
 
-    def _deliver(self, sender, recipient, message):
+    def _deliver_message(self, sender, recipient, message):
         if process := self._world.servers[recipient].process:
             process.handle(process.link.receive, sender, message)
 
@@ -72,12 +72,12 @@ class Log:
                 world.schedule(world.random.uniform(0, 2) ** 2, self._apply_late, process, swap)
             return
         if world.should_inject_fault(0.05):
-            world.schedule(world.draw_delay(0.003), self._apply, swap)
+            world.schedule(world.draw_delay(0.003), self._apply_swap, swap)
         request_delay, reply_delay = world.draw_delay(0.003), world.draw_delay(0.003)
         if request_delay + reply_delay < SWAP_TIMEOUT_SECONDS:
             world.schedule(request_delay, self._apply_and_answer, process, swap, reply_delay)
         else:
-            world.schedule(request_delay, self._apply, swap)
+            world.schedule(request_delay, self._apply_swap, swap)
             world.schedule(
                 SWAP_TIMEOUT_SECONDS, process.handle, process.machine.finish_swap, swap, None
             )
@@ -86,13 +86,13 @@ class Log:
         if process.index in self.isolated_nodes:
             self._world.schedule(0.1, self._apply_late, process, swap)
         else:
-            self._apply(swap)
+            self._apply_swap(swap)
 
     def _apply_and_answer(self, process, swap, delay):
-        self._apply(swap)
+        self._apply_swap(swap)
         self._world.schedule(delay, process.handle, process.machine.finish_swap, swap, self.record)
 
-    def _apply(self, swap):
+    def _apply_swap(self, swap):
         if self.record == swap.expected != swap.new:
             previous, self.record = self.record, swap.new
             self._world.trace("log", swap.new)

@@ -58,13 +58,13 @@ PLANTED_BUGS = {
     ),
     "skip-the-ledger-check": PlantedBug(
         Coordinator,
-        "_find_problem",
+        "_find_rejection_reason",
         "step.step_id != last_step_ids.get(step.client, entry.step_id) + 1",
         "False",
         "at most once",
     ),
     "skip-the-tombstone-check": PlantedBug(
-        Coordinator, "_find_problem", 'record.state != "active"', "False", "tombstone"
+        Coordinator, "_find_rejection_reason", 'record.state != "active"', "False", "tombstone"
     ),
     "no-epoch-raise-after-disk-loss": PlantedBug(
         Election,

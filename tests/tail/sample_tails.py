@@ -158,7 +158,7 @@ class ConstantTail(nn.Module):
         return activations.new_zeros(len(activations), CLASS_COUNT)
 
 
-class CountingTail(nn.Module):
+class WeightedSumTail(nn.Module):
     def __init__(self):
         super().__init__()
         self.counts = nn.Parameter(torch.zeros(144))

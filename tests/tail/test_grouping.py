@@ -289,7 +289,7 @@ def test_invalid_batch_fails_alone(invalid_batch, precision, index):
 
 def test_sum_rule_counts_each_batch_of_a_pass_exactly_once(pass_sizes):
     harness = create_harness(
-        "sample_tails:CountingTail",
+        "sample_tails:WeightedSumTail",
         loss="sample_tails:compute_linear_loss",
         rule="sum",
         learning_rate=1.0,

@@ -148,7 +148,7 @@ def test_rejected_batch_leaves_the_replica_unchanged(tail, bad_batch):
 
 def test_every_accepted_gradient_can_be_merged_without_clipping():
     task = create_task(
-        "CountingTail", "sample_tails:compute_linear_loss", max_gradient_norm=math.inf
+        "WeightedSumTail", "sample_tails:compute_linear_loss", max_gradient_norm=math.inf
     )
     accepted_exponents = []
     for exponent in range(30, 66):

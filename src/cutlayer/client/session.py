@@ -43,8 +43,8 @@ class Session:
             Route(address, weights.get(index, 1.0))
             for index, address in enumerate(self.config.servers)
         ]
-        self.channel = Channel(Router(routes, link, addresses))
-        self.channel.renew_certificate = Renewal(state, self.channel.router).renew_if_due
+        router = Router(routes, link, addresses)
+        self.channel = Channel(router, Renewal(state, router).renew_if_due)
 
     @property
     def version(self) -> int:

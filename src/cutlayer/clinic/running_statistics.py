@@ -15,7 +15,7 @@ def discard_initial_statistics(head: nn.Module, update_count: int) -> Iterator[N
     """In the block, running statistics are the plain mean of a head's first 1 / momentum batches.
 
     Otherwise a small clinic would predict with statistics that are partly those of the initial
-    weights (journal/fine-tuning.md). `update_count` is the number of the head's earlier updates.
+    weights. `update_count` is the number of the head's earlier updates.
     Layers in evaluation mode keep their statistics.
     """
 

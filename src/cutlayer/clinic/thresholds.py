@@ -1,4 +1,4 @@
-"""The probability from which each finding is predicted (journal/scores.md)."""
+"""The probability from which each finding is predicted."""
 
 import itertools
 from collections.abc import Sequence

@@ -82,7 +82,7 @@ class Admission:
         if not self._pending_steps[client]:
             del self._pending_steps[client]
             if client in self._recalled:
-                self._release(client)
+                self._release_claim(client)
 
     def set_session(self, coordinator: int, epoch: int, incarnation: int) -> None:
         """Claims last for one epoch and incarnation. Those in use are requested again."""
@@ -106,7 +106,7 @@ class Admission:
         elif message.client in self._pending_steps:
             self._recalled.add(message.client)
         else:
-            self._release(message.client)
+            self._release_claim(message.client)
 
     def reset(self, reason: str) -> None:
         """Withdraw every admission, for a new incarnation."""
@@ -132,7 +132,7 @@ class Admission:
         error = UnavailableError(f"not applied: {reason}")
         self._context.actions.extend(Refuse(request_id, error) for request_id in request_ids)
 
-    def _release(self, client: str) -> None:
+    def _release_claim(self, client: str) -> None:
         self._claims.pop(client, None)
         self._recalled.discard(client)
         if self._session:

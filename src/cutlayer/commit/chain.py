@@ -52,7 +52,7 @@ class Chain:
             if parent and parent.delta.parent == self.version.digest:
                 self._results[parent.digest] = apply_delta(self.version, parent, context.merge_rule)
             self._add_candidate(candidate)
-            self._advance()
+            self._advance_version()
 
     @property
     def is_current(self) -> bool:
@@ -73,7 +73,7 @@ class Chain:
             return
         self.record = record
         self._learn_commit(record.number, record.digest)
-        self._advance()
+        self._advance_version()
 
     def accept_proposal(
         self, sender: int, candidate: Candidate, result: Version | None = None
@@ -87,7 +87,7 @@ class Chain:
         # A relayed proposal can arrive after its successor, which is the one that needs an answer.
         if candidate.delta.number not in self._committed_digests:
             self._proposal = (sender, candidate.digest)
-        self._advance()
+        self._advance_version()
 
     def finish_write(self, write: Write) -> None:
         self._pending_write_count -= 1
@@ -98,13 +98,13 @@ class Chain:
         else:
             number = write.candidate.delta.number - (write.candidate.digest != self.version.digest)
         self.synced_number = max(self.synced_number, number)
-        self._advance()
+        self._advance_version()
 
     def finish_apply(self, result: Version) -> None:
         self._applying.remove(result.digest)
         if result.digest in self._candidates:
             self._results[result.digest] = result
-        self._advance()
+        self._advance_version()
 
     def list_deltas(self, first_number: int, last_number: int) -> list[Delta]:
         """Return those committed deltas of an inclusive range that are still in memory."""
@@ -140,7 +140,7 @@ class Chain:
             self._has_gap_on_disk = True
         for candidate in candidates:
             self._add_candidate(candidate)
-        self._advance()
+        self._advance_version()
 
     def fetch_missing(self, peer_numbers: Mapping[int, int]) -> None:
         """Ask a peer for the committed versions that are overdue, given the peers' versions."""
@@ -183,11 +183,11 @@ class Chain:
             return self._committed_digests[number] != candidate.digest
         return candidate.delta.epoch < self.record.epoch and number > self.record.number
 
-    def _advance(self) -> None:
+    def _advance_version(self) -> None:
         while candidate := self._candidates.get(
             self._committed_digests.get(self.version.number + 1, b"")
         ):
-            self._write(candidate)
+            self._queue_write(candidate)
             if candidate.digest not in self._results:
                 self._start_apply(candidate)
                 break
@@ -241,7 +241,7 @@ class Chain:
                 self._written.discard(digest)
                 self._synced.discard(digest)
 
-    def _write(self, candidate: Candidate) -> None:
+    def _queue_write(self, candidate: Candidate) -> None:
         """Queue a write. A disk that has fallen behind skips deltas and gets a snapshot later."""
         if (
             candidate.digest not in self._written
@@ -269,7 +269,7 @@ class Chain:
         candidate = self._candidates.get(digest)
         if candidate is None or candidate.delta.parent != self.version.digest:
             return
-        self._write(candidate)
+        self._queue_write(candidate)
         if digest not in self._results:
             # The checksum is verified during the fsync, and before the acknowledgement.
             self._start_apply(candidate)

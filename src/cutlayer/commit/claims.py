@@ -39,20 +39,20 @@ class ClaimTable:
             is_overdue = self._context.now - recalled_at > self._context.timeouts.recall
             if holder.node in live_nodes and not is_overdue:
                 return
-        self._grant(client, requester)
+        self._grant_claim(client, requester)
 
     def release(self, client: str, holder: Holder) -> None:
         if self._holders.get(client) == holder:
             del self._holders[client]
             if client in self._recalls:
-                self._grant(client, self._recalls[client][0])
+                self._grant_claim(client, self._recalls[client][0])
 
     def release_node(self, node: int) -> None:
         for client, holder in list(self._holders.items()):
             if holder.node == node:
                 self.release(client, holder)
 
-    def _grant(self, client: str, holder: Holder) -> None:
+    def _grant_claim(self, client: str, holder: Holder) -> None:
         self._holders[client] = holder
         self._recalls.pop(client, None)
         grant = ClaimGrant(self._epoch, holder.incarnation, client, self._get_number(client))

@@ -154,9 +154,9 @@ class Coordinator:
                 self._propose_merge(self._merge, _Round(*self._merge.result))
         elif len(current.synced_nodes) >= self._context.majority:
             if current.next_swap_at is not None and now >= current.next_swap_at:
-                self._commit(current)
+                self._commit_round(current)
         elif now - current.proposed_at > self._context.timeouts.resend:
-            self._propose(current)
+            self._propose_delta(current)
 
     def _get_claim_number(self, client: str) -> int:
         if self._merge and client in self._merge.last_step_ids:
@@ -179,7 +179,7 @@ class Coordinator:
         self._queues[node].clear()
         self._claims.release_node(node)
 
-    def _reject(self, node: int, incarnation: int, reason: str) -> None:
+    def _send_rejection(self, node: int, incarnation: int, reason: str) -> None:
         self._context.send(Rejection(incarnation, reason), node)
         if incarnation == self._incarnations[node]:
             self._set_incarnation(node, incarnation + 1)
@@ -188,19 +188,21 @@ class Coordinator:
         holder = Holder(node, self._incarnations[node])
         cursor = merge.parent.cursors.get(node, Cursor())
         if holder.incarnation < cursor.incarnation:
-            self._reject(node, holder.incarnation, "a later incarnation was merged")
+            self._send_rejection(node, holder.incarnation, "a later incarnation was merged")
             return
         sequence = cursor.sequence if holder.incarnation == cursor.incarnation else 0
         for merged_sequence in [queued for queued in queue if queued <= sequence]:
             del queue[merged_sequence]
         while contribution := queue.pop(sequence := sequence + 1, None):
-            if problem := self._find_problem(contribution, holder, merge):
-                self._reject(node, holder.incarnation, problem)
+            if reason := self._find_rejection_reason(contribution, holder, merge):
+                self._send_rejection(node, holder.incarnation, reason)
                 return
             merge.contributions.append((node, contribution))
             merge.last_step_ids |= {step.client: step.step_id for step in contribution.steps}
 
-    def _find_problem(self, contribution: Contribution, holder: Holder, merge: _Merge) -> str:
+    def _find_rejection_reason(
+        self, contribution: Contribution, holder: Holder, merge: _Merge
+    ) -> str:
         """Check that the steps continue the ledger and those already taken into the round."""
         version, last_step_ids = merge.parent, merge.last_step_ids.copy()
         for step in contribution.steps:
@@ -219,7 +221,9 @@ class Coordinator:
         merge.result, merge.seconds = result, self._context.now - merge.started_at
         if result is None and self._chain.record.epoch == self.epoch:
             for node, contribution in merge.contributions:
-                self._reject(node, contribution.incarnation, "the merged weights are not finite")
+                self._send_rejection(
+                    node, contribution.incarnation, "the merged weights are not finite"
+                )
             self._merge = None
 
     def _propose_merge(self, merge: _Merge, current: _Round) -> None:
@@ -235,17 +239,17 @@ class Coordinator:
         if any(has_urgent_command(each.commands) for _, each in merge.contributions):
             # Early rounds must not add up to a long delay, and this one may correct the limit.
             self._schedule = self._schedule.skip_write_delay(self._context.now)
-        self._propose(current)
+        self._propose_delta(current)
         self._on_proposal(candidate.delta, 0.0)
         self._chain.accept_proposal(self._context.index, candidate, current.version)
 
-    def _propose(self, current: _Round) -> None:
+    def _propose_delta(self, current: _Round) -> None:
         current.proposed_at = self._context.now
         recipients = [peer for peer in self._context.peers if peer not in current.synced_nodes]
         flush_delay = self._schedule.get_flush_delay(self._context.now)
         self._context.send(Proposal(current.candidate.encoded, flush_delay), *recipients)
 
-    def _commit(self, current: _Round) -> None:
+    def _commit_round(self, current: _Round) -> None:
         def finish(result: CommitRecord | None) -> None:
             # The chain has learned any result. An unknown outcome is resolved by swapping again.
             current.next_swap_at = self._context.now + SWAP_RETRY_SECONDS

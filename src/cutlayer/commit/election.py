@@ -100,7 +100,9 @@ class Election:
             return
         is_successor = is_eligible and self.handover.should_replace(record.coordinator)
         if (self._should_campaign() or is_successor) and self.may_lead and may_swap:
-            self._swap(replace(record, epoch=record.epoch + 1, coordinator=self._context.index))
+            self._swap_record(
+                replace(record, epoch=record.epoch + 1, coordinator=self._context.index)
+            )
 
     def _update_connected(self) -> None:
         self._connected = {
@@ -117,7 +119,7 @@ class Election:
             self.is_voting = self._chain.synced_number >= self._start_number
         elif may_swap:
             is_read = self._start_epoch is None
-            self._swap(record if is_read else replace(record, epoch=record.epoch + 1))
+            self._swap_record(record if is_read else replace(record, epoch=record.epoch + 1))
 
     def _should_campaign(self) -> bool:
         """Campaign only when a majority lacks a coordinator, so one bad link changes nothing."""
@@ -137,7 +139,7 @@ class Election:
         rank = sum(peer < context.index for peer in voters) + 2 * (record.coordinator in voters)
         return context.now >= self._leaderless_since[1] + rank * context.timeouts.campaign_stagger
 
-    def _swap(self, new: CommitRecord) -> None:
+    def _swap_record(self, new: CommitRecord) -> None:
         is_campaign = self.is_voting
 
         def finish(result: CommitRecord | None) -> None:

@@ -1,6 +1,6 @@
 """Finds the servers whose link, disk or CPU is much slower than the others'. No I/O.
 
-Every node classifies the servers from the same heartbeats. See journal/slow-servers.md.
+Every node classifies the servers from the same heartbeats.
 """
 
 import statistics

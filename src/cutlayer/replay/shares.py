@@ -1,4 +1,4 @@
-"""How much to replay, and whose rows (journal/replay-shares.md). No I/O.
+"""How much to replay, and whose rows. No I/O.
 
 Every client has a fair share of the tail's gradient. Replay grows with the part of the live rows
 that exceeds its senders' fair shares, and draws from the clients that are below theirs.

@@ -1,4 +1,4 @@
-"""Decides whether batches may share a pass through a tail (journal/grouped-passes.md)."""
+"""Decides whether batches may share a pass through a tail."""
 
 import logging
 import math

@@ -1,4 +1,4 @@
-"""Clips each row's share of the gradient within one backward pass (journal/normalization.md)."""
+"""Clips each row's share of the gradient within one backward pass."""
 
 import math
 from collections.abc import Iterator

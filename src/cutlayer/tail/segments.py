@@ -1,4 +1,4 @@
-"""Separate parameter gradients for the batches that share a pass (journal/grouped-passes.md)."""
+"""Separate parameter gradients for the batches that share a pass."""
 
 import itertools
 from collections.abc import Callable, Iterator, Sequence

@@ -17,7 +17,7 @@ from cutlayer.protocol.errors import (
 
 DEFAULT_TIMEOUT_SECONDS = 600.0
 
-_MAX_QUIET_TIMEOUT_SECONDS = 15.0
+_MAX_UNLOGGED_TIMEOUT_SECONDS = 15.0
 _MIN_BACKOFF_SECONDS = 0.05
 _MAX_BACKOFF_SECONDS = 1.0
 
@@ -43,7 +43,7 @@ class Call:
     description: str
     timeout: float
     may_be_applied: bool = False
-    problems_by_server: dict[str, str] = field(default_factory=dict)
+    failures_by_server: dict[str, str] = field(default_factory=dict)
     is_warning_due: bool = True
     timer: asyncio.Timeout | None = None
 
@@ -51,21 +51,21 @@ class Call:
         if self.timer and self.timer.when() is not None and not self.timer.expired():
             self.timer.reschedule(asyncio.get_running_loop().time() + self.timeout)
 
-    def describe_problems(self) -> str:
-        problems = sorted(self.problems_by_server.items())
-        return "; ".join(f"{server}: {text}" for server, text in problems) or "no reply yet"
+    def describe_failures(self) -> str:
+        failures = sorted(self.failures_by_server.items())
+        return "; ".join(f"{server}: {text}" for server, text in failures) or "no reply yet"
 
     def warn_once(self) -> None:
         if self.is_warning_due:
             self.is_warning_due = False
             logger.warning(
                 "%s is delayed (%s); retrying with timeout=%g s",
-                *(self.description, self.describe_problems(), self.timeout),
+                *(self.description, self.describe_failures(), self.timeout),
             )
 
     def create_unusable_reply_error(self) -> CutlayerError:
         message = (
-            f"{self.description} repeatedly got an unusable reply ({self.describe_problems()}); "
+            f"{self.description} repeatedly got an unusable reply ({self.describe_failures()}); "
             "ask the operator to check the servers' logs and release"
         )
         if self.may_be_applied:
@@ -73,7 +73,7 @@ class Call:
         return CutlayerError(f"{message}. Nothing was applied")
 
     def create_timeout_error(self) -> CutlayerError:
-        detail = f"within timeout={self.timeout:g} s ({self.describe_problems()})"
+        detail = f"within timeout={self.timeout:g} s ({self.describe_failures()})"
         if self.may_be_applied:
             return OutcomeUnknownError(
                 f"{self.description} was not acknowledged {detail}. "
@@ -95,7 +95,7 @@ async def limit_call(
     if not call.timeout >= 0:
         raise ConfigurationError(f"timeout is {timeout}; use seconds from 0 to math.inf, or None")
     # A caller that chose a short timeout gets the error instead of a warning.
-    call.is_warning_due = call.timeout > _MAX_QUIET_TIMEOUT_SECONDS
+    call.is_warning_due = call.timeout > _MAX_UNLOGGED_TIMEOUT_SECONDS
     try:
         async with asyncio.timeout(
             None if math.isinf(call.timeout) else call.timeout

@@ -81,11 +81,13 @@ class Channel:
     While steps are pending their window uses the channel, so `send` first awaits `wait_until_idle`.
     """
 
-    def __init__(self, router: Router) -> None:
+    def __init__(
+        self, router: Router, renew_certificate: Callable[[Call], Awaitable[None]] | None = None
+    ) -> None:
         self.router = router
         self.min_silence_seconds = DEFAULT_FAILURE_SECONDS
         self.lock = asyncio.Lock()
-        self.renew_certificate: Callable[[Call], Awaitable[None]] | None = None
+        self._renew_certificate = renew_certificate
         self.wait_until_idle: Callable[[Call], Awaitable[None]] | None = None
         self.move_prepared_at: float | None = None
         self._move: asyncio.Task[Connection | None] | None = None
@@ -243,10 +245,10 @@ class Channel:
         failed_index = None
         unusable_reply_counts: Counter[int] = Counter()
         while True:
-            if self.renew_certificate:
-                await self.renew_certificate(call)
+            if self._renew_certificate:
+                await self._renew_certificate(call)
             try:
-                connection = await self._connect(call, requires_majority, failed_index)
+                connection = await self._get_connection(call, requires_majority, failed_index)
             except CertificateValidityError:
                 await asyncio.sleep(next(delays))
                 continue
@@ -259,7 +261,7 @@ class Channel:
                     raise
                 failure = error
 
-            problem = call.problems_by_server[str(connection.address)] = describe_error(failure)
+            problem = call.failures_by_server[str(connection.address)] = describe_error(failure)
             logger.debug("%s failed at %s: %s", call.description, connection.address, problem)
             failed_index = connection.index
             if isinstance(failure, _StalledError):
@@ -274,7 +276,7 @@ class Channel:
                     raise call.create_unusable_reply_error() from failure
                 await asyncio.sleep(next(delays))
 
-    async def _connect(
+    async def _get_connection(
         self, call: Call, requires_majority: bool, failed_index: int | None
     ) -> Connection:
         next_index, self._next_index = self._next_index, None
@@ -347,7 +349,7 @@ class Channel:
             delays = self.router.schedule_probes(connection.index)
         # Bytes that wait in the socket of a busy process are read before the first probe starts.
         delays = {index: _READ_DELAY_SECONDS + delay for index, delay in delays.items()}
-        call.problems_by_server[str(connection.address)] = "no answer"
+        call.failures_by_server[str(connection.address)] = "no answer"
         search = asyncio.create_task(
             self.router.find_server(call, delays, requires_majority=request.requires_majority)
         )

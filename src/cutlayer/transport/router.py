@@ -34,7 +34,7 @@ _TIMEOUT_TICK_SECONDS = 0.1
 _UNAVAILABLE_PENALTY_SECONDS = 0.3
 _WARNING_DELAY_SECONDS = 2.0
 _MIN_WEIGHT = 1e-6
-# About a second of retries, in which a server that accepts the certificate wins the race.
+# About a second of retries, in which a server that accepts the certificate is found.
 _DISCONNECTS_PER_CLOCK_CHECK = 8
 
 # Short probes notice a healed link soon, and long ones complete on a congested link.
@@ -83,7 +83,7 @@ class Router:
     def schedule_probes(
         self, first: int | None = None, *, last: int | None = None
     ) -> dict[int, float]:
-        """Return each server's start delay in seconds. Server `first` gets a head start.
+        """Return each server's start delay in seconds. Server `first` starts at once.
 
         The delays stretch while probes are slow. Otherwise every search on a congested network
         would start a handshake with every server.
@@ -195,18 +195,18 @@ class _Race:
                 if not self._requires_majority:
                     await asyncio.sleep(_UNAVAILABLE_PENALTY_SECONDS)
                     return
-                self._record_problem(connection, health.problem or "it is unavailable")
+                self._record_failure(connection, health.problem or "it is unavailable")
                 self._call.warn_once()
             except TimeoutError:
-                self._record_problem(connection, "no answer")
+                self._record_failure(connection, "no answer")
                 continue
             except (*CONNECTION_ERRORS, CutlayerError) as error:
-                self._record_problem(connection, describe_error(error))
+                self._record_failure(connection, describe_error(error))
                 await self._check_certificates(connection, error)
             await asyncio.sleep(delay)
 
-    def _record_problem(self, connection: Connection, problem: str) -> None:
-        self._call.problems_by_server[str(connection.address)] = problem
+    def _record_failure(self, connection: Connection, reason: str) -> None:
+        self._call.failures_by_server[str(connection.address)] = reason
 
     async def _check_certificates(self, connection: Connection, error: Exception) -> None:
         if isinstance(error, aiohttp.ClientConnectorCertificateError):
@@ -216,7 +216,7 @@ class _Race:
             if is_first_search and len(self._untrusted_indexes) == len(self._router.routes):
                 raise AuthenticationError(
                     "no server has a valid certificate from this cluster's CA; check the clock, "
-                    f"and that no proxy intercepts TLS ({self._call.describe_problems()})"
+                    f"and that no proxy intercepts TLS ({self._call.describe_failures()})"
                 ) from error
         # In TLS 1.3 a server rejects a certificate by disconnecting after the handshake.
         elif not isinstance(error, aiohttp.ClientConnectorError):
@@ -241,6 +241,6 @@ class _Race:
             await connection.close()
         if not router.certificate_starts_at <= health.time < router.certificate_expires_at:
             router.rejecting_index = index
-            problem = f"the certificate is not valid at this server's time, {health.time:.0f}"
-            self._record_problem(connection, problem)
-            raise CertificateValidityError(problem)
+            reason = f"the certificate is not valid at this server's time, {health.time:.0f}"
+            self._record_failure(connection, reason)
+            raise CertificateValidityError(reason)

@@ -35,7 +35,7 @@ sys.stdout.buffer.write(msgspec.msgpack.encode(states))
 @given(st.lists(st.lists(st.integers(0, 143), min_size=1, max_size=6), min_size=1, max_size=5))
 def test_sum_rule_counts_every_batch_exactly(rounds):
     task = create_task(
-        "CountingTail",
+        "WeightedSumTail",
         "sample_tails:compute_linear_loss",
         rule="sum",
         learning_rate=1.0,

@@ -102,7 +102,7 @@ class StepWindow:
             return call.create_timeout_error()
         error = errors.OutcomeUnknownError(
             f"step {step_ids[0]}, the first pending step, was not acknowledged within "
-            f"timeout={call.timeout:g} s ({self._call.describe_problems()}), so its outcome is "
+            f"timeout={call.timeout:g} s ({self._call.describe_failures()}), so its outcome is "
             f"unknown. The client resends {describe_steps(step_ids)} until it is closed; "
             "repeat this call unchanged"
         )
@@ -124,7 +124,7 @@ class StepWindow:
         try:
             await self._send_until_answered(step)
         except BaseException:
-            call.problems_by_server |= self._call.problems_by_server
+            call.failures_by_server |= self._call.failures_by_server
             self._withdraw_step(step)
             self._records.record_failure(step.key, may_be_applied=step.may_be_applied)
             call.may_be_applied = step.may_be_applied
@@ -152,7 +152,7 @@ class StepWindow:
                     await self.wait_until_empty(call)
         finally:
             message = f"the client was closed with timeout={timeout:g} s"
-            self._fail_steps(errors.UnavailableError(f"{message} ({call.describe_problems()})"))
+            self._fail_steps(errors.UnavailableError(f"{message} ({call.describe_failures()})"))
             if self._task and self._task.cancel():
                 await asyncio.wait([self._task])
         if error := self._take_unreported_error():
@@ -181,7 +181,7 @@ class StepWindow:
         try:
             await asyncio.wait([future])
         finally:
-            call.problems_by_server |= self._call.problems_by_server
+            call.failures_by_server |= self._call.failures_by_server
 
     async def _wait_for_result(
         self, outcome: Outcome, gradient: torch.Tensor, loss: float, timeout: float | None

@@ -17,7 +17,7 @@ RING_BYTES = 192 << 20
 POLL_SECONDS = 0.001
 SLOT_BYTES_PER_WORKER = 512 << 20
 SLOT_BYTES_PER_ACCELERATOR_WORKER = 32 << 20
-"""Each submitted slot is copied from the device, and back at every rebase (journal/gpu.md)."""
+"""Each submitted slot is copied from the device, and back at every rebase."""
 
 _COUNTER_SIZE = len(encode_checked(bytes(8), 1))
 _RESERVED_OFFSET, _WRITTEN_OFFSET = 0, _COUNTER_SIZE

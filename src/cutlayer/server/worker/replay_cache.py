@@ -75,7 +75,7 @@ class WorkerCache:
         self._generator = np.random.default_rng()
         self._codec = RowCodec(task.task, output_shape or (), replica.input_dtype == torch.bfloat16)
         self._uncompressed_row_size = self._codec.uncompressed_row_size + TAG_SIZE
-        self._collector = RowCollector(self._codec, task.task.loss == "multilabel", self._generator)
+        self._collector = RowCollector(self._codec, task.task.is_multilabel, self._generator)
         store = BlockStore(data_directory / "cache")
         self._sampler = sampling.ReplaySampler(self._codec, store, self._generator)
         self._clients: dict[str, ClientCache | None] = {}

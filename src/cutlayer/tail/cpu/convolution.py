@@ -1,4 +1,4 @@
-"""Convolutions and their derivatives on channels-last arrays (journal/sample-budget.md)."""
+"""Convolutions and their derivatives on channels-last arrays."""
 
 import functools
 import math

@@ -1,4 +1,4 @@
-"""Runs consecutive operations as one node of the autograd graph (journal/bfloat16-layers.md)."""
+"""Runs consecutive operations as one node of the autograd graph."""
 
 from collections.abc import Sequence
 from typing import Any

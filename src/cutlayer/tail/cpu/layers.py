@@ -1,4 +1,4 @@
-"""Runs a tail's standard layers on bfloat16 copies of their weights (journal/bfloat16-layers.md).
+"""Runs a tail's standard layers on bfloat16 copies of their weights.
 
 Only instances of exactly these classes are changed, and only while autocast is on. All else in the
 tail, and any input that a kernel does not support, takes PyTorch's own path.

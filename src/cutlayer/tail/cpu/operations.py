@@ -1,7 +1,6 @@
 """Standard layers and their derivatives on float32 or bfloat16 arrays.
 
 Images are (row, height, width, channel) and vectors are (row, feature). All are contiguous.
-See journal/bfloat16-layers.md.
 """
 
 import math

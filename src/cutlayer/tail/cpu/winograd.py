@@ -18,7 +18,7 @@ from cutlayer.tail.cpu.operations import sum_channels
 from cutlayer.tail.cpu.winograd_kernels import Transform, compile_transform
 from cutlayer.tail.segments import Segments
 
-# Below these sizes the transforms cost more than the products save (journal/bfloat16-layers.md).
+# Below these sizes the transforms cost more than the products save.
 MIN_CHANNEL_COUNT = 128
 MIN_POSITION_COUNT = 448
 MIN_IMAGE_SIZE = 4

@@ -1,4 +1,4 @@
-"""Reused operands of matrix products (journal/sample-budget.md).
+"""Reused operands of matrix products.
 
 A product evicts PyTorch's code from the CPU's cache, after which even creating a view takes tens of
 microseconds. So the views are created once, and compiled loops fill them.

@@ -59,7 +59,7 @@ class AdamRule(MergeRule):
 
     An update holds the optimizer's input, which for Adam is the gradient, and the step. Nodes
     derive the optimizer state from the first and the weights from the second. Hidden matrices are
-    int8 in the first and int4 in the second, and the rest is bfloat16 (journal/large-tails.md).
+    int8 in the first and int4 in the second, and the rest is bfloat16.
     """
 
     _step_name = "packed_step"

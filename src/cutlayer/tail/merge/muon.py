@@ -1,4 +1,4 @@
-"""The default merge rule. See journal/merge-rule.md and journal/large-tails.md."""
+"""The default merge rule."""
 
 import math
 

@@ -1,4 +1,4 @@
-"""The compact form of gradients, momentum and steps (journal/large-tails.md)."""
+"""The compact form of gradients, momentum and steps."""
 
 import functools
 from collections.abc import Sequence

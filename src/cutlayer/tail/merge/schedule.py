@@ -1,7 +1,4 @@
-"""Step sizes and batch weights, which only the adaptive rules scale.
-
-See journal/merge-rule.md and journal/fine-tuning.md.
-"""
+"""Step sizes and batch weights, which only the adaptive rules scale."""
 
 import math
 from collections.abc import Sequence
@@ -12,12 +9,12 @@ from cutlayer.model.batch_size import REFERENCE_BATCH_SIZE
 from cutlayer.model.layout import Layout
 from cutlayer.protocol.task import MergeSettings, TaskSettings
 
-# Local steps overshoot in a tail that was trained with batch statistics (journal/normalization.md).
+# Local steps overshoot in a tail that was trained with batch statistics.
 TRAINED_STATISTICS_LOCAL_FACTOR = 0.1
 MAX_UNGROUPED_SAMPLE_COUNT = 320_000
-# Below this, joiners learn a pretrained tail too slowly (journal/replay-shares.md).
+# Below this, joiners learn a pretrained tail too slowly.
 MIN_FINE_TUNING_REPLAY_FACTOR = 0.6
-# Without `max_learning_rate`, larger rounds would overshoot (journal/head-optimizer.md).
+# Without `max_learning_rate`, larger rounds would overshoot.
 MAX_MUON_RATE_GROWTH = 6.0
 
 
@@ -52,7 +49,7 @@ def compute_learning_rates(
         merge_rate *= min(1.0, sample_count / settings.warmup_samples)
     local_rate = settings.local_learning_rate
     if has_trained_statistics:
-        # The mean over findings already divides the gradient (journal/fine-tuning.md).
+        # The mean over findings already divides the gradient.
         finding_count = task.class_count if task and task.is_multilabel else 1
         local_rate *= min(1.0, TRAINED_STATISTICS_LOCAL_FACTOR * finding_count)
     decay_factor = get_decay_factor(settings, merged_sample_count)
@@ -108,7 +105,7 @@ def should_group_batches(settings: MergeSettings, merged_sample_count: int) -> b
 def get_group_factor(settings: MergeSettings, row_counts: Sequence[int]) -> float:
     """Return the multiplier with which batches that share a pass weigh as one of their total size.
 
-    Their plain sum would make the local step overshoot (journal/grouped-passes.md).
+    Their plain sum would make the local step overshoot.
     """
     if len(row_counts) < 2 or not settings.is_adaptive:
         return 1.0

@@ -40,12 +40,12 @@ import asyncio, os, sys
 if "server" in sys.orig_argv:
     from cutlayer.server.node.replication.commit_driver import CommitDriver
 
-    async def delay_merge(self, action, merge=CommitDriver._merge):
+    async def delay_merge(self, action, merge=CommitDriver._run_merge):
         while os.path.exists(os.path.join(os.path.dirname(__file__), "no-merge")):
             await asyncio.sleep(0.1)
         await merge(self, action)
 
-    CommitDriver._merge = delay_merge
+    CommitDriver._run_merge = delay_merge
     from cutlayer.commit import timeouts
     timeouts._BYTES_PER_SIZE_FACTOR = 0.1  # No commit times out.
 """

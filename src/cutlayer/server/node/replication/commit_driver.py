@@ -208,33 +208,33 @@ class CommitDriver:
                 written = self._disk_thread.submit(self._store.write, action)
                 self._tasks.create_task(self._finish_write(action, written))
             case actions.Swap():
-                self._tasks.create_task(self._swap(action))
+                self._tasks.create_task(self._swap_record(action))
             case actions.RunMerge():
-                self._tasks.create_task(self._merge(action))
+                self._tasks.create_task(self._run_merge(action))
             case actions.ApplyDelta():
-                self._tasks.create_task(self._apply(action))
+                self._tasks.create_task(self._apply_delta(action))
             case actions.RunComputation():
                 self._tasks.create_task(self._finish_computation(action))
             case actions.ReportDiscard():
                 logger.warning("discarded the unmerged steps: %s", action.reason)
             case actions.Publish():
-                self._publish(action)
+                self._publish_version(action)
             case _ if action.request_id > 0:
                 self.on_answer(action)
             case actions.Refuse():
-                self._resolve(action.request_id, action.error)
+                self._resolve_request(action.request_id, action.error)
             case _:
-                self._resolve(action.request_id, action.version)
+                self._resolve_request(action.request_id, action.version)
 
-    def _publish(self, publish: actions.Publish) -> None:
+    def _publish_version(self, publish: actions.Publish) -> None:
         previous, self.version = self.version, publish.version
         self.on_answer(publish)
         for listener in self.version_listeners:
             listener(previous, publish.version)
         for request_id in publish.request_ids:
-            self._resolve(request_id, publish.version)
+            self._resolve_request(request_id, publish.version)
 
-    def _resolve(self, request_id: int, result: Version | CutlayerError) -> None:
+    def _resolve_request(self, request_id: int, result: Version | CutlayerError) -> None:
         future = self._futures.get(request_id)
         if future is None or future.done():
             return
@@ -249,7 +249,7 @@ class CommitDriver:
         with self.update() as machine:
             machine.finish_write(write)
 
-    async def _swap(self, swap: actions.Swap) -> None:
+    async def _swap_record(self, swap: actions.Swap) -> None:
         if is_commit := swap.new.number > swap.expected.number:
             self.stage_times.seconds["replicate"].append(time.monotonic() - self._proposed_at)
         try:
@@ -262,14 +262,14 @@ class CommitDriver:
         with self.update() as machine:
             machine.finish_swap(swap, result)
 
-    async def _merge(self, merge: actions.RunMerge) -> None:
+    async def _run_merge(self, merge: actions.RunMerge) -> None:
         with self.stage_times.measure("merge"):
             result = await self._run_computation(merge.compute)
         self._proposed_at = time.monotonic()
         with self.update() as machine:
             machine.finish_merge(merge, result)
 
-    async def _apply(self, apply: actions.ApplyDelta) -> None:
+    async def _apply_delta(self, apply: actions.ApplyDelta) -> None:
         result = await self._run_computation(apply.compute)
         with self.update() as machine:
             machine.finish_apply(result)

@@ -105,7 +105,9 @@ class StepService:
             if isinstance(message, Abandoned):
                 self._abandon_step(request_id)
             elif self.is_draining:
-                _fail(worker, request_id, UnavailableError(f"not applied: {_STOPPING_REASON}"))
+                _send_failure(
+                    worker, request_id, UnavailableError(f"not applied: {_STOPPING_REASON}")
+                )
             else:
                 self._waiting[request_id] = message
                 self._statistics.start_request(request_id)
@@ -132,7 +134,9 @@ class StepService:
             for request_id in request_ids:
                 self._statistics.forget_request(request_id)
                 machine.abandon_step(request_id)
-                _fail(worker, request_id, UnavailableError("not applied: the worker stalled"))
+                _send_failure(
+                    worker, request_id, UnavailableError("not applied: the worker stalled")
+                )
 
     def _update_workers(self, unavailable_reason: str) -> None:
         """Prove that this node runs, and replace each worker that got a batch after a leave."""
@@ -159,7 +163,7 @@ class StepService:
 
     def _handle_answer(self, answer: Answer) -> None:
         if isinstance(answer, actions.Publish):
-            self._publish(answer)
+            self._publish_version(answer)
             return
         request_id = answer.request_id
         request = self._waiting.pop(request_id, None)
@@ -170,15 +174,17 @@ class StepService:
             self._statistics.refusal_count += 1
             if worker:
                 worker.uncomputed_request_ids.discard(request_id)
-                _fail(worker, request_id, answer.error)
+                _send_failure(worker, request_id, answer.error)
         elif request and worker and worker.index in self._pool.responsive:
-            self._admit(worker, request, answer)
+            self._admit_request(worker, request, answer)
         else:
             self._abandon_step(request_id)
             if worker:
-                _fail(worker, request_id, UnavailableError("not applied: the worker stalled"))
+                _send_failure(
+                    worker, request_id, UnavailableError("not applied: the worker stalled")
+                )
 
-    def _admit(
+    def _admit_request(
         self,
         worker: WorkerHandle,
         request: AdmissionRequest,
@@ -202,7 +208,7 @@ class StepService:
         reference = None if entry.input_scaling else find_reference_scaling(answer.version.ledger)
         worker.channel.send(Admitted(request.request_id, is_new, entry, move_to, reference))
 
-    def _publish(self, publish: actions.Publish) -> None:
+    def _publish_version(self, publish: actions.Publish) -> None:
         self._statistics.record_commit(publish.request_ids, publish.version)
         self._share_version(publish.version)
         request_ids = defaultdict(list)
@@ -239,5 +245,5 @@ class StepService:
         )
 
 
-def _fail(worker: WorkerHandle, request_id: int, error: CutlayerError) -> None:
+def _send_failure(worker: WorkerHandle, request_id: int, error: CutlayerError) -> None:
     worker.channel.send(Failed(request_id, ErrorReply.from_error(error)))

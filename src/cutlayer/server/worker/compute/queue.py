@@ -73,12 +73,12 @@ class ComputeQueue:
     """Turns go by the `finish_tag` that FlowControl gives each batch.
 
     A step or replay batch that gets its turn computes the next waiting ones in the same pass. It
-    never waits for more to arrive (journal/grouped-passes.md). Replay follows a pass, so
+    never waits for more to arrive. Replay follows a pass, so
     `max_live_row_count` bounds how far it trails. `max_fair_row_count` keeps passes so short that
     clients with small batches get their share.
 
     A computation `is_overdue` after OVERDUE_FACTOR times its expected duration. It continues, and
-    other requests are refused, so that they fail over (journal/slow-batches.md).
+    other requests are refused, so that they fail over.
 
     After a device-side assertion every CUDA call of a process fails. A batch that met the error
     alone is rejected, others are sent elsewhere, and `device_error` tells the worker to exit.
@@ -139,7 +139,7 @@ class ComputeQueue:
     ) -> None:
         """Replay cached rows before any waiting batch. Their gradient joins the next step.
 
-        Replay that trails the live batches makes the tail oscillate (journal/replay-shares.md).
+        Replay that trails the live batches makes the tail oscillate.
         """
         await self._compute_member(_QueuedReplay(row_count, draw_replay_batch), -math.inf)
 
@@ -173,11 +173,11 @@ class ComputeQueue:
                 if self._replica.has_one_instance:
                     self._base = None
                 read = partial(self._weights.read, version.weights, self._replica.load_committed)
-                if await self._run(row_count, read):
+                if await self._run_computation(row_count, read):
                     self._committed = version.weights
                 else:
                     await self._link.wait_for_version_after(version)
-            return await self._run(row_count, partial(compute, self._replica)), version
+            return await self._run_computation(row_count, partial(compute, self._replica)), version
         finally:
             self._scheduler.release()
 
@@ -185,7 +185,7 @@ class ComputeQueue:
         """Compute `member` and those behind it, unless an earlier caller takes it into its pass."""
         if await self._scheduler.acquire(tag, isinstance(member, _QueuedStep), member):
             try:
-                await self._rebase(member.row_count)
+                await self._rebase_replica(member.row_count)
                 await self._compute_group(
                     self._scheduler.take_group(member, self._is_group_allowed)
                 )
@@ -227,7 +227,9 @@ class ComputeQueue:
             started_at = time.monotonic()
             try:
                 compute = partial(train_group, slot, accumulate)
-                output, has_replay = await self._run(row_count, compute, is_training=bool(steps))
+                output, has_replay = await self._run_computation(
+                    row_count, compute, is_training=bool(steps)
+                )
                 if any(step.request.error for step in steps):
                     raise UnavailableError("not applied: a step of the same pass was withdrawn")
             except Exception as error:
@@ -292,7 +294,7 @@ class ComputeQueue:
         if self._slots.remove_step(request_id):
             self._base = None
 
-    async def _rebase(self, row_count: int) -> None:
+    async def _rebase_replica(self, row_count: int) -> None:
         """Make the replica the latest version plus the local steps that are still unmerged."""
         while (version := self._link.version) is not self._base:
             if version.restores != self._restores:
@@ -308,14 +310,14 @@ class ComputeQueue:
                 self._committed = None
             read = partial(self._weights.read, version.training_weights, rebase)
             try:
-                if await self._run(row_count, read):
+                if await self._run_computation(row_count, read):
                     return
             except BaseException:
                 self._base = None
                 raise
             await self._link.wait_for_version_after(version)
 
-    async def _run(
+    async def _run_computation(
         self, row_count: int, compute: Callable[[], ResultT], is_training: bool = False
     ) -> ResultT:
         if self.device_error:

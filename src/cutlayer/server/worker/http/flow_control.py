@@ -1,6 +1,6 @@
 """Decides when a worker reads and decodes each batch. Until then it waits at its client.
 
-Weighted fair queueing of rows gives each batch one finish tag (journal/flow-control.md). In the
+Weighted fair queueing of rows gives each batch one finish tag. In the
 order of these tags it takes credit twice, and then its turn on the replica:
 
 1. Bytes of a transfer pool, from before its upload until its reply is sent. Transfers that are
