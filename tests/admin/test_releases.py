@@ -47,13 +47,14 @@ def test_release_never_changes(cluster, client, make_batch, tmp_path):
         client.predict(activations, release="autumn")
 
 
-def test_retry_succeeds_but_does_not_undo_a_deletion(cluster):
+def test_retry_succeeds_but_does_not_undo_a_deletion(cluster, client):
     def send_request(request):
         admin = cluster.admin.async_admin
         return run_blocking(admin.call("POST", "/admin/create-release", request, Release))
 
     release = send_request(request := ReleaseRequest("retried", 0, "request"))
     assert send_request(request) == release
+    pinned = client.pin_release("retried")
     paths = [get_release_file(cluster, index, "retried") for index in range(3)]
     run_command(cluster, "release", "retried", "--delete", exit_code=1)
     run_command(cluster, "release", "retried", "--delete", "--yes")
@@ -61,6 +62,8 @@ def test_retry_succeeds_but_does_not_undo_a_deletion(cluster):
         send_request(request)
     assert "retried" not in list_releases(cluster)
     wait_until(lambda: not any(path.exists() for path in paths))
+    with pytest.raises(InvalidRequestError, match="may have deleted it"):
+        client.predict(torch.zeros(1, 64, 16, 16), release=pinned, timeout=30)
 
 
 def test_only_an_allowed_and_active_clinic_downloads(cluster, client):
@@ -101,6 +104,7 @@ def test_release_survives_damage_and_the_loss_of_every_disk_in_turn(cluster, cli
     cluster.wait_until_healthy()
     for index in (0, 1):
         cluster.wipe(index)
+        wait_until(lambda i=index: not cluster.admin.get_status().servers[i].healthy)
         cluster.start(index)
         cluster.wait_until_healthy()
     assert list_releases(cluster)["durable"]["servers"] == [0, 1, 2]

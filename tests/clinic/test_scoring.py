@@ -83,4 +83,6 @@ def test_single_label_task_scores_each_class_against_the_others():
     a, b, c = evaluation.findings.values()
     assert (a.sensitivity.value, b.sensitivity.value, b.specificity.value) == (1, 0.5, 20 / 21)
     assert (c.positives, c.auroc) == (1, None)
+    low, high = evaluation.balanced_accuracy_interval
+    assert low < 0.35 and evaluation.balanced_accuracy == 0.5 and high > 0.9
     assert evaluation.accuracy_interval == pytest.approx(binomtest(25, 31).proportion_ci())

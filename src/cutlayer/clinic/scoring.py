@@ -9,7 +9,7 @@ from dataclasses import dataclass
 
 import msgspec
 import numpy as np
-from msgspec.structs import replace
+from msgspec.structs import astuple, replace
 from numpy.typing import NDArray
 
 from cutlayer.clinic.thresholds import (
@@ -19,6 +19,8 @@ from cutlayer.clinic.thresholds import (
     Indices,
     LabeledScores,
 )
+
+Interval = tuple[float, float]
 
 _AUROC_TRIALS_PER_PATIENT = 2
 """Bounds the precision of an AUROC near 1, whose observed variance can be 0."""
@@ -61,7 +63,9 @@ class Evaluation(msgspec.Struct, frozen=True, omit_defaults=True):
     balanced_accuracy: float | None = None
     auroc: dict[str, float | None] | None = None
     mean_auroc: float | None = None
-    accuracy_interval: tuple[float, float] | None = None
+    accuracy_interval: Interval | None = None
+    balanced_accuracy_interval: Interval | None = None
+    mean_auroc_interval: Interval | None = None
     patient_count: int = 0
     tail: str = ""
     findings: dict[str, FindingScore] = {}
@@ -88,7 +92,9 @@ class Predictions:
         predicted = self.probabilities.argmax(axis=1)
         is_correct = predicted == self.labels
         accuracy = estimate_proportion(is_correct, self.patients)
-        recalls = [is_correct[self.labels == label].mean() for label in np.unique(self.labels)]
+        masks = (self.labels == label for label in np.unique(self.labels))
+        recalls = [estimate_proportion(is_correct[mask], self.patients[mask]) for mask in masks]
+        balanced_accuracy, balanced_interval = _average_estimates(recalls)
         findings = {}
         for index, name in enumerate(class_names):
             rows = LabeledScores(self.probabilities[:, index], self.labels == index, self.patients)
@@ -96,7 +102,8 @@ class Predictions:
         return Evaluation(
             len(self.labels),
             accuracy.value,
-            statistics.fmean(recalls),
+            balanced_accuracy,
+            balanced_accuracy_interval=balanced_interval,
             accuracy_interval=(accuracy.low, accuracy.high),
             patient_count=len(np.unique(self.patients)),
             findings=findings,
@@ -120,11 +127,14 @@ class Predictions:
             used_rows = rows.select_rows(is_used)
             findings[name] = _score_finding(rows, used_rows, decisions[is_used], threshold)
         auroc = {name: each.auroc.value if each.auroc else None for name, each in findings.items()}
-        defined = [value for value in auroc.values() if value is not None]
+        mean, interval = _average_estimates(
+            [each.auroc for each in findings.values() if each.auroc]
+        )
         return Evaluation(
             len(self.labels),
             auroc=auroc,
-            mean_auroc=statistics.fmean(defined) if defined else None,
+            mean_auroc=mean,
+            mean_auroc_interval=interval,
             patient_count=len(np.unique(self.patients)),
             findings=findings,
         )
@@ -157,6 +167,14 @@ def estimate_auroc(rows: LabeledScores) -> Estimate:
     residuals /= rows.is_positive.sum() * (~rows.is_positive).sum()
     max_trial_count = _AUROC_TRIALS_PER_PATIENT * min(rows.count_patients())
     return _add_interval(value, residuals, rows.patients, max_trial_count)
+
+
+def _average_estimates(estimates: Sequence[Estimate]) -> tuple[float | None, Interval | None]:
+    """The mean of the bounds holds however the estimates are correlated."""
+    if not estimates:
+        return None, None
+    value, low, high = map(statistics.fmean, zip(*map(astuple, estimates), strict=True))
+    return value, (low, high)
 
 
 def _add_interval(

@@ -46,10 +46,16 @@ def load_public_weights(
         ) from error
 
 
-def load_release(client: Client, release: Release, tail: nn.Module) -> None:
-    """Download the weights of `release` into `tail`. The operator must have allowed that."""
-    _logger.info("Downloading %s, %.1f MiB", release.tail_name, release.byte_count / 2**20)
-    weights = safetensors.torch.load(client.download_file(release.digest))
+def load_release(client: Client, release: Release, tail: nn.Module, path: Path | None) -> None:
+    """Load `release` into `tail` from its export `path`, or else from the servers."""
+    if path is None:
+        _logger.info("Downloading %s, %.1f MiB", release.tail_name, release.byte_count / 2**20)
+        content = client.download_file(release.digest)
+    elif compute_file_digest(content := path.read_bytes()) != release.digest:
+        raise ConfigurationError(
+            f"{path} is not {release.tail_name}; pass the file from `cutlayer export --release`"
+        )
+    weights = safetensors.torch.load(content)
     load_weights(tail, weights, "tail", release.tail_name)
 
 

@@ -82,6 +82,11 @@ def test_predictions_stay_the_same_online_offline_and_in_onnx(cluster, dataset, 
     finetune = ["finetune", *dataset, "--release", "spring", "--epochs", 0, "--holdout", 0.4]
     finetune += [*tail, "--output", model]
     assert "allow_release_download" in run(*finetune, exit_code=1).stderr
+    export = ["--tail-weights", tmp_path / "tail"]
+    run_admin(cluster, "export", export[1])
+    assert "is not release spring" in run(*finetune, *export, exit_code=1).stderr
+    run_admin(cluster, "export", export[1], "--release", "spring")
+    run(*finetune, *export)
     run_admin(
         cluster,
         "configure",

@@ -32,7 +32,7 @@ from cutlayer.clinic.task_download import fetch_description, load_public_weights
 from cutlayer.model.normalization import find_running_statistics
 from cutlayer.protocol.errors import CutlayerError
 from cutlayer.protocol.records import InputScaling
-from cutlayer.protocol.releases import find_release
+from cutlayer.protocol.releases import Release, find_release
 
 
 @dataclass(frozen=True)
@@ -144,18 +144,21 @@ def finetune_command(
     proxy: str | None,
 ) -> None:
     """Fit a copy of the head to a release or an exported tail, and save both for offline use."""
-    if (release is None) == (tail_weights is None) or (tail_weights and not output):
-        raise click.UsageError("pass either --release, or --tail-weights with --output")
+    if (release is None and not tail_weights) or (tail_weights and not output):
+        raise click.UsageError("pass --release, or --tail-weights with --output")
     clinic_input.refuse_overwrite(output, offline_model.is_model_file)
     run = _Finetuning(state, source, epochs, holdout)
     model: OfflineModel | None
-    if tail_weights:
+    if tail_weights and release is None:
         model = _fit_to_export(run, tail_weights, head, tail, device, proxy)
     else:
         with clinic_input.connect(state, proxy=proxy) as (client, session):
             heads = KeptHeads(client, session, fetch_description(client, session))
-            tail_module = build_tail(heads.description, tail) if output else None
-            model = _fit_to_release(run, heads, release or "", head, tail_module, device)
+            record, tail_module = find_release(session.releases, release or ""), None
+            if output:
+                tail_module = build_tail(heads.description, tail)
+                load_release(client, record, tail_module, tail_weights)
+            model = _fit_to_release(run, heads, record, head, tail_module, device)
     if model and output:
         model.save(output)
         click.echo(f"Wrote {output}. Pass it to `evaluate`, `predict` or `export-onnx` as --model.")
@@ -164,16 +167,14 @@ def finetune_command(
 def _fit_to_release(
     run: _Finetuning,
     heads: KeptHeads,
-    name: str,
+    release: Release,
     head_function: str | None,
     tail: nn.Module | None,
     device: torch.device,
 ) -> OfflineModel | None:
-    """With `tail`, download the release into it. Otherwise the servers compute the gradients."""
-    release, store = find_release(heads.session.releases, name), CheckpointStore(run.state)
+    """Without the release's `tail`, the servers compute the gradients."""
+    store = CheckpointStore(run.state)
     head = heads.build_head(release, head_function).to(device)
-    if tail:
-        load_release(heads.client, release, tail)
     if not (kept := heads.load_head(release, head)):
         checkpoint = store.load_head(head)
         kept = heads.create_header(release, head, checkpoint.update_count if checkpoint else 0)

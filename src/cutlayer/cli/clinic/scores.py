@@ -14,13 +14,13 @@ def format_evaluation(evaluation: Evaluation) -> str:
         f"sample_count: {evaluation.sample_count}",
         f"patient_count: {evaluation.patient_count}",
     ]
-    if evaluation.accuracy_interval:
-        low, high = evaluation.accuracy_interval
-        lines.append(f"accuracy: {evaluation.accuracy:.4f} ({low:.2f}-{high:.2f})")
-        lines.append(f"balanced_accuracy: {evaluation.balanced_accuracy:.4f}")
-    if evaluation.mean_auroc is not None:
-        count = sum(bool(score.auroc) for score in evaluation.findings.values())
-        lines.append(f"mean_auroc: {evaluation.mean_auroc:.4f} (of {count} findings)")
+    for name, value, interval in (
+        ("accuracy", evaluation.accuracy, evaluation.accuracy_interval),
+        ("balanced_accuracy", evaluation.balanced_accuracy, evaluation.balanced_accuracy_interval),
+        ("mean_auroc", evaluation.mean_auroc, evaluation.mean_auroc_interval),
+    ):
+        if interval:
+            lines.append(f"{name}: {value:.4f} ({interval[0]:.2f}-{interval[1]:.2f})")
     rows, withheld_names = [], defaultdict(list)
     for name, score in evaluation.findings.items():
         estimates = map(_format_estimate, (score.auroc, score.sensitivity, score.specificity))

@@ -18,7 +18,8 @@ from cutlayer.storage.releases import ReleaseStore, has_digest
 from cutlayer.system.buffers import Buffer
 
 CHECK_SECONDS = 2.0
-STAGED_CHECK_SECONDS = 0.2
+MIN_RETRY_SECONDS = 0.1
+MAX_RETRY_SECONDS = 15.0
 CHUNK_BYTES = 1 << 20
 CHUNK_TIMEOUT_SECONDS = 10.0
 REPORT_TIMEOUT_SECONDS = 0.5
@@ -53,8 +54,11 @@ class ReleaseFiles:
         return self._node.driver.version.get_releases()
 
     async def run(self) -> None:
+        retry_seconds = MIN_RETRY_SECONDS
         while True:
-            self._has_changed.clear()
+            if self._has_changed.is_set():
+                self._has_changed.clear()
+                retry_seconds = MIN_RETRY_SECONDS
             # A release that cannot be repaired now leaves training and the other releases alone.
             with contextlib.suppress(CutlayerError):
                 await self._delete_unlisted_files()
@@ -64,9 +68,12 @@ class ReleaseFiles:
                 if release.digest not in self._intact_digests:
                     with contextlib.suppress(CutlayerError):
                         await self.store_file(release.digest, await self.fetch_file(release))
-            is_staging = not self._intact_digests >= {each.digest for each in self._table.staged}
+            is_complete = self._intact_digests >= self._table.digests
+            retry_seconds = (
+                MIN_RETRY_SECONDS if is_complete else min(1.3 * retry_seconds, MAX_RETRY_SECONDS)
+            )
             with contextlib.suppress(TimeoutError):
-                async with asyncio.timeout(STAGED_CHECK_SECONDS if is_staging else CHECK_SECONDS):
+                async with asyncio.timeout(CHECK_SECONDS if is_complete else retry_seconds):
                     await self._has_changed.wait()
 
     async def store_file(self, digest: str, content: Buffer) -> None:

@@ -4,6 +4,7 @@ import contextlib
 import re
 from functools import partial
 
+import msgspec
 from aiohttp import web
 
 from cutlayer.deployment.directories import ServerDirectory
@@ -22,7 +23,7 @@ from cutlayer.server.worker.http.release_service import (
 from cutlayer.server.worker.http.step_stream import StepStreamHandler
 from cutlayer.server.worker.http.uploads import read_body
 from cutlayer.server.worker.node_link import NodeLink
-from cutlayer.system.buffers import allocate_buffer, split_chunks
+from cutlayer.system.buffers import Buffer, allocate_buffer, split_chunks
 
 MAX_CONTROL_BODY_BYTES = 16 << 10
 MAX_ADMIN_BODY_BYTES = 4 << 30
@@ -32,6 +33,7 @@ _FILE_PATH = re.compile(f"{api.API_PREFIX}{FILES_PATH}/({DIGEST_PATTERN})")
 _RELEASE_PATH = re.compile(f"{api.API_PREFIX}{RELEASES_PATH}/({DIGEST_PATTERN})/(outputs|gradient)")
 _OPEN_RANGE = re.compile("bytes=([0-9]{1,18})-")
 _PREDICTION_PATH = f"{api.API_PREFIX}/predictions"
+_SESSION_PATH = f"{api.API_PREFIX}/session"
 _STREAM_PATH = f"{api.API_PREFIX}/step-stream"
 
 
@@ -66,7 +68,9 @@ class HttpApi:
                 _send_continue(request)
                 return await StepStreamHandler(request, caller, self._batches, self._link).run()
             step_id = _parse_step_id(step_match[1]) if step_match else 0
-            release_call = release_match and self._parse_release_call(request, release_match)
+            release_call = release_match and self._parse_release_call(
+                request, caller, release_match
+            )
             return await self._handle_batch(request, caller, step_id, release_call)
         except errors.CutlayerError as error:
             return create_error_response(request, error)
@@ -85,10 +89,13 @@ class HttpApi:
             )
         return web.FileResponse(path)
 
-    def _parse_release_call(self, request: web.BaseRequest, match: re.Match[str]) -> ReleaseCall:
+    def _parse_release_call(
+        self, request: web.BaseRequest, caller: Caller, match: re.Match[str]
+    ) -> ReleaseCall:
         text = request.headers.get(LABEL_COUNTS_HEADER, "")
         label_counts = parse_label_counts(text) if match[2] == "gradient" else None
-        return ReleaseCall(self._releases, match[1], label_counts)
+        list_digests = partial(self._list_release_digests, caller)
+        return ReleaseCall(self._releases, match[1], label_counts, list_digests)
 
     async def _handle_batch(
         self,
@@ -120,6 +127,31 @@ class HttpApi:
         finally:
             self._batches.close_job(job)
 
+    async def _list_release_digests(self, caller: Caller) -> set[str]:
+        reply = await self._call_node(caller.identity, "GET", _SESSION_PATH, b"", caller.receipt)
+        session = msgspec.json.decode(reply.body, type=api.SessionReply)
+        return {release.digest for release in session.releases}
+
+    async def _call_node(
+        self,
+        identity: Identity,
+        method: str,
+        path: str,
+        body: Buffer,
+        receipt: str,
+        resumption: tuple[str, int] = ("", 0),
+    ) -> messages.ControlReply:
+        pending = self._link.open_request()
+        try:
+            self._link.send(
+                messages.ControlRequest(
+                    pending.request_id, identity, method, path, body, receipt, *resumption
+                )
+            )
+            return await pending.receive(messages.ControlReply)
+        finally:
+            self._link.close_request(pending)
+
     async def _forward_to_node(
         self, request: web.BaseRequest, identity: Identity
     ) -> web.StreamResponse:
@@ -129,24 +161,15 @@ class HttpApi:
                 f"Content-Length is {request.content_length}; send at most {limit} bytes"
             )
         _send_continue(request)
-        body = await _read_control_body(request)
-        pending = self._link.open_request()
-        try:
-            path = request.path.encode(errors="replace").decode()
-            self._link.send(
-                messages.ControlRequest(
-                    pending.request_id,
-                    identity,
-                    request.method,
-                    path,
-                    body,
-                    _get_receipt(request),
-                    *_get_resumption(request),
-                )
-            )
-            reply = await pending.receive(messages.ControlReply)
-        finally:
-            self._link.close_request(pending)
+        path = request.path.encode(errors="replace").decode()
+        reply = await self._call_node(
+            identity,
+            request.method,
+            path,
+            await _read_control_body(request),
+            _get_receipt(request),
+            _get_resumption(request),
+        )
         response = web.StreamResponse()
         response.content_type, response.content_length = reply.content_type, len(reply.body)
         if reply.etag:

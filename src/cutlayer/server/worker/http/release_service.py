@@ -2,12 +2,17 @@
 
 import asyncio
 import re
-from collections.abc import Callable, Sequence
+from collections.abc import Awaitable, Callable, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
 from cutlayer.model.losses import LabelCounts
-from cutlayer.protocol.errors import AuthenticationError, InvalidBatchError, UnavailableError
+from cutlayer.protocol.errors import (
+    AuthenticationError,
+    InvalidBatchError,
+    InvalidRequestError,
+    UnavailableError,
+)
 from cutlayer.protocol.releases import LABEL_COUNTS_HEADER
 from cutlayer.protocol.task import Task
 from cutlayer.protocol.tensors import Batch, encode_gradient, encode_tensor
@@ -56,9 +61,17 @@ class ReleaseCall:
     service: ReleaseService
     digest: str
     label_counts: LabelCounts | None
+    list_committed_digests: Callable[[], Awaitable[set[str]]]
 
     async def prepare_pass(self, batch: Batch) -> Pass:
-        tail, path = await self.service.open_release(self.digest)
+        try:
+            tail, path = await self.service.open_release(self.digest)
+        except UnavailableError:
+            if self.digest in await self.list_committed_digests():
+                raise
+            raise InvalidRequestError(
+                f"no release has the digest {self.digest[:12]}; the operator may have deleted it"
+            ) from None
 
         def run_pass(_: object) -> tuple[Sequence[memoryview], float]:
             try:
@@ -82,7 +95,4 @@ def parse_label_counts(text: str) -> LabelCounts:
 
 
 def _create_missing_error(digest: str) -> UnavailableError:
-    return UnavailableError(
-        f"not applied: this server lacks the release {digest[:12]}; it is still being copied, "
-        "or it was deleted"
-    )
+    return UnavailableError(f"not applied: this server is still fetching the release {digest[:12]}")
