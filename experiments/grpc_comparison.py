@@ -82,8 +82,8 @@ def send_steps(server_directory: Path, port: int, seed: int, start: float, end: 
             batch = source.make_batch(0, 0, sizes.choice(PEER_BATCH_SIZES))
             reply = train(encode_batch(batch.activations, batch.labels, "float32"), timeout=60)
             gradient = safetensors.torch.load(reply)["gradient"]
-            if problem := inspector.inspect_gradient(batch, gradient)[0]:
-                raise RuntimeError(problem)
+            if error_text := inspector.inspect_gradient(batch, gradient)[0]:
+                raise RuntimeError(error_text)
             sample_count += len(gradient) * (start < time.monotonic() < end)
     return sample_count
 

@@ -261,8 +261,8 @@ class Channel:
                     raise
                 failure = error
 
-            problem = call.failures_by_server[str(connection.address)] = describe_error(failure)
-            logger.debug("%s failed at %s: %s", call.description, connection.address, problem)
+            reason = call.failures_by_server[str(connection.address)] = describe_error(failure)
+            logger.debug("%s failed at %s: %s", call.description, connection.address, reason)
             failed_index = connection.index
             if isinstance(failure, _StalledError):
                 silence_factor *= _FAILOVER_FACTOR

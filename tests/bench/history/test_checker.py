@@ -96,7 +96,7 @@ PLANTED_DEFECTS = {
     "step ID is used again": ("b3", {"step_id": 2, "view": None}, "P2"),
     "export lacks an acknowledged step": ("export", {"counts": {0: 1, 1: 1}}, "P2"),
     "duplicate is not in the weights": ("resend", {"view": View(1, 3, 1, 1)}, "P2"),
-    "gradient of another batch": ("b1", {"problem": "other activations"}, "P3"),
+    "gradient of another batch": ("b1", {"error_text": "other activations"}, "P3"),
     "conflict is accepted": ("conflict", {"outcome": "acknowledged", "version": 4}, "P3"),
     "version goes backward": ("resend", {"version": 2}, "P4"),
     "new step names a version already seen": ("b3", {"version": 4}, "P4"),

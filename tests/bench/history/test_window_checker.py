@@ -78,7 +78,7 @@ PLANTED_DEFECTS = {
     "weights are older than an early gradient's version": (
         "a2", {"view": View(1, 1, 1, 0)}, "P4: row 1",
     ),
-    "wrong gradient of an unacknowledged step": ("crashed_4", {"problem": "other labels"}, "P3"),
+    "wrong gradient of an unacknowledged step": ("crashed_4", {"error_text": "other labels"}, "P3"),
     "gradient without a majority": ("outage", {"started_at": 6.5}, "P8: a gradient was returned"),
     "acknowledgement without a majority": ("a4", {"finished_at": 13}, "P8: acknowledged during"),
     "submit_step outlasts its timeout": (

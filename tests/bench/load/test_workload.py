@@ -28,8 +28,8 @@ def test_counting_tail_counts_batches_and_shows_its_weights():
         gradient = train_tail(tail, batch.activations, batch.labels)
     assert tail.counts.nonzero().tolist() == [[3, 0], [3, 1], [5, 2]]
     assert tail.counts[5, 2] == 2
-    problem, view = GradientInspector(TASK, 5).inspect_gradient(batch, gradient)
-    assert (problem, view.own_count, view.total_count) == ("", 1, 3)
+    error_text, view = GradientInspector(TASK, 5).inspect_gradient(batch, gradient)
+    assert (error_text, view.own_count, view.total_count) == ("", 1, 3)
 
 
 def test_cached_samples_count_nothing():

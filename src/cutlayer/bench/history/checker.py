@@ -98,7 +98,7 @@ def _check_call(
             yield Violation("P8", f"an active client was refused as unauthenticated: {call}")
     elif call.outcome not in _EXPECTED_OUTCOMES:
         yield Violation("P8", f"a valid batch was neither acknowledged nor refused: {call}")
-    if call.problem and (call.outcome == ACKNOWLEDGED or call.gradient_at):
+    if call.error_text and (call.outcome == ACKNOWLEDGED or call.gradient_at):
         yield Violation("P3", f"the gradient is not that of the batch: {call}")
     if call.outcome != ACKNOWLEDGED:
         return

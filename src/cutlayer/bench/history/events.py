@@ -78,7 +78,7 @@ class StepCall(Record, frozen=True, tag="Call"):
 
     `outcome` is ACKNOWLEDGED, an error's code, ABANDONED (a simulated crash) or STALLED (no
     acknowledgement by the end of the run). `seen_version` is the highest version in the caller's
-    earlier replies. `problem` is the error's message, or what is wrong with the gradient.
+    earlier replies. `error_text` is the error's message, or what is wrong with the gradient.
     """
 
     client: str
@@ -92,7 +92,7 @@ class StepCall(Record, frozen=True, tag="Call"):
     step_id: int = 0
     version: int = 0
     duplicate: bool = False
-    problem: str = ""
+    error_text: str = msgspec.field(default="", name="problem")
     view: View | None = None
     gradient_at: float | None = None
     is_unapplied: bool = False

@@ -45,5 +45,7 @@ async def _train_samples(client: RecordedClient, sample_count: int) -> None:
     while sample_count > 0:
         batch = client.make_batch(REFERENCE_BATCH_SIZE)
         if (call := await client.train_batch(batch)).outcome != ACKNOWLEDGED:
-            raise CutlayerError(f"a step of {call.client} to fill the cache failed: {call.problem}")
+            raise CutlayerError(
+                f"a step of {call.client} to fill the cache failed: {call.error_text}"
+            )
         sample_count -= len(batch.labels)

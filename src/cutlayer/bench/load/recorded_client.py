@@ -78,9 +78,9 @@ class RecordedClient:
         if isinstance(result, StepCall):
             return result
         finished_at = time.time()
-        problem, view = self._inspector.inspect_gradient(batch, result.gradient)
+        error_text, view = self._inspector.inspect_gradient(batch, result.gradient)
         call = create_call(
-            finished_at=finished_at, step_id=result.step_id, problem=problem, view=view
+            finished_at=finished_at, step_id=result.step_id, error_text=error_text, view=view
         )
         return self._record_result(call, result)
 
@@ -116,11 +116,11 @@ class RecordedClient:
             return pending
         gradient_at = time.time()
         self._seen_version = max(self._seen_version, self.client.version)
-        problem, view = self._inspector.inspect_gradient(batch, pending.gradient, is_early=True)
+        error_text, view = self._inspector.inspect_gradient(batch, pending.gradient, is_early=True)
         call = create_call(
             finished_at=gradient_at,
             step_id=pending.step_id,
-            problem=problem,
+            error_text=error_text,
             view=view,
             gradient_at=gradient_at,
         )
@@ -167,7 +167,7 @@ class RecordedClient:
             self._record(create_call(finished_at=time.time(), outcome=ABANDONED))
             raise
         except CutlayerError as error:
-            call = create_call(finished_at=time.time(), outcome=error.code, problem=str(error))
+            call = create_call(finished_at=time.time(), outcome=error.code, error_text=str(error))
             self._record(call)
             return call
 

@@ -16,6 +16,13 @@ from cutlayer.protocol.releases import MISSING_GAUGE
 from cutlayer.system.files import write_atomically
 from cutlayer.transport.blocking import run_blocking
 
+timeout_option = click.option(
+    "--timeout",
+    default=COMMAND_TIMEOUT_SECONDS,
+    show_default=True,
+    help="Seconds to keep retrying.",
+)
+
 
 def check_output_file(file: Path) -> None:
     if not file.parent.is_dir() or (file.exists() and not file.is_file()):
@@ -95,12 +102,7 @@ def status_command(admin_directory: Path, as_json: bool) -> None:
 @click.command()
 @click.argument("file", type=click.Path(dir_okay=False, path_type=Path))
 @admin_option
-@click.option(
-    "--timeout",
-    default=COMMAND_TIMEOUT_SECONDS,
-    show_default=True,
-    help="Seconds to keep retrying.",
-)
+@timeout_option
 @click.option("--release", metavar="NAME", help="Write this release instead.")
 def export_command(file: Path, admin_directory: Path, timeout: float, release: str | None) -> None:
     """Write the latest committed tail to FILE: its state_dict as safetensors."""

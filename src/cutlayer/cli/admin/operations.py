@@ -7,8 +7,8 @@ import click
 import msgspec
 
 from cutlayer.admin import operations
-from cutlayer.admin.client import COMMAND_TIMEOUT_SECONDS, Admin
-from cutlayer.cli.admin.inspection import check_output_file
+from cutlayer.admin.client import Admin
+from cutlayer.cli.admin.inspection import check_output_file, timeout_option
 from cutlayer.cli.options import admin_option, json_option
 from cutlayer.cli.tables import format_table
 from cutlayer.deployment.directories import AdminDirectory, parse_address
@@ -16,12 +16,6 @@ from cutlayer.system.files import write_atomically
 from cutlayer.transport.blocking import run_blocking
 
 _BACKUP_FILE = click.Path(exists=True, dir_okay=False, path_type=Path)
-timeout_option = click.option(
-    "--timeout",
-    default=COMMAND_TIMEOUT_SECONDS,
-    show_default=True,
-    help="Seconds to keep retrying.",
-)
 
 
 @click.command()

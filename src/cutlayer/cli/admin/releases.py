@@ -8,7 +8,7 @@ import msgspec
 
 from cutlayer.admin import releases
 from cutlayer.admin.client import Admin
-from cutlayer.cli.admin.operations import timeout_option
+from cutlayer.cli.admin.inspection import timeout_option
 from cutlayer.cli.options import admin_option, json_option
 from cutlayer.cli.tables import format_table
 from cutlayer.transport.blocking import run_blocking

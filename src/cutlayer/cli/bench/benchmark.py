@@ -3,7 +3,6 @@
 import contextlib
 import dataclasses
 import json
-import math
 import os
 import signal
 import sys
@@ -25,6 +24,7 @@ from cutlayer.bench.history.events import (
     read_events,
     write_history,
 )
+from cutlayer.cli.options import Number, json_option
 from cutlayer.protocol.records import MAX_PENDING_STEPS
 from cutlayer.protocol.task import WireFormat
 
@@ -34,24 +34,12 @@ _EXISTING_FILE = click.Path(exists=True, dir_okay=False, path_type=Path)
 _COUNT = click.IntRange(1, 10_000)
 
 
-class _Number(click.FloatRange):
-    """A finite number in a range; FloatRange alone accepts NaN."""
-
-    name = "number"
-
-    def convert(self, value: Any, param: Any, ctx: click.Context | None) -> Any:
-        if math.isnan(number := super().convert(value, param, ctx)):
-            self.fail(f"{value} is not a number.", param, ctx)
-        return number
-
-
 def _parse_rates(context: click.Context, parameter: Any, text: str) -> list[float | None]:
-    rate_type = _Number(1, 1e9)
+    rate_type = Number(1, 1e9)
     parts = [part.strip() for part in text.split(",")]
     return [None if p == _UNPACED else rate_type.convert(p, parameter, context) for p in parts]
 
 
-_json_option = click.option("--json", "as_json", is_flag=True, help="Print JSON.")
 _series_option = click.option("--series", is_flag=True, help="Add per-second figures to the JSON.")
 
 
@@ -66,9 +54,9 @@ _series_option = click.option("--series", is_flag=True, help="Add per-second fig
     help="First enrol this many more clients and fill the replay cache. They then stay away.",
 )
 @click.option(
-    "--duration", type=_Number(1, 1e6), help="Seconds per rate.  [default: 20; --faults: 330]"
+    "--duration", type=Number(1, 1e6), help="Seconds per rate.  [default: 20; --faults: 330]"
 )
-@click.option("--warmup", type=_Number(0, 1e6), default=5, help="Seconds before each rate.")
+@click.option("--warmup", type=Number(0, 1e6), default=5, help="Seconds before each rate.")
 @click.option(
     "--rate",
     "rates",
@@ -97,7 +85,7 @@ _series_option = click.option("--series", is_flag=True, help="Add per-second fig
 @click.option("--workers", "worker_count", type=_COUNT, help="Workers per local server.")
 @click.option("--device", help="Torch device of the local servers' replicas.  [default: cpu]")
 @click.option("--task", "task_file", type=_EXISTING_FILE, help="The local cluster's task file.")
-@click.option("--replay-ratio", type=_Number(0, 4), help="Replaces the task's replay.ratio.")
+@click.option("--replay-ratio", type=Number(0, 4), help="Replaces the task's replay.ratio.")
 @click.option("--server-cpus", help="Cores of the local servers, such as 0-7.")
 @click.option("--faults", "has_all_faults", is_flag=True, help="All faults, on the counting tail.")
 @click.option(
@@ -110,7 +98,7 @@ _series_option = click.option("--series", is_flag=True, help="Add per-second fig
     metavar="KIND",
     help="Only this fault; repeatable. See docs/benchmarking.md.",
 )
-@click.option("--fault-interval", type=_Number(0, 1e6), help="Mean seconds between faults.")
+@click.option("--fault-interval", type=Number(0, 1e6), help="Mean seconds between faults.")
 @click.option(
     "--reconnect-storm",
     "disturbance",
@@ -120,11 +108,11 @@ _series_option = click.option("--series", is_flag=True, help="Add per-second fig
 )
 @click.option("--name-prefix", help="Start of the clients' names. Random by default.")
 @click.option("--first-client", type=click.IntRange(0, 10**6), default=0, help="First number.")
-@click.option("--start-at", type=_Number(1, 1e11), help="Unix time at which the load starts.")
+@click.option("--start-at", type=Number(1, 1e11), help="Unix time at which the load starts.")
 @click.option("--history", type=click.Path(dir_okay=False, path_type=Path), help="File to write.")
 @click.option("--directory", type=click.Path(path_type=Path), help="New directory to keep logs in.")
 @_series_option
-@_json_option
+@json_option
 def bench_command(
     admin: Path | None,
     has_all_faults: bool,
@@ -190,7 +178,7 @@ def _run_benchmark(admin: Path | None, directory: Path, options: dict[str, Any])
 @click.command()
 @click.argument("files", nargs=-1, required=True, type=_EXISTING_FILE)
 @_series_option
-@_json_option
+@json_option
 def bench_report_command(files: tuple[Path, ...], series: bool, as_json: bool) -> None:
     """Merge, check and summarize the history files of `cutlayer bench`. Exits 1 on a violation."""
     _print_report(read_events(files), as_json, series)

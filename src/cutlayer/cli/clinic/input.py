@@ -4,7 +4,6 @@ import contextlib
 import functools
 import json
 import logging
-import math
 import os
 from collections import Counter
 from collections.abc import Callable, Iterator, Mapping
@@ -17,6 +16,7 @@ import msgspec
 import torch
 from tqdm.contrib.logging import logging_redirect_tqdm
 
+from cutlayer.cli.options import Number
 from cutlayer.client.async_client import ClientOptions
 from cutlayer.client.client import Client
 from cutlayer.clinic.scans.class_coverage import MAX_LOST_FRACTION, describe_class_losses
@@ -46,12 +46,6 @@ def _check_output_file(_: click.Context, __: click.Parameter, path: Path | None)
     if path and not os.access(path.parent, os.W_OK):
         raise click.BadParameter(f"the directory {path.parent} is not writable")
     return path
-
-
-def _refuse_nan(_: click.Context, __: click.Parameter, value: float) -> float:
-    if math.isnan(value):
-        raise click.BadParameter(f"{value} is not a number")
-    return value
 
 
 def _parse_aliases(
@@ -105,9 +99,8 @@ view_option = click.option(
 )
 holdout_option = click.option(
     "--holdout",
-    type=click.FloatRange(0, 0.9),
+    type=Number(0, 0.9),
     default=0.1,
-    callback=_refuse_nan,
     show_default=True,
     help="The fraction of the patients that is kept out of training, for `evaluate`.",
 )

@@ -110,12 +110,12 @@ class Worker:
         link_task = self._tasks.create_task(
             self._cache_link.run(self._link.version.number, self._cache.handle_instruction)
         )
-        await self._cache.run(self._tasks.create_task(self._drain()).done)
+        await self._cache.run(self._tasks.create_task(self._drain_requests()).done)
         self._cache_link.close()
         await link_task
         os._exit(0)
 
-    async def _drain(self) -> None:
+    async def _drain_requests(self) -> None:
         """Wait for the node's Retire. From then on its replies send each client elsewhere."""
         await self._link.is_retiring.wait()
         await asyncio.sleep(MIN_DRAIN_SECONDS)

@@ -179,7 +179,7 @@ class BatchService:
         return parts, version
 
     async def _read_batch(self, job: BatchJob) -> Batch:
-        await self._validate(job, partial(self._check_body_size, job.body_size))
+        await self._validate_batch(job, partial(self._check_body_size, job.body_size))
         await self._flow.reserve_body(job.credit, self._row_size)
         granted_at = time.monotonic()
         try:
@@ -187,14 +187,16 @@ class BatchService:
         finally:
             upload_seconds = job.credit.transfer_seconds = time.monotonic() - granted_at
         labeled = job.step_id > 0 or bool(job.release_call and job.release_call.label_counts)
-        row_count = await self._validate(job, partial(read_row_count, body, labeled=labeled))
+        row_count = await self._validate_batch(job, partial(read_row_count, body, labeled=labeled))
         await self._flow.reserve_rows(job.credit, row_count)
         self._queue.max_fair_row_count = self._flow.get_max_pass_size()
         stage_seconds = self._link.stage_times.seconds
         stage_seconds["upload"].append(upload_seconds)
         stage_seconds["credit"].append(time.monotonic() - job.started_at - upload_seconds)
         dtype = self._queue.input_dtype if job.step_id else torch.float32
-        return await self._validate(job, partial(decode_batch, body, labeled=labeled, dtype=dtype))
+        return await self._validate_batch(
+            job, partial(decode_batch, body, labeled=labeled, dtype=dtype)
+        )
 
     async def _compute_batch(
         self, job: BatchJob, batch: Batch, previous: BatchJob | None
@@ -232,7 +234,7 @@ class BatchService:
             self._cache.add_committed_step(job.caller.identity.name, job.step_id, job.cache_rows)
         return version
 
-    async def _validate(
+    async def _validate_batch(
         self, job: BatchJob, check_batch: Callable[[TaskSettings], ResultT]
     ) -> ResultT:
         """A rejection is final, so it needs settings that are at least as new as the request."""
