@@ -73,7 +73,7 @@ interval, and has a control. Five other rewritten tests were each run against a 
 Tests with real sockets or processes keep their real sleeps. A virtual clock would advance while the
 kernel or another process still works.
 
-On a busy machine, 56 files of tests that start servers or programs took 2,166 s. The time goes to the
+On a busy machine, 56 test files, most of which start servers or programs, took 2,166 s. The time goes to the
 servers' timeouts and to new interpreters, which need 2.5 s of CPU time for torch and 5.7 s with an
 optimizer. Both are what those tests check. The searches of memory, the suspected cause in
 `test_memory_erasure.py`, were only a fifth of its time. So the tests stayed, and their schedule changed.
