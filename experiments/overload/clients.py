@@ -32,13 +32,13 @@ _current_client = contextvars.ContextVar("client", default=None)
 class LoadClient:
     """Each client keeps one batch size, so equal turns would be unequal shares."""
 
-    def __init__(self, index, client, bytes_per_second, pause_seconds):
+    def __init__(self, index, client, bytes_per_second, options):
         self.index, self.client, self.transport = index, client, None
         self.record = {
             "index": index,
-            "batch_size": BATCH_SIZES[index % len(BATCH_SIZES)],
+            "batch_size": BATCH_SIZES[index % len(BATCH_SIZES)] // options["batch_divisor"],
             "bytes_per_second": bytes_per_second,
-            "pause_seconds": pause_seconds,
+            "pause_seconds": options["pause"],
             "upload_times": [],
             "uploaded_bytes": 0,
             "steps": [],
@@ -117,7 +117,7 @@ async def run_clients(invitations, pool, options, directory):
             wire_format = options["wire_format"] or (await client.get_session()).clinic.wire_format
         client = AsyncClient(state_directory, max_bytes_per_second=rate, wire_format=wire_format)
         await client.get_session()
-        return LoadClient(index, client, rate, options["pause"])
+        return LoadClient(index, client, rate, options)
 
     clients = await asyncio.gather(*(join_client(*item) for item in invitations.items()))
     task = (await clients[0].client.get_session()).task
@@ -151,6 +151,7 @@ async def run_clients(invitations, pool, options, directory):
 )
 @click.option("--drain-timeout", default=300.0, help="Seconds for the last steps.")
 @click.option("--wire-format", help="By default the task's, as for `cutlayer train`.")
+@click.option("--batch-divisor", type=click.IntRange(1, 8), default=1, help="For shorter runs.")
 @click.option("--pause", default=0.0, help="Seconds before each step, as for a round trip.")
 @click.option("--slow-links", is_flag=True, help="Limit every fifth client to 2-5 Mbit/s.")
 @click.option("--reconnect", type=(float, int), help="Seconds, and clients that reconnect then.")
