@@ -155,3 +155,14 @@ async def test_refused_and_cancelled_batches_return_all_their_credit():
             await tasks[2]
         for credit in credits:
             flow.mark_answered(credit, 0)
+
+
+@pytest.mark.parametrize("window_size", [5, 6, 7, 12, 384])
+async def test_window_holds_two_large_batches_and_one_that_overtakes_them(window_size):
+    flow = FlowControl(lambda: window_size)
+    tasks = [
+        asyncio.create_task(flow.reserve_rows(flow.open_credit(index, 1), 500 - index))
+        for index in range(6)
+    ]
+    await run_ready_tasks()
+    assert sum(not task.cancel() for task in tasks) == 3

@@ -204,4 +204,4 @@ class FlowControl:
 
 
 def _limit_charge(amount: int, limit: int) -> int:
-    return min(amount, int(MAX_CHARGE_SHARE * limit))
+    return min(amount, math.ceil(MAX_CHARGE_SHARE * limit))
