@@ -6,16 +6,15 @@ from cutlayer.protocol.errors import InvalidRequestError
 from cutlayer.protocol.releases import (
     MAX_RELEASE_BYTES,
     MAX_RELEASE_COUNT,
-    Release,
     check_release_name,
 )
 from cutlayer.state.registry import RegistryChanges, SetReleases
-from cutlayer.state.release_table import EMPTY_TABLE, ReleaseTable
+from cutlayer.state.release_table import EMPTY_TABLE, ReleaseRecord, ReleaseTable
 from cutlayer.state.version import Version
 
 
 def create_release(name, byte_count=1):
-    return Release(name, name[0] * 64, byte_count, 1, 1, 1, 0.0, False, "")
+    return ReleaseRecord(name, name[0] * 64, byte_count, 1, 1, 1, 0.0, False, "")
 
 
 def apply_tables(current, *tables):

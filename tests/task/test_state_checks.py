@@ -4,7 +4,7 @@ import random
 
 import msgspec
 import pytest
-from msgspec.structs import asdict, replace
+from msgspec.structs import replace
 
 from cutlayer.commit.actions import WriteDelta, WriteSnapshot
 from cutlayer.commit.messages import Contribution, Transfer
@@ -76,7 +76,9 @@ def test_node_with_another_ledger_fails_on_the_first_checksum():
 
 def test_delta_with_an_unknown_field_is_refused(tmp_path):
     candidate, _ = merge_commands(FIRST)
-    encoded = msgspec.msgpack.encode(asdict(candidate.delta) | {"future_field": 1})
+    encoded = msgspec.msgpack.encode(
+        msgspec.msgpack.decode(candidate.encoded) | {"future_field": 1}
+    )
     VersionStore(tmp_path).write(WriteDelta(Candidate(candidate.digest, encoded, candidate.delta)))
     with pytest.raises(FormatVersionError, match="future_field"):
         VersionStore(tmp_path).load()

@@ -7,6 +7,10 @@ from cutlayer.protocol.releases import MAX_RELEASE_BYTES, MAX_RELEASE_COUNT, Rel
 RELEASES_FEATURE_LEVEL = 2
 
 
+class ReleaseRecord(Release, frozen=True, forbid_unknown_fields=True):
+    """A server must know every field that it stores, while a client ignores newer ones."""
+
+
 class ReleaseTable(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """Every server fetches the files that this lists, and deletes all others.
 
@@ -14,8 +18,8 @@ class ReleaseTable(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     change raises `revision` by one, and `deleted_revision` is that of the latest deletion.
     """
 
-    confirmed: tuple[Release, ...] = ()
-    staged: tuple[Release, ...] = ()
+    confirmed: tuple[ReleaseRecord, ...] = ()
+    staged: tuple[ReleaseRecord, ...] = ()
     revision: int = 0
     deleted_revision: int = 0
 
@@ -23,10 +27,10 @@ class ReleaseTable(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     def digests(self) -> set[str]:
         return {release.digest for release in self.confirmed + self.staged}
 
-    def get_release(self, name: str) -> Release | None:
+    def get_release(self, name: str) -> ReleaseRecord | None:
         return next((release for release in self.confirmed if release.name == name), None)
 
-    def stage_releases(self, releases: tuple[Release, ...]) -> "ReleaseTable":
+    def stage_releases(self, releases: tuple[ReleaseRecord, ...]) -> "ReleaseTable":
         """Any releases that were staged before are abandoned."""
         return ReleaseTable(self.confirmed, releases, self.revision + 1, self.deleted_revision)
 
@@ -38,7 +42,7 @@ class ReleaseTable(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         confirmed = tuple(release for release in self.confirmed if release.name != name)
         return ReleaseTable(confirmed, (), self.revision + 1, self.revision + 1)
 
-    def find_addition_error(self, release: Release) -> str:
+    def find_addition_error(self, release: ReleaseRecord) -> str:
         """Return why `release` cannot join the confirmed and the staged ones, or ""."""
         releases = self.confirmed + self.staged
         if existing := self.get_release(release.name):

@@ -19,7 +19,7 @@ from cutlayer.server.node.control.export import encode_tail
 from cutlayer.server.node.node import Node
 from cutlayer.server.node.replication.release_files import ReleaseFiles
 from cutlayer.state.registry import SetReleases
-from cutlayer.state.release_table import RELEASES_FEATURE_LEVEL, ReleaseTable
+from cutlayer.state.release_table import RELEASES_FEATURE_LEVEL, ReleaseRecord, ReleaseTable
 from cutlayer.state.version import Version
 from cutlayer.system.buffers import Buffer
 
@@ -96,7 +96,7 @@ class ReleaseApi:
         has_offsets = self._node.task.task.finding_offsets
         metadata = {api.RELEASE_NAME_KEY: request.name, api.FINDING_OFFSETS_KEY: str(has_offsets)}
         content = await asyncio.to_thread(encode_tail, self._node, version, **metadata)
-        release = Release(
+        release = ReleaseRecord(
             name=request.name,
             digest=await asyncio.to_thread(compute_file_digest, content),
             byte_count=len(content),
