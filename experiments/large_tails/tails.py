@@ -10,6 +10,8 @@ ACTIVATION_SHAPES = {
     "resnet18": [256, 8, 8],
     "resnet50": [1024, 8, 8],
     "wide": [16],
+    "narrow": [128],
+    "deep": [2048],
     "vit": [17, 768],
 }
 
@@ -61,6 +63,16 @@ def build_wide() -> nn.Module:
     return nn.Sequential(*hidden, nn.Linear(5000, CLASS_COUNT))
 
 
+def build_narrow() -> nn.Module:
+    """1,500 matrices with 99 MB in all."""
+    return _build_stack(128, 1500)
+
+
+def build_deep() -> nn.Module:
+    """24 matrices with 403 MB in all."""
+    return _build_stack(2048, 24)
+
+
 def build_vit() -> nn.Module:
     """The 12 blocks of ViT-Base: 341 MB."""
     blocks = [TransformerBlock() for _ in range(12)]
@@ -70,6 +82,11 @@ def build_vit() -> nn.Module:
 def _build_convolution(input_width: int, width: int, size: int, stride: int) -> nn.Module:
     convolution = nn.Conv2d(input_width, width, size, stride, size // 2, bias=False)
     return nn.Sequential(convolution, nn.BatchNorm2d(width))
+
+
+def _build_stack(width: int, depth: int) -> nn.Module:
+    hidden = (nn.Linear(width, width) for _ in range(depth))
+    return nn.Sequential(*hidden, nn.Linear(width, CLASS_COUNT))
 
 
 def _build_classifier(width: int) -> nn.Module:
