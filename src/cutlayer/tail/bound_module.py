@@ -16,9 +16,8 @@ from cutlayer.model.layout import MATRIX_LAYERS, FlatArray, Layout, build_tail
 from cutlayer.model.normalization import find_running_statistics
 from cutlayer.protocol.task import Task, TaskSettings
 from cutlayer.tail.buffers import find_buffer_updates, find_owner, restore_buffers
-from cutlayer.tail.cpu.chains import ChainBuilder
 from cutlayer.tail.cpu.functions import run_operations
-from cutlayer.tail.cpu.layers import Bfloat16Layers
+from cutlayer.tail.cpu.layers import Bfloat16Layers, Float32Layers
 from cutlayer.tail.segments import Segments
 
 
@@ -83,7 +82,7 @@ class BoundModule:
                     self._buffer_views.append((owner, attribute, getattr(owner, attribute)))
         is_packed = self._uses_bfloat16 and device.type == "cpu"
         self._layers = Bfloat16Layers(self.module) if is_packed else None
-        self._chains = self._layers or (ChainBuilder(self.module) if self.flat.is_cpu else None)
+        self._chains = self._layers or (Float32Layers(self.module) if self.flat.is_cpu else None)
         self.packed_weights = self._layers.packed_weights if self._layers else {}
         self._needs_packing = True
         self._split_layers = [
@@ -130,6 +129,8 @@ class BoundModule:
             self._needs_packing = False
         row_counts = [len(batch) for batch in batches]
         segments, chain = Segments(row_counts), None
+        if isinstance(self._chains, Float32Layers):
+            self._chains.is_enabled = not in_float32
         if self._chains:
             self._chains.segments = segments
             chain = None if in_float32 else self._chains.find_leading_chain(batches)

@@ -1,9 +1,10 @@
 import pytest
 import torch
+from torch import nn
 from torch.nn import functional
 
-from cutlayer.tail.cpu.functions import convert_to_channels_last
-from cutlayer.tail.cpu.winograd import WinogradConvolution
+from cutlayer.tail.cpu.layers import Float32Layers
+from cutlayer.tail.cpu.winograd import apply_convolution
 from cutlayer.tail.segments import Segments
 
 
@@ -14,7 +15,10 @@ def create_integers(*shape):
 
 @pytest.mark.parametrize("image_size", [(4, 4), (7, 5), (6, 9), (1, 2)])
 @pytest.mark.parametrize("channel_counts", [(3, 5), (70, 2), (2, 130)])
-def test_each_segment_gets_the_exact_convolution_and_gradients(image_size, channel_counts):
+@pytest.mark.parametrize("is_packed", [True, False])
+def test_each_segment_gets_the_exact_convolution_and_gradients(
+    image_size, channel_counts, is_packed
+):
     torch.manual_seed(0)
     (input_count, output_count), row_counts = channel_counts, [1, 5, 3]
     inputs = create_integers(sum(row_counts), input_count, *image_size).requires_grad_()
@@ -22,14 +26,26 @@ def test_each_segment_gets_the_exact_convolution_and_gradients(image_size, chann
     expected = functional.conv2d(inputs, weight, padding=1)
     direction = create_integers(*expected.shape)
     segments = Segments(row_counts)
-    leaf = segments.get_leaf(weight.flatten(2).mT.bfloat16().contiguous())
+    operand = weight.flatten(2).mT.bfloat16().contiguous() if is_packed else weight
 
-    outputs = WinogradConvolution.apply(convert_to_channels_last(inputs), leaf, None, segments)
-    input_gradient, stack = torch.autograd.grad(outputs, [inputs, leaf], direction.bfloat16())
+    outputs = apply_convolution(inputs, operand, None, segments)
+    leaves = inputs, segments.get_leaf(operand)
+    input_gradient, stack = torch.autograd.grad(outputs, leaves, direction.to(operand.dtype))
 
     assert expected.any()
     assert torch.equal(outputs.float(), expected)
     assert torch.equal(input_gradient, functional.conv_transpose2d(direction, weight, padding=1))
-    for rows, packed in zip(segments.list_row_ranges(len(inputs)), stack, strict=True):
+    for rows, actual in zip(segments.list_row_ranges(len(inputs)), stack, strict=True):
         [gradient] = torch.autograd.grad(expected[rows], weight, direction[rows], retain_graph=True)
-        assert torch.equal(packed.mT.float(), gradient.flatten(2))
+        assert torch.equal(
+            actual.mT.float() if is_packed else actual.flatten(2), gradient.flatten(2)
+        )
+
+
+@pytest.mark.parametrize("row_count", [1, 16])
+def test_float32_layer_allows_a_view_and_ignores_the_segments_of_an_earlier_pass(row_count):
+    layer, inputs = nn.Conv2d(128, 128, 3, padding=1), torch.randn(row_count, 128, 4, 4)
+    expected = layer(inputs).view(row_count, -1)
+    Float32Layers(layer).segments = Segments([2, 3])
+    with torch.no_grad():
+        assert torch.allclose(layer(inputs).view(row_count, -1), expected, atol=1e-4)

@@ -7,7 +7,7 @@ import torch
 from torch import Tensor
 from torch.autograd.function import once_differentiable
 
-from cutlayer.protocol.bfloat16 import Array, view_as_array, view_as_tensor
+from cutlayer.protocol.bfloat16 import view_as_array, view_as_tensor
 from cutlayer.tail.cpu.convolution import Convolution
 from cutlayer.tail.cpu.operations import LayerOperation, view_channels_first, view_channels_last
 
@@ -80,18 +80,3 @@ def run_operations(operations: Sequence[LayerOperation], *parts: Tensor) -> Tens
     parameters = [parameter for operation in operations for parameter in operation.parameters]
     outputs: Tensor = OperationChain.apply(operations, *parts, *parameters)  # type: ignore[no-untyped-call]
     return outputs
-
-
-def convert_to_channels_last(tensor: Tensor) -> Tensor:
-    memory_format = torch.channels_last if tensor.ndim == 4 else torch.contiguous_format
-    return tensor.bfloat16().contiguous(memory_format=memory_format)
-
-
-def create_channels_last_tensor(shape: tuple[int, ...]) -> Tensor:
-    return torch.empty(shape, dtype=torch.bfloat16, memory_format=torch.channels_last)
-
-
-def get_position_bits(tensor: Tensor) -> Array:
-    """Return the (row, position, channel) view of a channels-last tensor."""
-    bits = view_as_array(tensor)
-    return bits.transpose(0, 2, 3, 1).reshape(len(bits), -1, bits.shape[1])

@@ -1,7 +1,8 @@
 """Runs a tail's standard layers on bfloat16 copies of their weights.
 
 Only instances of exactly these classes are changed, and only while autocast is on. All else in the
-tail, and any input that a kernel does not support, takes PyTorch's own path.
+tail, and any input that a kernel does not support, takes PyTorch's own path. In float32, only the
+convolutions that gain from Winograd's algorithm are changed.
 """
 
 import math
@@ -17,14 +18,15 @@ from cutlayer.protocol.bfloat16 import view_as_array
 from cutlayer.tail.cpu import kernels
 from cutlayer.tail.cpu.chains import ChainBuilder
 from cutlayer.tail.cpu.convolution import Convolution
-from cutlayer.tail.cpu.functions import convert_to_channels_last, run_operations
+from cutlayer.tail.cpu.functions import run_operations
 from cutlayer.tail.cpu.operations import GroupNormalization, LayerOperation, LinearMap
 from cutlayer.tail.cpu.winograd import (
-    WinogradConvolution,
+    apply_convolution,
     is_winograd_candidate,
     is_winograd_faster,
     load_transforms,
 )
+from cutlayer.tail.segments import Segments
 
 
 class Bfloat16Layers(ChainBuilder):
@@ -66,7 +68,7 @@ class Bfloat16Layers(ChainBuilder):
     def _replace_forward(self, layer: nn.Module, forward: Callable[[Any, Tensor], Tensor]) -> None:
         vars(layer)["forward"] = partial(forward, layer)
         if isinstance(layer, nn.Conv2d) and is_winograd_candidate(layer):
-            load_transforms()
+            load_transforms(self.dtype)
         if isinstance(layer, nn.Linear | nn.Conv2d):
             output_count, input_count, *kernel_size = layer.weight.shape
             self.packed_weights[layer.weight] = torch.empty(
@@ -99,9 +101,8 @@ class Bfloat16Layers(ChainBuilder):
         packed = self.packed_weights.get(layer.weight)
         if packed is None or not self._is_supported_image(input, packed.shape[2]):
             return nn.Conv2d.forward(layer, input)
-        if is_winograd_faster(layer, input):
-            leaves = self.segments.get_leaves(packed, layer.bias)
-            return _apply_function(WinogradConvolution, input, *leaves, self.segments)
+        if is_winograd_faster(layer, input, self.dtype):
+            return apply_convolution(input, packed, layer.bias, self.segments)
         if (layer.kernel_size, layer.stride, layer.padding) == ((1, 1), (1, 1), (0, 0)):
             return _run_operations([LinearMap(layer, packed, self.segments)], input)
         return _run_operations([Convolution(layer, packed, self.segments, self._workspace)], input)
@@ -139,6 +140,32 @@ class Bfloat16Layers(ChainBuilder):
         return Convolution(layer, packed, self.segments, self._workspace)
 
 
+class Float32Layers(ChainBuilder):
+    """Runs wide 3x3 convolutions by Winograd's algorithm while `is_enabled`."""
+
+    def __init__(self, module: nn.Module) -> None:
+        super().__init__(module)
+        self.is_enabled = True
+        for layer in self.standard_layers:
+            if isinstance(layer, nn.Conv2d) and is_winograd_candidate(layer):
+                vars(layer)["forward"] = partial(self._run_convolution, layer)
+                load_transforms(self.dtype)
+
+    def _run_convolution(self, layer: nn.Conv2d, input: Tensor) -> Tensor:
+        is_image = input.ndim == 4 and input.shape[1] == layer.weight.shape[1]
+        is_float32 = input.dtype == self.dtype and not torch.is_autocast_enabled("cpu")
+        is_supported = self.is_enabled and is_image and is_float32
+        # InputScaler calls the tail between passes, when `segments` are stale.
+        segments = self.segments if torch.is_grad_enabled() else Segments()
+        if is_supported and is_winograd_faster(layer, input, self.dtype):
+            # The tail may call `view`, which fails on a channels-last tensor.
+            return apply_convolution(input, layer.weight, layer.bias, segments).contiguous()
+        return segments.map_function(layer._conv_forward, input, layer.weight, layer.bias)
+
+    def _create_convolution(self, layer: nn.Conv2d) -> LayerOperation | None:
+        return None if is_winograd_candidate(layer) else super()._create_convolution(layer)
+
+
 def pack_weight(parameter: Tensor, packed: Tensor) -> None:
     weights = parameter.detach().reshape(packed.mT.shape).contiguous()
     kernels.pack_weights(weights.numpy(), view_as_array(packed))
@@ -150,8 +177,3 @@ def _apply_linear(inputs: Tensor, packed_weight: Tensor, bias: Tensor | None) ->
 
 def _run_operations(operations: list[LayerOperation], inputs: Tensor) -> Tensor:
     return run_operations(operations, inputs.bfloat16())
-
-
-def _apply_function(function: Any, inputs: Tensor, *arguments: object) -> Tensor:
-    outputs: Tensor = function.apply(convert_to_channels_last(inputs), *arguments)
-    return outputs

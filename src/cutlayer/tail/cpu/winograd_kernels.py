@@ -13,12 +13,11 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
-from cutlayer.protocol.bfloat16 import Array, convert_to_bfloat16, convert_to_float
+from cutlayer.protocol.bfloat16 import Array, convert_like, convert_to_float
 from cutlayer.protocol.jit import compile_kernel
 
 # The adjoint reads this many consecutive values of each of the 16 matrices, for the prefetcher.
 _RUN_LENGTH = 4096
-_SIGNATURE = "void(u2[:, :, ::1], u4[:, :, ::1], u2[:, :, ::1])"
 
 Kernel = Callable[[Array, Array, Array], None]
 
@@ -50,15 +49,15 @@ def _multiply_vector(matrix: Any, first: Any, second: Any, third: Any, fourth: A
     )
 
 
-def compile_transform(name: str, rows: Sequence[Sequence[float]]) -> Transform:
-    """Only windows of 4x4 positions may overlap."""
+def compile_transform(name: str, rows: Sequence[Sequence[float]], element_type: str) -> Transform:
+    """`element_type` is "f4", or "u2" for bfloat16. Only windows of 4x4 positions may overlap."""
     size = len(rows[0])
     padded = np.pad(np.array(rows, np.float32), [(0, 0), (0, 4 - size)])
     matrix, adjoint = tuple(map(tuple, padded)), tuple(map(tuple, padded.T))
 
     def write_tiles(images: Array, windows: Array, tiles: Array) -> None:
-        row_count, position_count, channel_count = images.shape
-        image = np.zeros((position_count + 1, channel_count), np.uint16)
+        (row_count, position_count, channel_count), element = images.shape, images[0, 0, 0]
+        image = np.zeros((position_count + 1, channel_count), images.dtype)
         flat_image, flat_images = image.reshape(-1), images.reshape(row_count, -1)
         half = np.empty((4, 4, channel_count), np.float32)
         for row in range(row_count):
@@ -83,10 +82,10 @@ def compile_transform(name: str, rows: Sequence[Sequence[float]]) -> Transform:
                             matrix, half[x, 0, c], half[x, 1, c], half[x, 2, c], half[x, 3, c]
                         )
                         for y in range(4):
-                            tiles[4 * y + x, target, c] = convert_to_bfloat16(values[y])
+                            tiles[4 * y + x, target, c] = convert_like(values[y], element)
 
     def write_images(images: Array, windows: Array, tiles: Array) -> None:
-        row_count, position_count, channel_count = images.shape
+        (row_count, position_count, channel_count), element = images.shape, images[0, 0, 0]
         run_tile_count = max(1, _RUN_LENGTH // channel_count)
         half = np.empty((4, 4, run_tile_count, channel_count), np.float32)
         flat_half, flat_tiles = half.reshape(4, 4, -1), tiles.reshape(4, 4, -1)
@@ -123,13 +122,14 @@ def compile_transform(name: str, rows: Sequence[Sequence[float]]) -> Transform:
                         if size == 4:
                             sums[position, c] += value
                         else:
-                            images[row, position, c] = convert_to_bfloat16(value)
+                            images[row, position, c] = convert_like(value, element)
             if size == 4 and tile == len(windows) - 1:
                 for index in range(len(flat_sums)):
-                    flat_images[row, index] = convert_to_bfloat16(flat_sums[index])
+                    flat_images[row, index] = convert_like(flat_sums[index], element)
                     flat_sums[index] = 0
 
     for function in (write_tiles, write_images):
         # Cached kernels of one name can have the same symbol, and then replace each other.
         function.__name__ = function.__qualname__ = f"{function.__name__}_of_{name}"
-    return Transform(*map(compile_kernel(_SIGNATURE), (write_tiles, write_images)))
+    signature = f"void({element_type}[:, :, ::1], u4[:, :, ::1], {element_type}[:, :, ::1])"
+    return Transform(*map(compile_kernel(signature), (write_tiles, write_images)))
