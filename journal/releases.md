@@ -24,6 +24,10 @@ changed. That run showed that a request whose staging had been replaced still wa
 36 requests were refused because the other operator had deleted a release meanwhile. That guard stays, since it is what
 keeps a late retry from bringing a deleted release back.
 
+With ten releases of 96 MiB on three loopback servers, a backup of 1.2 GB took 12 s, a restore that brought three of them back 19 s,
+and an emptied server was healthy after 16 s. The private memory of all processes together, the admin's included, rose from 4.9 GB to 7.3 GB
+and 12.7 GB. Streaming the backup would avoid that. The limit of 2 GiB has not been run.
+
 ## The clinic's state
 
 The servers could have pinned each clinic's gain and counts in the release. A leave could then not erase them without
@@ -62,5 +66,6 @@ Largest difference of a probability, with three servers, real films, one server 
 |---|---|---|---|---|---|
 | Reference, multilabel | 0 | 0.45 | 0 | 2e-6 | 0.005 |
 | ResNet-18 example | 0 | 0.023 | 0 | 2e-6 | 0.008 |
+| ViT-Base, 8 films | 0 | 0.0004 | 0 | 7e-7 | Not run |
 
 The JPEG error comes from `predict`'s reduced-scale decoding, which precedes the file's input.

@@ -42,10 +42,10 @@ def releases_command(admin_directory: Path, as_json: bool) -> None:
     """List the releases, and how many reachable servers have an intact copy of each."""
     with Admin(admin_directory) as admin:
         reply = run_blocking(releases.list_releases(admin.async_admin))
+    listed = sorted(reply.releases, key=lambda release: release.version)
     if as_json:
         records = [
-            msgspec.structs.asdict(each) | {"servers": reply.holders[each.name]}
-            for each in reply.releases
+            msgspec.structs.asdict(each) | {"servers": reply.holders[each.name]} for each in listed
         ]
         click.echo(msgspec.json.encode(records))
         return
@@ -59,7 +59,7 @@ def releases_command(admin_directory: Path, as_json: bool) -> None:
             each.digest[:12],
             each.name,
         )
-        for each in reply.releases
+        for each in listed
     ]
     header = ("CREATED", "VERSION", "SAMPLES", "MIB", "COPIES", "DIGEST", "RELEASE")
     click.echo(format_table(header, rows))
