@@ -69,6 +69,7 @@ is of the code at that time; [the manual](../README.md#documentation) describes 
 - [small-networks](small-networks.md): Forgetting with five clients.
 - [synthetic-images](synthetic-images.md): The generated images of the demo and the experiments.
 - [replay-shares](replay-shares.md): How much to replay, and whose rows.
+- [threshold-oscillation](threshold-oscillation.md): Why sensitivity still fell, and the local rate of split tasks.
 - [finding-offsets](finding-offsets.md): Keeping a clinic's labelling habits out of the tail.
 - [head-optimizer](head-optimizer.md): Whitened Muon for new heads, and the time to accuracy.
 - [releases](releases.md): Immutable tails, and the clinic's state that is pinned with them.

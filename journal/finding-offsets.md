@@ -40,7 +40,9 @@ they outweigh the offset of about -10 of an absent clinic with few samples, and 
 | 0.01, no label term | 96.9, 96.3, 96.0 | 58 | 0.0 / -0.9 |
 | **1e-6** | **97.1, 97.4, 97.3** | **81** | 0.0 / -0.8 |
 
-`cross_entropy` keeps its pseudocount of 1, which stored models depend on. It has had no long run on films.
+`cross_entropy` keeps its pseudocount of 1, which stored models depend on. It has the same weakness: in `long` with frozen heads and seed 1,
+joiners' AUROC fell from 96.7 after 10 epochs to 91.5 after 210, against 96.2 without replay, and their sensitivity from 82 to 54. A smaller pseudocount in replay
+alone would probably free the logit, but an absent clinic's predictions would then need it too, or the freed class could win its softmax. That was not tried.
 
 ## The cost: a finding that is rare everywhere
 

@@ -62,7 +62,8 @@ mean AUROC on fold 0, one run each.
 | | 9e-4 | 0.01 | 0.822 |
 | | 2.7e-4, and a lower rate of the classifier | 0.01 | 0.813; 0.815 with bfloat16 on the wire instead of int4 |
 
-So `split` scales the merge's rate with the RMS, and the local SGD rate with its square.
+So `split` scales the merge's rate with the RMS, and at first the local SGD rate with its square
+([threshold-oscillation](threshold-oscillation.md) changed that).
 
 The guess that this was enough was wrong. Next, `cutlayer train` with a head that trains: one clinic,
 upright against supine films of the same collection, 423 training films, 3 epochs, `--samples 1300`, 154

@@ -128,9 +128,7 @@ The eight absent clinics hold films of one population, so their rows protect eac
 
 ## What remains
 
-- Six of the 30 reported runs lost more than 3 points of sensitivity. Each began above 88% and gained specificity.
-  Probably the tail was at a peak of its own noise when the clinics stopped, and replay pulled it to the mean of
-  the cached outputs. Predicting with averaged weights, or recomputing a client's outputs when it stops, was not tried.
+- Six of the 30 runs of these settings lost more than 3 points of sensitivity. [Threshold oscillation](threshold-oscillation.md) has the cause.
 - Protection slows a joiner that has much to learn. With a small MLP on Gaussian clusters, eight absent clients and one
   joiner from a new distribution, the joiner reached 76% after 32,768 rows, against 84% under 0.4.0. With batches
   of 512 it reached 42% against 63%. Each is one run.
@@ -147,3 +145,41 @@ does not set is read as `"auto"`. Tables that this release changes carry a forma
 `python -m experiments.learning concurrency synthetic-default --seed 1` and `fashion-default` were repeated once with
 whitened Muon in the heads, the limit on the merge's rate and the late start of shared passes. They gave 92.57 and 89.64,
 against 92.5 and 89.9 for the sequential tail. Each ran on 8 to 10 busy cores, with 76 and 71 batches in a merge.
+
+## Fewer rows while most clinics train
+
+With 0.125 rows at eight times a live row's weight, the cache cost 15 to 29% of the throughput with everyone present, and 30 to 35% with
+200 of 600 absent. The ratio was proportional to replay's weight. It is now proportional to the square, which keeps the variance of the
+replayed gradient constant: 1/32 at weight 1, 1/8 at 2, and still 1/2 at 4. Passes keep their weight and frequency, and have 8 to 32 rows.
+Passes of 32 rows a quarter as often would have had four times the local step.
+
+`third_absent` has 24 absent clients, and 48 joiners that all hold the same 3 of the 10 classes. Seed 11, one run each:
+
+| Rows at weight 1 | `third_absent-synthetic`: mean and worst loss at any time | `third_absent-fashion` | `concurrency fashion-default` (batches a merge) |
+|---|---|---|---|
+| 1/8 | 0.2, 0.7 | | 89.9 (52, on a slow machine) |
+| 1/16 | | | 89.4 (83) |
+| **1/32** | 0.3, 0.9 | 0.2, 1.8 | 89.5 (81) |
+
+The first accuracy is not comparable, because it had more merges. On seed 1, 1/32 reached 89.64 with 102 batches a merge, and 1/8 had reached 89.64
+with 71. Fewer than 1/32 were not tried: a pass has at least 8 rows, and its fixed cost remains.
+
+Two more changes came with it:
+
+- **Replay outweighed large batches.** A batch of 512 rows weighs as much as 4 of 32, but caused the replay of 16. It now counts as
+  `sqrt(32 × N)` rows. That is one cause of the slow joiner with batches of 512 above.
+- **A new network's minimum weight is lower**, in proportion to its clients' samples up to 1,024, because its first rows hold an untrained tail's
+  outputs. In an emulation of 400 new heads, a weight of 0.3 instead of 1 shortened the time to 91% from 7.0 to 6.1 s.
+
+Unpaced samples/s of one server on three cores, with the command of [the manual](../docs/replay.md#cost-in-throughput). Old and new alternated three times, but the
+first old run exceeded its timeout while filling the cache. The figures cover all three changes together.
+
+| Clients present | Before | Now | Without a cache, in all six runs |
+|---|---|---|---|
+| 89 of 90 | 3,771, 4,134 | 4,709, 4,891, 4,710 | |
+| 60 of 90 | 3,875, 4,260 | 4,550, 4,873, 4,696 | 4,838 to 5,502 |
+| 4 of 90 | 1,732, 1,957 | 1,949, 1,907, 2,398 | 2,363 to 2,942 |
+
+In `foreign`, a joiner from a new distribution with batches of 32 reached 82.9 and 76.3 (seeds 11 and 1), against 83.8 and 75.5 without replay. With 64 batches of 512 it
+reached 68.8 against 76.1, so the corrected weight is not enough. The merge's smaller steps are the likely remainder. One sequential Adam tail gave the joiners of
+`few_steps` 85.9 and 77.4 at a rate of 1e-3, and 88.4 and 81.6 at 3e-4, against 93.8 and 93.0 on the cluster.

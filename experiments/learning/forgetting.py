@@ -71,7 +71,7 @@ def run_sequentially(scenario: WaveScenario, dataset: str, seed: int) -> Result:
     early = create_learners(dataset, seed, range(scenario.early_count))
     batch_count = scenario.early_count * scenario.early_step_count
     batch_count += scenario.wave_count * scenario.wave_size * scenario.wave_step_count
-    tail, scores = SequentialTail(seed, 1e-3, 2 * batch_count), []
+    tail, scores = SequentialTail(seed, 3e-4, 2 * batch_count), []
     tail.train(early, scenario.early_step_count)
     for wave_index in range(scenario.wave_count):
         joiners = create_joiners(scenario, dataset, seed, wave_index)

@@ -96,6 +96,20 @@ def test_finding_that_a_client_never_labels_has_almost_no_gradient():
     assert max(never, always) < 0.01 * sometimes
 
 
+@pytest.mark.parametrize(
+    ("positive_count", "expected_shift"), [(5, -2.3), (48, 0), (200, 0), (500, 0), (700, 0.85)]
+)
+def test_turning_offsets_on_shifts_only_rare_and_very_common_findings(
+    positive_count, expected_shift
+):
+    outputs, counts = torch.zeros(1, 1), (positive_count, 1000 - positive_count)
+    before, after = (
+        MultilabelLoss(True, (), has_offsets).adjust_predictions(outputs, counts)
+        for has_offsets in (False, True)
+    )
+    assert (after - before).item() == pytest.approx(expected_shift, abs=0.03)
+
+
 @pytest.mark.parametrize("finding_offsets", [False, True])
 def test_predicted_odds_are_inflated_by_the_positive_weight(finding_offsets):
     loss, labels = MultilabelLoss(True, [3.0], finding_offsets), torch.eye(100, 1)
