@@ -43,3 +43,11 @@ def test_attention_in_bfloat16_matches_pytorch_in_float32(options):
     with torch.autocast("cpu"):
         actual = OPERATORS["scaled_dot_product_attention.default"](*inputs, **options)
     assert (actual - expected).norm() < 0.01 * expected.norm()
+
+
+@pytest.mark.parametrize("output_size", [[1, 1], [2, 1]])
+def test_pooling_under_autocast_matches_pytorch(output_size):
+    inputs = torch.arange(120.0).view(2, 3, 4, 5)
+    with torch.autocast("cpu"):
+        actual = OPERATORS["adaptive_avg_pool2d.default"](inputs, output_size)
+    assert torch.equal(actual, torch.nn.functional.adaptive_avg_pool2d(inputs, output_size))

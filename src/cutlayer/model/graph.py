@@ -29,7 +29,7 @@ _ATEN_OPERATORS = (
     *("hardsigmoid.default", "softmax.int"),
     *("conv2d.default", "linear.default", "layer_norm.default", "linalg_vector_norm.default"),
     *("max_pool2d.default", "avg_pool2d.default", "adaptive_avg_pool1d.default"),
-    *("adaptive_avg_pool2d.default", "upsample_bicubic2d.vec", "upsample_bilinear2d.vec"),
+    *("upsample_bicubic2d.vec", "upsample_bilinear2d.vec"),
     *("reshape.default", "flatten.using_ints", "permute.default", "transpose.int", "squeeze.dim"),
     *("unsqueeze.default", "expand.default", "cat.default", "slice.Tensor", "select.int"),
     *("index.Tensor", "unbind.int", "chunk.default", "pad.default", "roll.default"),
@@ -50,13 +50,23 @@ def _compute_attention(
 ) -> Tensor:
     """On a CPU in bfloat16, PyTorch's fused kernel takes over twice as long as two products."""
     is_plain = attn_mask is None and not (dropout_p or is_causal or enable_gqa)
-    is_cpu_bfloat16 = query.is_cpu and torch.is_autocast_enabled("cpu")
-    if is_plain and is_cpu_bfloat16 and key.shape[-2] <= _MAX_UNFUSED_TOKEN_COUNT:
+    if is_plain and _is_cpu_bfloat16(query) and key.shape[-2] <= _MAX_UNFUSED_TOKEN_COUNT:
         scale = query.shape[-1] ** -0.5 if scale is None else scale
         return (query * scale @ key.mT).softmax(-1) @ value
     return functional.scaled_dot_product_attention(
         query, key, value, attn_mask, dropout_p, is_causal, scale=scale, enable_gqa=enable_gqa
     )
+
+
+def _pool_adaptively(inputs: Tensor, output_size: Any) -> Tensor:
+    """PyTorch's gradient is channels-first, which slows the channels-last layers before it."""
+    if output_size == [1, 1] and inputs.ndim == 4 and _is_cpu_bfloat16(inputs):
+        return inputs.permute(0, 2, 3, 1).mean((1, 2))[..., None, None]
+    return functional.adaptive_avg_pool2d(inputs, output_size)
+
+
+def _is_cpu_bfloat16(inputs: Tensor) -> bool:
+    return inputs.is_cpu and torch.is_autocast_enabled("cpu")
 
 
 OPERATORS: dict[str, Callable[..., Any]] = {
@@ -65,6 +75,7 @@ OPERATORS: dict[str, Callable[..., Any]] = {
     "floordiv": operator.floordiv,
     **{name: operator.attrgetter(name)(torch.ops.aten) for name in _ATEN_OPERATORS},
     "scaled_dot_product_attention.default": _compute_attention,
+    "adaptive_avg_pool2d.default": _pool_adaptively,
 }
 
 
