@@ -39,6 +39,11 @@ Of those 42,162 lines, 6,883 are blank, 3,956 are imports, and 3,740 are comment
 The wrong guess was that shared logic means fewer lines. The copies were 5 to 15 lines each, and a
 shared function costs about that much in its signature, its docstring and its callers' imports.
 
+On a busy machine, `cutlayer bench --servers 3 --workers 1
+--clients 16 --processes 1 --rate 1500 --duration 8 --warmup 3` took 1.57, 1.71 and 1.69 ms of the servers' CPU
+time for a sample before the changes, and 1.60, 1.64 and 1.79 at `4a03227`, in alternating runs without a
+violation. That commit has the shared calls, both splits and the blocking methods.
+
 ## What stayed
 
 | Proposal | Result |

@@ -1,6 +1,6 @@
 """Scores with 95% confidence intervals, in which patients are the independent units.
 
-This module takes arrays, and knows no model and no file. See journal/scores.md for the methods.
+This module takes arrays, and knows no model and no file. See docs/scores.md for the methods.
 """
 
 import statistics

@@ -1,4 +1,4 @@
-"""Creates, lists, deletes and restores releases (journal/releases.md).
+"""Creates, lists, deletes and restores releases.
 
 A release takes two commits: one stages it, so that every server fetches its file, and the other
 confirms it once a majority has fsynced the file.
