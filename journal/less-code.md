@@ -91,3 +91,6 @@ optimizer. Both are what those tests check. The searches of memory, the suspecte
 These times come from a model of xdist's scheduler, with the measured durations and 100 files of 20 s
 for the rest of the suite. `make test` now gives each process two cores instead of four. On two cores
 nothing changes.
+
+A later run of the whole suite on a busy machine took 3,144 s in total. Its ten longest files, of 88 to 388 s,
+are the ones that now start first. The longest, `test_one_function.py`, bounds the duration with 16 processes.

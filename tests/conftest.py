@@ -18,13 +18,16 @@ torch.set_num_threads(1)
 
 # Each takes minutes, so parallel runs start them first instead of waiting for them at the end.
 SLOW_FILES = (
+    "pretrained/test_one_function.py",
     "bench/faults/test_faults.py",
     "server/cache/test_memory_erasure.py",
+    "server/worker/http/test_overload.py",
+    "etcd/test_member.py",
     "cli/clinic/test_training.py",
     "client/test_process_exit.py",
+    "simulation/test_simulation.py",
     "client/test_documented_examples.py",
-    "client/steps/test_pending_cluster.py",
-    "admin/test_servers.py",
+    "etcd/test_damage.py",
 )
 
 _client_numbers = itertools.count()
