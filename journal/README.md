@@ -15,6 +15,7 @@ is of the code at that time; [the manual](../README.md#documentation) describes 
 - [disk-loss](disk-loss.md): Detecting an empty, restored or damaged disk, and rejoining.
 - [merge-path](merge-path.md): Shortening a round, and relaying large deltas.
 - [large-tails](large-tails.md): Rounds and memory with tails of hundreds of megabytes.
+- [large-tail-budget](large-tail-budget.md): The CPU time of a pretrained tail, and merges of many small matrices.
 - [replicated-task](replicated-task.md): Committing the task's settings and code.
 - [slow-servers](slow-servers.md): Finding a slow server, and handing over the coordinator's role.
 - [operations](operations.md): Recovery, certificate renewal and server replacement.
