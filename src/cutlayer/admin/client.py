@@ -29,6 +29,12 @@ from cutlayer.protocol.invitation import (
     digest_secret,
     generate_secret,
 )
+from cutlayer.protocol.quality import (
+    HISTORY_PATH,
+    MAX_HISTORY_CLIENT_COUNT,
+    History,
+    HistoryRequest,
+)
 from cutlayer.protocol.settings import ConfigureRequest, SettingsReply, format_value, parse_value
 from cutlayer.transport.blocking import BlockingWrapper, make_blocking
 from cutlayer.transport.call import logger
@@ -90,6 +96,26 @@ class AsyncAdmin(Channel):
             self._store_addresses(status)
         warnings = list_expiry_warnings("the admin", self.directory.read_expiry_time())
         return replace(status, warnings=(*status.warnings, *warnings))
+
+    async def get_history(
+        self,
+        clients: Iterable[str] = (),
+        *,
+        metrics: Iterable[str] = (),
+        since: float = 0.0,
+        timeout: float | None = COMMAND_TIMEOUT_SECONDS,
+    ) -> History:
+        """Return the network's series and those of `clients`, from the Unix time `since`."""
+        names = (clients,) if isinstance(clients, str) else tuple(clients)
+        metrics = (metrics,) if isinstance(metrics, str) else tuple(metrics)
+        history = History({}, {})
+        for start in range(0, len(names) or 1, MAX_HISTORY_CLIENT_COUNT):
+            page = names[start : start + MAX_HISTORY_CLIENT_COUNT]
+            request = HistoryRequest(page, metrics, since, includes_network=not start)
+            reply = await self.call("POST", HISTORY_PATH, request, History, timeout)
+            history.network.update(reply.network)
+            history.clients.update(reply.clients)
+        return history
 
     async def store_membership(self) -> None:
         """Copy the registry to the admin's directory, where `cutlayer recover` finds it.
@@ -181,6 +207,7 @@ class Admin(BlockingWrapper[AsyncAdmin]):
 
     invite = make_blocking(AsyncAdmin.invite)
     get_status = make_blocking(AsyncAdmin.get_status)
+    get_history = make_blocking(AsyncAdmin.get_history)
     get_settings = make_blocking(AsyncAdmin.get_settings)
     configure = make_blocking(AsyncAdmin.configure)
     export = make_blocking(AsyncAdmin.export)
