@@ -131,9 +131,68 @@ other clients may rely on the documented 0.2 s. After 25 s of warm-up, 400 clien
 rate of 40. Between seconds 4 and 16 they still got only 60-64% in three runs. Replay and the small batches explain
 part of that; I did not account for the rest.
 
-## The measured code
+## One order for all stages
 
-The tail's passes changed while the manual's figures were taken, and none is from the final code. All had the
+On separate machines the worst client had got 0.24 (reference) and 0.48 (ResNet-18) of its share. The first figure
+was partly the clients' busy machines. But no loopback run of the reference model had lasted until passes are shared.
+`tests/server/worker/http/test_fair_shares.py` runs the real flow control and scheduler in virtual time, and
+reproduced such shares with idle clients too. A client sends its next batch only after its gradient, so it has
+one turn in two or three passes, and those had up to 256 rows.
+
+The compute queue had an order of its own: arrival time, plus cost, minus a lag in seconds. It now uses the finish
+tag. A client's lag was earned only on the worker, which halves the share of one whose pause equals its fair
+interval; it is now a constant bound. Each cell has the worst share and the mean rows of a pass, with pauses of 3 ms.
+
+| Clients on the worker | Reference, 6 | Reference, 20 | ResNet-18, 20 | ViT-Base, 4 |
+|---|---|---|---|---|
+| Before | 0.24, 98 | 0.32, 185 | 0.52, 112 | 0.42, 24 |
+| One tag, and a larger window for overtaking batches | 0.24, 98 | 0.42, 185 | 0.69, 112 | 0.88, 17 |
+| One tag, and passes of at most 0.5 x clients x smallest batch | 0.98, 21 | 0.97, 51 | 0.97, 51 | 0.48, 22 |
+| Both | 0.98, 21 | 0.98, 55 | 0.98, 55 | 0.88, 17 |
+| **Both, with 0.75** | 0.78, 29 | 0.97, 74 | 0.97, 74 | 0.88, 17 |
+| Both, with 1 | 0.75, 31 | 0.72, 103 | 0.74, 101 | 0.88, 17 |
+
+Over 4 to 36 clients and pauses up to 0.3 s, the worst share is 0.61 with 0.75, and 0.48 with 1. Short passes cost
+throughput: by the model's costs, a tenth with 20 clients, and a quarter with 6. So the limit applies only while a client's
+mean batch is under 0.6 of the others'. Clinics with equal or random batch sizes pay nothing.
+
+| Not built | Reason |
+|---|---|
+| Idling for a lagging client, as BFQ does | Only that gives 8 rows half a share beside one client of 64. It pays only if a pause is far shorter than a pass, which a real head's never is. |
+| Ordering by start tags | A first batch of 64 rows would not wait, but small ones would wait for every large one. |
+| A shorter wait for large batches | With equal rows, 64 rows wait for 64 of each other client. 7 minutes were 36 clients at 5.5 samples/s. |
+
+A batch that was refused while it waited had stayed on its client's account, so a resend waited twice as long.
+
+**The unexplained resends** were all in the first 15 s of ViT-Base and ResNet-50. Without an estimate, a worker's first
+pass was overdue after 10 s, which 64 rows of ViT-Base exceed, and the worker refused the batches behind it. It now gets
+1 s a row. This cause fits, but those runs kept no reasons. Clients now log one for each repeated request.
+
+## 400 joiners, again
+
+The reproduction with 40 and then 400 new clients still misses its 70%: 44%, 49% and 61% on a busy machine. No batch
+is resent. At 600 to 1,000 samples/s, its 12 s hold only each joiner's first step, while the 40 have left that stage.
+Their own first 4 s ran at 650 to 1,220 samples/s, against 1,600 to 2,180 afterwards. A joiner's first step is
+replayed at a ratio of 0.5, which protects the absent clients, and all of its rows are cached. Of the worker's time,
+teacher passes took 8%, drawing replay rows 7%, selecting rows 5% and progress frames 3%. The smallest batches go
+first, so the mean had 23 rows against 30. Small batches now share a pass of up to 32 rows from the first sample; any
+gain was within the noise. Replay was not reduced, since protection comes before throughput.
+
+Short runs of the large tails are joiners' runs too. A ResNet-50 worker spent 74% on passes, 6% on compressing rows
+for the cache, which 0.4.0 did not do, and 6% on teacher passes.
+
+## The first measurements
+
+These were at ten times the saturating load, as medians of three VMs of 8 cores, with 3 servers of one worker.
+
+| Samples/s and worst share | Reference | ResNet-18 | ResNet-50 | ViT-Base |
+|---|---|---|---|---|
+| Flow control | 3,170, 0.81 | 499, 0.70 | 67, 0.90 | 19, 0.73 |
+| 0.4.0 | 3,800, 0.26 | 524, 0.21 | 76, 0.03 | 24, 0.06 |
+
+Clients of 0.4.0 got at least 0.69 of their share with `submit_step`, 0.57 with `train_step` and 0.96 with `predict`.
+
+The tail's passes changed while those figures and the manual's on separate machines were taken, and none is from the final code. All had the
 first rule for trimming, and progress frames every 0.2 s.
 
 | Runs | Shared passes | A direct convolution, since removed | Other |

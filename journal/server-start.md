@@ -56,3 +56,26 @@ two stages, with threads and keys before the fork. That was not built.
 The stall detector watched only workers that had sent a first message. The supervisor now waits 60 s for
 that message, and then replaces the worker. The timeout doubles each time in a row, so that a tail that
 takes minutes to load still starts.
+
+## The first start
+
+With an empty Numba cache, importing the server compiled about 40 kernels one after another, in 30 s of CPU time on a busy
+machine. The slowest was `choose_gradient_scale` with 5.9 s. Now the first cache miss defers all further kernels, and forks
+compile them into the cache. On 5 busy cores, an admin's first command returned 14 s after the server's start, where the
+imports alone had taken 38 s beside other jobs. Each is one run.
+
+One subprocess for each module was not built: each would import torch, and two modules hold two thirds of the time.
+Compiling at installation does not help where an image is built on another CPU.
+
+## First passes
+
+The first pass of each batch size takes 8 to 13 ms longer with the reference tail, which doubles it: oneDNN generates
+code, and the heap grows. Since [leading layers run for each batch](grouped-passes.md), a new total size of a shared pass costs 4 to 14 ms.
+
+| Option | Verdict |
+|---|---|
+| Passes of 16 to 256 rows while a new worker is idle | Removed. The p99 of the first 10 s was 1.06, 1.14 and 1.32 times that of the next, against 1.24 to 1.33 without. That is within the noise, and the builds differed in their passes too. It also needed a way to stop at the first batch. |
+| **Batches of 8 to 64 rows before the worker serves, for at most 0.3 s** | Chosen. It moves about 80 ms of each worker out of the first steps. A large tail now warms up on 8 rows instead of 32. Its effect on a cluster's p99 was not measured. |
+
+The rest of a new cluster's first seconds is intended work: no shared passes for 320,000 samples, and
+[joiners' replay and cached rows](flow-control.md#400-joiners-again).
