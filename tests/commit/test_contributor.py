@@ -2,7 +2,6 @@ from types import SimpleNamespace
 
 from cutlayer.commit.actions import Context
 from cutlayer.commit.contributor import Contributor
-from cutlayer.commit.messages import BulkMessage
 from cutlayer.protocol.errors import UnavailableError
 from cutlayer.server.node.replication.peers import _Outbox
 from cutlayer.state.registry import RevokeInvitations
@@ -18,8 +17,7 @@ def test_the_oldest_contribution_survives_a_resend_after_void_proposals():
         contributor.add_command(epoch, RevokeInvitations("a"))
         contributor.resend_if_due(0, epoch)
         contributor.flush_if_due(0)
-        messages = [action.message for action in context.actions]
-        sequences = [each.sequence for each in messages if isinstance(each, BulkMessage)]
+        sequences = [action.message.sequence for action in context.actions]
         outbox = _Outbox("bulk")
         outbox.frames.extend(sequences)
         assert outbox.frames[0] == 1

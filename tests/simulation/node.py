@@ -146,8 +146,6 @@ class Process:
                 if len(self._writes) == 1:
                     self._start_write()
             case actions.RunMerge():
-                is_early = action.compute.args[0] is not self.machine.chain.version
-                world.statistics["merges during a swap"] += is_early
                 self._call_later(world.draw_delay(0.005), self._finish_merge, action)
             case actions.ApplyDelta():
                 finish_apply = self.machine.finish_apply

@@ -49,13 +49,6 @@ PLANTED_BUGS = {
         ">= self._context.majority - 1",
         "majority holds each version",
     ),
-    "propose-before-the-parent-commits": PlantedBug(
-        Coordinator,
-        "advance",
-        "if current is None:",
-        "if current is None or (self._merge and self._merge.result):",
-        "acknowledged is committed",
-    ),
     "skip-the-ledger-check": PlantedBug(
         Coordinator,
         "_find_rejection_reason",

@@ -70,10 +70,6 @@ class Contributor:
     def add_steps(self, steps: Mapping[int, Step], slot: NDArray[np.float32], replica: int) -> None:
         """`slot` must stay unchanged until its steps are answered."""
         self._open.slots.append(slot)
-        if self._context.is_state_small and len(self._open.slots) > 1:
-            # At the flush, the sum would delay the fsync of the proposal that causes it.
-            with np.errstate(all="ignore"):
-                self._open.slots = [np.add(*self._open.slots)]
         for request_id in steps:
             self._add_request(request_id)
         self._open.steps += steps.values()
@@ -153,7 +149,7 @@ class Contributor:
     def _flush_contribution(self) -> None:
         flushed = self._encoding = self._open
         self._open = _Open()
-        if self._coordinator != self._context.index:
+        if not self._context.is_state_small and self._coordinator != self._context.index:
             self._context.send(FlushNotice(self._sequence + 1), self._coordinator)
         if flushed.slots:
             encode = partial(self._context.merge_rule.encode_sum, *flushed.slots)

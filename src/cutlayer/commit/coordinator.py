@@ -1,7 +1,7 @@
 """The coordinator of one epoch: it checks contributions, and commits one version at a time."""
 
 from collections import defaultdict
-from collections.abc import Callable, Container
+from collections.abc import Container
 from dataclasses import dataclass, field
 from functools import partial
 
@@ -23,25 +23,17 @@ from cutlayer.commit.messages import (
 from cutlayer.commit.round import merge_round
 from cutlayer.commit.schedule import RoundSchedule, schedule_round
 from cutlayer.state.ledger import EMPTY_ENTRY
-from cutlayer.state.version import Candidate, Cursor, Delta, Version
+from cutlayer.state.version import Candidate, Cursor
 
 SWAP_RETRY_SECONDS = 0.02
 
 
 @dataclass
-class _Merge:
-    parent: Version
-    started_at: float
-    contributions: list[tuple[int, Contribution]] = field(default_factory=list)
-    last_step_ids: dict[str, int] = field(default_factory=dict)
-    result: MergeResult = None
-    seconds: float = 0.0
-
-
-@dataclass
 class _Round:
-    candidate: Candidate
-    version: Version
+    contributions: list[tuple[int, Contribution]]
+    last_step_ids: dict[str, int]
+    started_at: float
+    candidate: Candidate | None = None
     proposed_at: float = 0.0
     synced_nodes: set[int] = field(default_factory=set)
     first_swap_at: float | None = None
@@ -49,27 +41,15 @@ class _Round:
 
 
 class Coordinator:
-    """Lives as long as this node leads `epoch`. `on_proposal` gets each delta and a flush delay.
+    """Lives as long as this node leads `epoch`."""
 
-    A small state's next merge may run during the swap. Its delta is proposed only after that swap,
-    because a delta proves its parent committed.
-    """
-
-    def __init__(
-        self,
-        context: Context,
-        chain: Chain,
-        epoch: int,
-        on_proposal: Callable[[Delta, float], None],
-    ) -> None:
+    def __init__(self, context: Context, chain: Chain, epoch: int) -> None:
         self.epoch = epoch
         self._context = context
         self._chain = chain
         self._claims = ClaimTable(context, epoch, self._get_claim_number)
         self._incarnations: dict[int, int] = defaultdict(int)
         self._queues: dict[int, dict[int, Contribution]] = defaultdict(dict)
-        self._on_proposal = on_proposal
-        self._merge: _Merge | None = None
         self._round: _Round | None = None
         self._schedule = RoundSchedule()
 
@@ -84,23 +64,17 @@ class Coordinator:
     @property
     def is_idle(self) -> bool:
         """Whether a round may start now."""
-        current = self._round
-        if self._merge or not self._chain.is_current:
-            return False
-        if current and (current.first_swap_at is None or not self._context.is_state_small):
+        if self._round is not None or not self._chain.is_current:
             return False
         sequences = {node: max(queue) for node, queue in self._queues.items() if queue}
         schedule, now = self._schedule, self._context.now
-        if current and not schedule.is_complete(sequences, current.synced_nodes):
-            return False
         queued = (each for queue in self._queues.values() for each in queue.values())
         if any(has_urgent_command(each.commands) for each in queued):
             schedule = schedule.skip_write_delay(now)
         return schedule.is_due(now, sequences)
 
     def expect_contribution(self, node: int, sequence: int) -> None:
-        timeout = 0.0 if self._context.is_state_small else self._context.timeouts.transit
-        deadline = self._context.now + timeout
+        deadline = self._context.now + self._context.timeouts.transit
         self._schedule = self._schedule.add_announcement(node, sequence, deadline)
 
     def accept_contribution(self, node: int, contribution: Contribution) -> None:
@@ -120,50 +94,43 @@ class Coordinator:
             self._claims.request(message.client, holder, live_nodes)
 
     def accept_synced(self, node: int, digest: bytes) -> None:
-        if self._round and self._round.candidate.digest == digest:
+        if self._round and self._round.candidate and self._round.candidate.digest == digest:
             self._round.synced_nodes.add(node)
 
     def start_round(self) -> None:
         """Merge the contributions that have arrived, if any. The coordinator must be idle."""
-        merge = _Merge(
-            self._round.version if self._round else self._chain.version, self._context.now
-        )
+        new_round = _Round([], {}, self._context.now)
         for node, queue in self._queues.items():
             if queue:
-                self._take_contributions(node, queue, merge)
-        if merge.contributions:
-            self._merge = merge
+                self._take_contributions(node, queue, new_round)
+        if new_round.contributions:
+            self._round = new_round
             compute = partial(
                 merge_round,
-                merge.parent,
+                self._chain.version,
                 self.epoch,
-                merge.contributions,
+                new_round.contributions,
                 self._context.merge_rule,
                 self._context.update_cache,
             )
-            self._context.actions.append(RunMerge(compute, partial(self._finish_merge, merge)))
+            self._context.actions.append(RunMerge(compute, partial(self._finish_merge, new_round)))
 
     def advance(self) -> None:
-        """Take the next step of the current round, or propose the next one."""
+        """Take the next step of the current round."""
         now, current = self._context.now, self._round
-        if current and self._chain.version.digest == current.candidate.digest:
+        if current is None or current.candidate is None:
+            return
+        if self._chain.version.digest == current.candidate.digest:
             self._context.send(Committed(self._chain.record), *self._context.peers)
-            current = self._round = None
-        if current is None:
-            if self._merge and self._merge.result:
-                self._propose_merge(self._merge, _Round(*self._merge.result))
+            self._round = None
         elif len(current.synced_nodes) >= self._context.majority:
             if current.next_swap_at is not None and now >= current.next_swap_at:
-                self._commit_round(current)
+                self._commit_round(current, current.candidate)
         elif now - current.proposed_at > self._context.timeouts.resend:
-            self._propose_delta(current)
+            self._propose_delta(current, current.candidate)
 
     def _get_claim_number(self, client: str) -> int:
-        if self._merge and client in self._merge.last_step_ids:
-            return self._merge.parent.number + 1
-        if self._round and client in self._round.candidate.delta.ledger:
-            return self._round.version.number
-        return self._chain.record.number
+        return self._chain.record.number + bool(self._round and client in self._round.last_step_ids)
 
     def _observe_incarnation(self, node: int, incarnation: int) -> bool:
         """Void the node's older incarnations. Return False if `incarnation` is one of them."""
@@ -184,9 +151,11 @@ class Coordinator:
         if incarnation == self._incarnations[node]:
             self._set_incarnation(node, incarnation + 1)
 
-    def _take_contributions(self, node: int, queue: dict[int, Contribution], merge: _Merge) -> None:
+    def _take_contributions(
+        self, node: int, queue: dict[int, Contribution], new_round: _Round
+    ) -> None:
         holder = Holder(node, self._incarnations[node])
-        cursor = merge.parent.cursors.get(node, Cursor())
+        cursor = self._chain.version.cursors.get(node, Cursor())
         if holder.incarnation < cursor.incarnation:
             self._send_rejection(node, holder.incarnation, "a later incarnation was merged")
             return
@@ -194,17 +163,17 @@ class Coordinator:
         for merged_sequence in [queued for queued in queue if queued <= sequence]:
             del queue[merged_sequence]
         while contribution := queue.pop(sequence := sequence + 1, None):
-            if reason := self._find_rejection_reason(contribution, holder, merge):
+            if reason := self._find_rejection_reason(contribution, holder, new_round.last_step_ids):
                 self._send_rejection(node, holder.incarnation, reason)
                 return
-            merge.contributions.append((node, contribution))
-            merge.last_step_ids |= {step.client: step.step_id for step in contribution.steps}
+            new_round.contributions.append((node, contribution))
+            new_round.last_step_ids |= {step.client: step.step_id for step in contribution.steps}
 
     def _find_rejection_reason(
-        self, contribution: Contribution, holder: Holder, merge: _Merge
+        self, contribution: Contribution, holder: Holder, taken_step_ids: dict[str, int]
     ) -> str:
         """Check that the steps continue the ledger and those already taken into the round."""
-        version, last_step_ids = merge.parent, merge.last_step_ids.copy()
+        version, last_step_ids = self._chain.version, taken_step_ids.copy()
         for step in contribution.steps:
             entry = version.ledger.get(step.client, EMPTY_ENTRY)
             record = version.clients.get(step.client)
@@ -217,39 +186,39 @@ class Coordinator:
             last_step_ids[step.client] = step.step_id
         return ""
 
-    def _finish_merge(self, merge: _Merge, result: MergeResult) -> None:
-        merge.result, merge.seconds = result, self._context.now - merge.started_at
-        if result is None and self._chain.record.epoch == self.epoch:
-            for node, contribution in merge.contributions:
+    def _finish_merge(self, current: _Round, result: MergeResult) -> None:
+        if self._chain.record.epoch != self.epoch:
+            return
+        if result is None:
+            for node, contribution in current.contributions:
                 self._send_rejection(
                     node, contribution.incarnation, "the merged weights are not finite"
                 )
-            self._merge = None
-
-    def _propose_merge(self, merge: _Merge, current: _Round) -> None:
-        self._merge, self._round, candidate = None, current, current.candidate
+            self._round = None
+            return
+        candidate, version = result
+        current.candidate = candidate
         self._schedule = schedule_round(
             self._schedule,
             self._context.now,
-            merge_seconds=merge.seconds,
+            merge_seconds=self._context.now - current.started_at,
             write_seconds=len(candidate.encoded) / self._context.max_write_bytes_per_second,
             max_gather_seconds=self._context.timeouts.gather,
             contributors=candidate.delta.cursors.keys() - {self._context.index},
         )
-        if any(has_urgent_command(each.commands) for _, each in merge.contributions):
+        if any(has_urgent_command(each.commands) for _, each in current.contributions):
             # Early rounds must not add up to a long delay, and this one may correct the limit.
             self._schedule = self._schedule.skip_write_delay(self._context.now)
-        self._propose_delta(current)
-        self._on_proposal(candidate.delta, 0.0)
-        self._chain.accept_proposal(self._context.index, candidate, current.version)
+        self._propose_delta(current, candidate)
+        self._chain.accept_proposal(self._context.index, candidate, version)
 
-    def _propose_delta(self, current: _Round) -> None:
+    def _propose_delta(self, current: _Round, candidate: Candidate) -> None:
         current.proposed_at = self._context.now
         recipients = [peer for peer in self._context.peers if peer not in current.synced_nodes]
         flush_delay = self._schedule.get_flush_delay(self._context.now)
-        self._context.send(Proposal(current.candidate.encoded, flush_delay), *recipients)
+        self._context.send(Proposal(candidate.encoded, flush_delay), *recipients)
 
-    def _commit_round(self, current: _Round) -> None:
+    def _commit_round(self, current: _Round, candidate: Candidate) -> None:
         def finish(result: CommitRecord | None) -> None:
             # The chain has learned any result. An unknown outcome is resolved by swapping again.
             current.next_swap_at = self._context.now + SWAP_RETRY_SECONDS
@@ -257,7 +226,7 @@ class Coordinator:
         if current.first_swap_at is None:
             current.first_swap_at = self._context.now
         current.next_swap_at = None
-        record, candidate = self._chain.record, current.candidate
+        record = self._chain.record
         assert record.epoch == self.epoch and record.digest == candidate.delta.parent
         self._chain.swap(
             replace(record, number=candidate.delta.number, digest=candidate.digest), finish

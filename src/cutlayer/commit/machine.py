@@ -231,9 +231,7 @@ class CommitMachine:
         if coordinator != self.context.index:
             self._coordinator = None
         elif self._coordinator is None or self._coordinator.epoch != epoch:
-            self._coordinator = Coordinator(
-                self.context, self.chain, epoch, self._contributor.observe_proposal
-            )
+            self._coordinator = Coordinator(self.context, self.chain, epoch)
         if self._coordinator:
             self._coordinator.advance()
         if self._published is not self.chain.version:

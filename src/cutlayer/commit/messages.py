@@ -77,7 +77,7 @@ class Proposal(_Message, frozen=True):
 
 
 class FlushNotice(_Message, frozen=True):
-    """The sender has begun to encode its contribution `sequence`."""
+    """The sender has begun to encode its large contribution `sequence`."""
 
     sequence: int
 

@@ -1,6 +1,6 @@
 """When the next round starts, and when each node flushes its contribution to it. Pure functions."""
 
-from collections.abc import Iterable, Mapping, Set
+from collections.abc import Iterable, Mapping
 from dataclasses import dataclass, field, replace
 
 WRITE_BURST_SECONDS = 1.0
@@ -26,15 +26,12 @@ class RoundSchedule:
 
     def is_due(self, now: float, sequences: Mapping[int, int]) -> bool:
         """`sequences` has the last queued contribution of each node that has any."""
-        if now < self.announced_until and self._has_contribution_in_transit(sequences):
+        if now < self.announced_until and any(
+            sequences.get(node, 0) < sequence for node, sequence in self.announced.items()
+        ):
             return False
         is_gathered = all(node in sequences for node in self.expected_nodes)
         return now >= self.start_at and (is_gathered or now >= self.gather_until)
-
-    def is_complete(self, sequences: Mapping[int, int], synced_nodes: Set[int]) -> bool:
-        """Whether no contribution is on its way. A node announces one before it acknowledges."""
-        has_all_answers = self.expected_nodes <= sequences.keys() | synced_nodes
-        return has_all_answers and not self._has_contribution_in_transit(sequences)
 
     def add_announcement(self, node: int, sequence: int, deadline: float) -> "RoundSchedule":
         """The round's first `deadline` holds, so that later announcements cannot postpone it."""
@@ -50,9 +47,6 @@ class RoundSchedule:
     def get_flush_delay(self, now: float) -> float:
         """Half of the time until the start is left for the contributions' transit."""
         return max(0.0, (self.start_at - now) / 2)
-
-    def _has_contribution_in_transit(self, sequences: Mapping[int, int]) -> bool:
-        return any(sequences.get(node, 0) < sequence for node, sequence in self.announced.items())
 
 
 def schedule_round(

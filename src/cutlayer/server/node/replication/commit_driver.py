@@ -28,8 +28,6 @@ from cutlayer.system.stage_times import StageTimes
 TICK_SECONDS = 0.01
 SMALL_STATE_BYTES = 8 << 20
 HANG_TO_STALL_RATIO = 40
-SEND_ITERATION_COUNT = 5
-"""Iterations of the event loop until a queued message or swap has reached its socket."""
 
 Answer = actions.Publish | actions.AllowTraining | actions.AllowRead | actions.Refuse
 ResultT = TypeVar("ResultT")
@@ -250,15 +248,13 @@ class CommitDriver:
             machine.finish_write(write)
 
     async def _swap_record(self, swap: actions.Swap) -> None:
-        if is_commit := swap.new.number > swap.expected.number:
+        if swap.new.number > swap.expected.number:
             self.stage_times.seconds["replicate"].append(time.monotonic() - self._proposed_at)
         try:
             with self.stage_times.measure("swap"):
                 result = await self._log.compare_and_swap(swap.expected, swap.new)
         except OutcomeUnknownError:
             result = None
-        if is_commit:
-            self._proposed_at = time.monotonic()  # A merge that has ended waits for this swap.
         with self.update() as machine:
             machine.finish_swap(swap, result)
 
@@ -284,7 +280,7 @@ class CommitDriver:
         if not self._machine.context.is_state_small:
             return await self._run_in_thread(compute)
         # uvloop writes to sockets between iterations, and the messages queued so far are urgent.
-        for _ in range(SEND_ITERATION_COUNT):
+        for _ in range(2):
             await asyncio.sleep(0)
         return compute()
 
