@@ -137,6 +137,19 @@ def test_second_slow_coordinator_is_replaced_as_quickly_as_the_first():
         assert commit_for(cluster, 20) == pytest.approx([3], abs=1)
 
 
+def test_brief_slowness_does_not_delay_the_next_handover():
+    cluster = ScriptedCluster()
+    slow_down_cpu(cluster, cluster.coordinator)
+    assert len(commit_for(cluster, 3)) == 1
+    for _ in range(5):
+        slow_down_cpu(cluster, cluster.coordinator)
+        assert commit_for(cluster, 0.3) == []
+        slow_down_cpu(cluster, None)
+        assert commit_for(cluster, 3) == []
+    slow_down_cpu(cluster, cluster.coordinator)
+    assert commit_for(cluster, 4) == pytest.approx([2], abs=0.5)
+
+
 def test_no_server_is_slow_in_three_equidistant_sites():
     cluster = ScriptedCluster(5)
     cluster.get_delay = lambda sender, recipient: 0.02 * (sender // 2 != recipient // 2)

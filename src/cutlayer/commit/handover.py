@@ -10,6 +10,8 @@ MIN_DELAY_SECONDS = 2.0
 MAX_DELAY_SECONDS = 600.0
 BACKOFF_FACTOR = 4
 BACKOFF_RESET_SECONDS = 15.0
+MAX_IGNORED_SECONDS = 1.0
+"""A busy coordinator is often slow this briefly, which must not postpone the backoff's reset."""
 
 
 class Handover:
@@ -53,11 +55,13 @@ class Handover:
             self._coordinator, self._slow_seconds = coordinator, 0.0
         elif coordinator in self.slow_servers:
             self._slow_seconds += elapsed
-            self._last_slow_at = now
+            if self._slow_seconds > MAX_IGNORED_SECONDS:
+                self._last_slow_at = now
         else:
             self._slow_seconds = max(0.0, self._slow_seconds - elapsed)
             if now - self._last_slow_at > BACKOFF_RESET_SECONDS:
-                self._delay_seconds, self._slow_seconds = MIN_DELAY_SECONDS, 0.0
+                self._delay_seconds = MIN_DELAY_SECONDS
+                self._slow_seconds = min(self._slow_seconds, MAX_IGNORED_SECONDS)
 
     def _is_eligible(self, index: int, heartbeats: Mapping[int, Heartbeat]) -> bool:
         """A successor with a cut link would exclude the server at its other end."""
