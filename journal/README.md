@@ -38,6 +38,7 @@ is of the code at that time; [the manual](../README.md#documentation) describes 
 - [flow-control](flow-control.md): Letting batches wait at their clients, and sharing a worker fairly.
 - [grouped-passes](grouped-passes.md): One pass for several batches, and what it costs in samples.
 - [direct-convolution](direct-convolution.md): A faster convolution kernel, and why it was removed.
+- [sample-budget](sample-budget.md): A sample's CPU time by stage, cache misses, float32, and the dense load's latency.
 - [step-path](step-path.md): The CPU time outside the passes, and the throughput of 0.5.0.
 - [kernel-cache](kernel-cache.md): Surviving a damaged cache of compiled kernels.
 - [cuda-errors](cuda-errors.md): Telling a device's failure from an invalid batch.

@@ -1,6 +1,8 @@
 # The CPU budget of a sample
 
-**Result: RESULT**
+**Result: without bfloat16 a server is 1.4 times as fast as 0.4.0, where it had been 5% slower. With bfloat16 the
+passes and the codec take a fifth less time, but a whole worker gained only 3-14%. That will not give 150,000 samples/s on
+nine servers, which were not measured again.**
 
 Unless stated, times are CPU µs for a live row on a busy Zen 5 machine with 1 MiB of L2 for each core. The
 variants of one table row ran at the same time on the same vCPU. That cancels the machine's drift, which is up to
@@ -76,4 +78,74 @@ library depends on the CPU. AVX2 was emulated by restricting oneDNN and Numba. N
 
 The chain of layers in one autograd node stays: float32 and the separate batches now depend on it.
 
-BUDGET
+Learning is unchanged as far as one small check shows. A replica took 100 shared passes of 96 rows on a trained head's
+activations, with three seeds. Its held-out accuracy was 73.1-76.8% before and 73.7-77.0% after, and in float32
+71.6-80.4% and 74.2-77.1%. The only intended difference is that a bfloat16 convolution adds its bias after rounding.
+
+## Whole servers
+
+One worker with bfloat16, 6 clients and 3 absent ones ran beside the code from before these changes. The new code also had
+[fewer replayed rows](replay-shares.md). It served 2,137, 2,411 and 3,145 samples/s against 2,081, 2,198 and 2,761.
+That is less than the path's gain. One reason is that the path's variants shared a vCPU, which adds cache misses.
+Another is that only 14 MiB of the worker's heap were huge pages, since it first reuses blocks from before its fork.
+
+An idle machine without AVX-512 alternated with 0.4.0, on 8 vCPUs with 64 clients and no replay. Each of three
+rounds ran `"auto"` and `"float32"`, which are the same there. No idle machine with bfloat16 was measured.
+
+| Samples/s | Round 1 | Round 2 | Round 3 |
+|---|---|---|---|
+| 0.4.0 | 9,819, 9,790 | 9,814, 10,288 | 8,635, 9,411 |
+| Now | 13,557, 13,125 | 15,134, 14,714 | 13,091, 13,843 |
+| Now, dense load | 10,218 | 11,024 | 10,092 |
+| gRPC peer, 6 threads | 4,350 | 4,002 | 4,056 |
+| gRPC peer, 4 threads | 4,188 | 3,670 | 3,754 |
+
+So T3 is at 3.4 there, against a target of 6. The products alone, at about 0.3 ms a row with AVX2, would allow about 6.5.
+
+## The budget that remains
+
+Two saturated workers with bfloat16 spent 437 µs on a sample (`py-spy --nonblocking`, 5,469 stacks).
+
+| Stage | Share, % | µs | Floor, µs | The floor's source |
+|---|---|---|---|---|
+| The convolutions' products | 22.6 | 99 | 73 | 300 GFLOP/s, as oneDNN's log shows for these shapes |
+| Patches, biases and their sums | 7.3 | 32 | 19 | The kernels alone, from memory |
+| Linear layers | 5.3 | 23 | 4 | 230 GFLOP/s; each batch writes a gradient of 256 KiB |
+| GroupNorm | 3.3 | 14 | | |
+| Norms and local step | 3.3 | 14 | | |
+| Losses, autograd, row clipping and set-up | 13.4 | 59 | | No item exceeds 3% |
+| Parsing and decoding | 8.3 | 36 | 14 | Zstandard 10, dequantizing 4 |
+| Encoding | 6.1 | 27 | | A scalar loop removes the masked values |
+| Selecting rows, and teacher passes | 8.9 | 39 | | 4% on nine servers, where replication limits it |
+| Drawing replayed rows | 1.3 | 6 | | |
+| HTTP, TLS, messages, the loop, rebases, incomplete stacks | 20.2 | 88 | | |
+
+Generated code is now 40% of a worker. The cache process took 14 µs a sample. The node took 0.67 cores, since a
+single server runs rounds without a pause; half of that is the merge, which does not grow with the load.
+
+With 5.8 cores for the workers of each of nine servers, 150,000 samples/s allow 348 µs a sample, and those VMs spent 484.
+A gain of 3-14% would give 111,000 to 123,000. The rest is the interpreter and PyTorch's dispatch running from cold caches,
+in dozens of pieces of about 1%. Not tried, with estimates: one loss call for a pass (2%), selecting cache rows from fewer
+steps (1.5%), and a pass without autograd (4%).
+
+The load generator spends 0.20-0.37 ms on a sample and was left alone. Of that, 61% is the client library's codec, and
+only 11% makes and checks batches. More load machines are the way to more load.
+
+## The dense load's latency
+
+Three servers in network namespaces had 600 Mbit/s each way (`tbf`, 100 ms of queue) and a tail that computes almost nothing.
+Thirty clients sent 2,200 samples/s, which is 64% of that. Other work shared the CPUs, so the runs are noisy.
+
+| | Gradient p99, ms | Step p50 minus gradient p50, ms |
+|---|---|---|
+| BBR, 7 runs | 527 (488-1,128) | 81-229 |
+| Reno, 7 runs | 593 (480-832) | 114-221 |
+| BBR, with priority for traffic among servers, 2 runs | 767, 740 | 36, 16 |
+| A model: Poisson arrivals that share an uplink and then a downlink equally | 621 | |
+
+**Wrong guess: commits that wait behind batches cause the tail.** They do wait, but priority left the p99 as it was.
+**Wrong guess: BBR does.** The first two pairs showed a factor of 2, and a switch to Reno was built. Five more pairs showed
+none, and it was dropped. The transfers' own queueing explains this experiment. At the VMs' bandwidth the same model gives a
+gradient p99 of 229 ms at two thirds of the ceiling, and 523 ms at 85%. So T2 cannot be met while transfers share a link equally.
+Granting uploads one after another would be the next thing to try. The model explains less than half of the 575 ms
+measured on VMs, and the rest was not reproduced.
