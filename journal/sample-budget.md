@@ -77,6 +77,7 @@ library depends on the CPU. AVX2 was emulated by restricting oneDNN and Numba. N
 | Other Zstandard parameters | Decoding takes 10 to 13 in all of them, and uploads grow by 3-17%. |
 
 The chain of layers in one autograd node stays: float32 and the separate batches now depend on it.
+A step of the ResNet-18 tail is unchanged: 341 and 359 ms before, and 344 and 358 after.
 
 Learning is unchanged as far as one small check shows. A replica took 100 shared passes of 96 rows on a trained head's
 activations, with three seeds. Its held-out accuracy was 73.1-76.8% before and 73.7-77.0% after, and in float32
