@@ -105,7 +105,8 @@ A later check ran twice as long with another seed, and with both rules
 | `muon` | 0.36, 0.36 | 1.86, 1.81 | 0.55, 0.54 | 1.30, 0.55 |
 | `adamw` | 0.43, 0.43 | 1.49, 1.51 | 0.46, 0.50 | 0.92, 0.82 |
 
-The exception is the output bias under `adamw`, which went from 0.15 to 0.24.
+The exception is the output bias under `adamw`, which went from 0.15 to 0.24. The bound above now covers every parameter that
+moves, that bias too, and does not depend on the number of merges.
 
 ## Class weights
 
@@ -203,6 +204,57 @@ had turned on `overlap_steps`. The 100 clinics therefore train in successive gro
 
 ### Few merges
 
-**The target is still missed when merges are few.** With 8 to 18 batches a merge instead of about 2, ResNet-18 and 100 clinics
-ended 0.014 (small) and 0.017 (large) below AdamW on the reported folds. No setting was tuned for that case. The first to try is the
-local rate: for this model with `--classes` it is only 8e-5 after the factor for trained statistics, so local steps do almost nothing.
+With 8 to 18 batches a merge instead of about 2, ResNet-18 and 100 clinics
+ended 0.014 (small) and 0.017 (large) below AdamW on the reported folds. Those counts included versions without
+batches. A run that counted only merges of batches had 38, with about 30 batches in each.
+
+A script then ran the real replica and merge rule in one process: frozen heads, three replicas, merges one round late,
+one run a cell. The local rate is given as a multiple of `0.1 * s**2` (`--classes`) or `0.4 * s**2` (`--findings`). For ResNet-18 with
+`--classes` that was only 8e-5 after the factor for trained statistics, so local steps did almost nothing.
+
+| Local rate, no replay | 1 | 10 to 20 | 100 to 200 | 400 to 1,000 |
+|---|---|---|---|---|
+| ResNet-18, large, 353 merges | .9868 | | .9871 | |
+| 59 merges | .9844 | .9842 | .9855 | .9857 |
+| 34 merges | .9785 | | .9851 | .9855 |
+| 17 merges | | | .9815 | |
+| ResNet-18, small, 25 merges, folds 0 and 1 | .832, .796 | .832, .829 | .836, .829 | |
+| DINOv2, large, 34 merges | .9713 | .9807 | | |
+| DINOv2, small, 25 merges, folds 0 and 1 | .785, .771 | .807, .798 | .822, .788 | |
+
+| Other changes, ResNet-18, large | AUROC |
+|---|---|
+| 59 merges, no replay | .9844 |
+| All merge rates times 3; only the matrices'; the classifier's times 4 | .9820; .9838; .9844 |
+| Momentum 0.6; also with 3 times the rates | .9800; .9776 |
+| Merges not late | .9854 |
+| 34 merges, four successive groups of clinics, with replay | .9705 |
+| Distillation only on rows whose label loss exceeds the teacher's | .9737 |
+| 200 times the local rate | .9797 |
+| 130 times, and: twice the merge rates; 4 times the classifier's; no warm-up and a later decay | .9804; .9799; .9804 |
+| 130 times, that one-sided distillation, and no lower merge rate under heavy replay | .9826 |
+
+- **Wrong guess, again: few merges need longer steps or less momentum.** Only the local rate gained.
+- Replay costs another 0.005 to 0.008 when merges are few, probably because its teachers are early versions. The last row
+  recovers half of that. It changes what protects absent clinics and was not tested for forgetting, so it was not adopted.
+- The rate is now proportional to `s`, which is 11 in the first table. With `--findings`, forgetting sets the limit:
+  at 130, absent clinics lost 11.5 points of sensitivity in `film-forgetting screening`.
+- With `--classes` and BatchNorm, `split` writes 0.1, which is 130. After the factor for trained statistics that is 0.01,
+  as for DINOv2 and `timm/resnet18.a1_in1k`.
+
+CLUSTER
+
+### Heads with batch statistics
+
+A head that does not come from `split` still trained with batch statistics, and predicted with averages that had moved only
+part of the way from the initial ones. These are the relative differences between the activations of training and of
+prediction, for ResNet-18's head with ImageNet's statistics, fixed weights and batches of 32 films:
+
+| After steps | 3 | 6 | 12 |
+|---|---|---|---|
+| Momentum 0.1 | 65% | 61% | 60% |
+| **The plain mean of the first 10 batches, then that momentum** | 15% | 13% | 12% |
+
+What remains is probably the sampling error of a batch. The effect on AUROC was not measured. Freezing the statistics of every
+pretrained head was rejected: it changes the activations that an existing cluster's tail gets, and it has not been tried at the default
+head rate of 0.01.

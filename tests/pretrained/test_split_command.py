@@ -115,6 +115,17 @@ def test_head_gets_the_input_of_the_image_processor(tmp_path, processor_options,
     assert (activations - expected).norm() < 1e-5 * expected.norm()
 
 
+@pytest.mark.parametrize(("option", "expected_rate"), [("--classes", 0.1), ("--findings", 0.04)])
+def test_local_rate_of_a_batch_norm_tail_with_small_weights(tmp_path, option, expected_rate):
+    source = transformers.ResNetModel(transformers.ResNetConfig(embedding_size=8, **CNN_SIZES))
+    for parameter in source.encoder.parameters():
+        if parameter.ndim > 1:
+            parameter.data = 0.0205 * parameter.data.sign()
+    source.save_pretrained(tmp_path)
+    run("split", tmp_path, tmp_path, "--layer", "encoder", option, "a,b", "--image-size", 32)
+    assert load_task(tmp_path / "task.toml").merge.local_learning_rate == expected_rate
+
+
 def test_torchvision_that_fails_to_import_is_not_used(tmp_path):
     (tmp_path / "torchvision.py").write_text("raise RuntimeError('torchvision::nms is missing')")
     transformers.Dinov2Model(transformers.Dinov2Config(**VIT_SIZES)).save_pretrained(tmp_path)

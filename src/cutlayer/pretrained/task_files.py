@@ -78,12 +78,14 @@ def _choose_merge_settings(
     scales = {f"{name}.*": 0.1 for name in names if layers[name].type not in _MATRIX_TYPES}
     feature_norm = max(_measure_input_norm(model, classifier_name), _REFERENCE_FEATURE_NORM)
     scales[f"{classifier_name}.*"] = 0.1 * _REFERENCE_FEATURE_NORM / feature_norm
+    local_rate = (0.4 if is_multilabel else 0.1) * min(weight_size, 1)
+    if not is_multilabel and any(layer.type == "BatchNorm2d" for layer in layers.values()):
+        # A replica divides this tail's rate by 10 itself. Less loses accuracy if merges are few.
+        local_rate = 0.1
     return {
         "learning_rate": _round_setting(0.5 / math.sqrt(sample_count) * weight_size),
         "max_learning_rate": _round_setting(0.025 * weight_size),
-        "local_learning_rate": _round_setting(
-            (0.4 if is_multilabel else 0.1) * min(weight_size, 1)
-        ),
+        "local_learning_rate": _round_setting(local_rate),
         "max_gradient_norm": 0.5,
         "warmup_samples": min(1000, sample_count // 10),
         "decay_start_samples": sample_count // 2,
