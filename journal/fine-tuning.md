@@ -242,7 +242,21 @@ one run a cell. The local rate is given as a multiple of `0.1 * s**2` (`--classe
 - With `--classes` and BatchNorm, `split` writes 0.1, which is 130. After the factor for trained statistics that is 0.01,
   as for DINOv2 and `timm/resnet18.a1_in1k`.
 
-CLUSTER
+On a real cluster, with `merge.max_write_mib_per_second = 2` and 100 frozen heads on the large set:
+
+| Local rate | Fold | Merges of batches | AUROC | AdamW |
+|---|---|---|---|---|
+| 1 | 0 | 38 | .9765 | .9924 |
+| 1, no replay | 0 | 28 | .9760 | .9924 |
+| **130** | 2, 3, 4 | 24, 22, 22 | .9830, .9800, .9803 | .9936, .9925, .9920 |
+
+**The target is still missed when merges are few**, by 0.002: the gap is 0.012. About 0.004 of it is the frozen head's, which AdamW
+loses too. Trained heads and the small set were not run again with slow merges, and 11 was not run on a cluster. With many merges,
+8 trained heads reached .9871 (fold 3).
+
+In `film-forgetting` with four classes and frozen heads, 130 cost absent clinics 2.8, 0.7 and 1.5 points of sensitivity (`source`, seeds 12,
+1 and 2) and 3.0 (`screening`, seed 13). At 11 they lost 3.4 and 0.1 (`source`, seeds 1 and 2) and 2.3 (`screening`, seed 13).
+AUROC fell by at most 0.1. Trained heads and `long` were not run at 130.
 
 ### Heads with batch statistics
 
