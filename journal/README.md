@@ -41,6 +41,7 @@ is of the code at that time; [the manual](../README.md#documentation) describes 
 - [sample-budget](sample-budget.md): A sample's CPU time by stage, cache misses, float32, and the dense load's latency.
 - [step-path](step-path.md): The CPU time outside the passes, and the throughput of 0.5.0.
 - [kernel-cache](kernel-cache.md): Surviving a damaged cache of compiled kernels.
+- [gpu](gpu.md): Copies and synchronizations on a GPU, and the design of one device process.
 - [cuda-errors](cuda-errors.md): Telling a device's failure from an invalid batch.
 
 ## Clients and clinics
