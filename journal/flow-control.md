@@ -168,6 +168,10 @@ A batch that was refused while it waited had stayed on its client's account, so 
 pass was overdue after 10 s, which 64 rows of ViT-Base exceed, and the worker refused the batches behind it. It now gets
 1 s a row. This cause fits, but those runs kept no reasons. Clients now log one for each repeated request.
 
+**Unequal servers.** With ResNet-18 and `--load 10 --warmup 30 --pause 0.08 --slow-links --reconnect 12 20`, and one
+worker beside a busy loop, the worst share was 0.83 without a resend. The same run beside a second cluster and a test suite
+on its five cores had 0.38 and 15 resends. All 15 were refusals behind an overdue pass.
+
 ## 400 joiners, again
 
 The reproduction with 40 and then 400 new clients still misses its 70%: 44%, 49% and 61% on a busy machine. No batch
