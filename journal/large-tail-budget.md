@@ -61,6 +61,8 @@ changes to the layers, and lacks the pooling.
 **Without bfloat16 this release was slower than 0.4.0** before the float32 transforms: 632, 805 and 761 samples/s against 768,
 875 and 855, with 3 servers on 24 idle vCPUs and 130 clients. The cache was filling throughout, and the loss was not traced.
 With the final code in float32 and AVX2, the runs of one worker above took 11.0, 12.1 and 11.3 ms a sample, against 21.4, 17.9 and 18.7.
+On 16 idle vCPUs without bfloat16, one server of 16 workers with 40 clients gave 1,244, 1,263 and 1,369 samples/s, alternating with 0.4.0's
+804, 759 and 700. Those runs lasted 8 s after a warm-up of 6, with a filling cache. The run on 3 servers was not repeated.
 
 ## What failed
 
