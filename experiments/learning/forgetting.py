@@ -1,6 +1,7 @@
 """What absent clients lose while joiners with 3 of the 10 classes train, and stability."""
 
 from collections.abc import Sequence
+from contextlib import ExitStack
 from dataclasses import dataclass
 from statistics import fmean
 
@@ -100,15 +101,22 @@ def run_experiment(variant: str, seed: int, scale: float, settings: Overrides) -
     early = create_learners(dataset, seed, range(scenario.early_count))
     curve: list[dict[str, float]] = []
     joiner_scores: list[float] = []
-    with start_harness(
-        overrides, server_count=scenario.server_count, worker_count=scenario.worker_count
-    ) as harness:
+    with (
+        start_harness(
+            overrides, server_count=scenario.server_count, worker_count=scenario.worker_count
+        ) as harness,
+        ExitStack() as polling,
+    ):
+        polling.enter_context(harness.detection.poll_status())
         snapshots = harness.train(early, scale_steps(scenario.early_step_count))
         [before] = harness.score(early, snapshots, scenario.test_count)
 
         def record_losses(snapshots: Sequence[Snapshot]) -> dict[str, float]:
             scores = harness.score(early, snapshots, scenario.test_count)
             for snapshot, losses in zip(snapshots, np.subtract(before, scores), strict=True):
+                harness.detection.losses[snapshot.taken_at] = {
+                    str(each.seed): float(loss) for each, loss in zip(early, losses, strict=True)
+                }
                 tensors = safetensors.torch.load(snapshot.content).values()
                 weights = filter(torch.is_floating_point, tensors)
                 curve.append(
@@ -131,6 +139,7 @@ def run_experiment(variant: str, seed: int, scale: float, settings: Overrides) -
             end = record_losses(snapshots)
             [scores] = harness.score(joiners, snapshots[-1:], 2 * scenario.test_count)
             joiner_scores.append(fmean(scores))
+        polling.close()
         summary = {
             "before": fmean(before),
             "end_mean": end["mean"],
@@ -140,6 +149,7 @@ def run_experiment(variant: str, seed: int, scale: float, settings: Overrides) -
             "joiners": fmean(joiner_scores),
             "evaluation_count": len(curve) - 1,
             "batches_per_merge": harness.batches_per_merge,
+            "detection": harness.detection.summarize(),
         }
         for _ in range(4):
             step_count = scale_steps(scenario.return_step_count // 4)

@@ -22,6 +22,7 @@ from cutlayer.bench.cluster.process_pool import create_process_pool
 from cutlayer.client.async_client import AsyncClient
 from cutlayer.protocol.task import REFERENCE_TASK_FILE, Task, import_function, load_task
 from cutlayer.protocol.tensors import WireFormat
+from experiments.learning.detection import DetectionLog
 from experiments.learning.learner import Learner
 
 Overrides = Mapping[str, object]
@@ -42,6 +43,7 @@ class Snapshot:
     batch_count: int
     sample_count: int
     content: bytes
+    taken_at: float
 
 
 class LearningHarness:
@@ -52,6 +54,7 @@ class LearningHarness:
         self._pool = pool
         self._task = task
         self._state_directories: dict[int, Path] = {}
+        self.detection = DetectionLog(cluster.admin)
         self.batches_per_merge = 0.0
         """The mean during the last call of `train`."""
 
@@ -111,7 +114,9 @@ class LearningHarness:
     def _take_snapshot(self) -> Snapshot:
         status = self._cluster.admin.get_status()
         content = self._cluster.admin.export()
-        return Snapshot(status.version, status.batch_count, status.sample_count, content)
+        return Snapshot(
+            status.version, status.batch_count, status.sample_count, content, time.monotonic()
+        )
 
 
 @contextmanager

@@ -149,3 +149,32 @@ def test_clients_are_drawn_by_their_weights(tmp_path):
     cache.draw_weights = {"absent": 0.3, "active": 0.1, "uncached": 0.6}
     counts = Counter(cache.draw_rows(1000).owners)
     assert dict(counts) == pytest.approx({"absent": 750, "active": 250}, abs=50)
+
+
+@pytest.mark.parametrize(("row_count", "listed_count"), [(32, 32), (32, 13), (11, 11), (4, 4)])
+def test_held_out_rows_are_unmixed_and_no_part_of_them_is_replayed(
+    tmp_path, row_count, listed_count
+):
+    cache = Cache(tmp_path)
+    values = np.arange(row_count)
+    block = cache.add_block("a", row_count, values.reshape(-1, 1, 1, 1) * np.ones(cache.shape))
+    cache.list_block("a", block.truncate_rows(listed_count))
+
+    held_out = cache.sampler.read_held_out_rows("a", 128)
+    replayed = cache.draw_rows(2000).activations
+
+    expected = values[3:listed_count:4]
+    assert [np.unique(row.round()).item() for row in held_out.activations] == expected.tolist()
+    np.testing.assert_array_equal(held_out.teacher_outputs, predict(held_out.activations))
+    assert set(np.unique(replayed.round())) == set(range(listed_count)) - set(expected)
+
+
+def test_a_block_of_an_earlier_release_is_replayed_whole_and_scored(tmp_path, monkeypatch):
+    monkeypatch.setattr("cutlayer.replay.rows.find_held_out_rows", lambda n: np.zeros(n, bool))
+    cache = Cache(tmp_path)
+    cache.add_block("a", 32, np.arange(32).reshape(-1, 1, 1, 1) * np.ones(cache.shape))
+
+    assert len(np.unique(cache.draw_rows(2000).activations.round())) == 32
+    scored = cache.sampler.read_held_out_rows("a", 128)
+    assert len(scored.owners) == 8
+    np.testing.assert_array_equal(scored.teacher_outputs, predict(scored.activations))

@@ -11,6 +11,7 @@ from cutlayer.protocol.cache_records import CacheHealth
 from cutlayer.protocol.public_files import PublicFiles
 from cutlayer.protocol.records import ClientName, ClientState, InputScaling, ServerAddress
 from cutlayer.protocol.releases import Release
+from cutlayer.protocol.scores import CacheScore
 from cutlayer.protocol.task import ClinicSettings, TaskSettings, WireFormat
 
 API_PREFIX = "/v1"
@@ -196,6 +197,7 @@ class ClientStatus(msgspec.Struct, frozen=True):
     """One client's registry, ledger and cache entries.
 
     `cache_exposed` says that `cached_samples` may not survive another lost disk.
+    docs/monitoring.md defines the fields from `cache_scores` to `labels_suspect`.
     """
 
     name: str
@@ -210,6 +212,12 @@ class ClientStatus(msgspec.Struct, frozen=True):
     certificate_expires_at: float
     cache_exposed: bool = False
     lost_samples: int = 0
+    cache_scores: dict[str, CacheScore] = {}
+    scored_at: float = 0.0
+    forgotten: bool = False
+    harm_share: float = 0.0
+    label_skill: float | None = None
+    labels_suspect: bool = False
 
 
 class StatusReply(msgspec.Struct, frozen=True):
@@ -228,3 +236,4 @@ class StatusReply(msgspec.Struct, frozen=True):
     required_server_count: int = 0  # 0 unless the cluster is saturated.
     learning_rate: float = 0.0  # Of a merge with one batch, at this point of the schedule.
     local_learning_rate: float = 0.0
+    client_warning_count: int = 0  # The last `warnings`, which concern clients and not servers.

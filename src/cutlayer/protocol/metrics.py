@@ -41,6 +41,13 @@ _CLIENT_METRICS = (
     ("client_last_step_seconds", "Unix time of the last step.", "seen_at"),
     ("client_cached_samples", "Samples in the replay cache.", "cached_samples"),
     ("client_lost_samples", "Cached samples that no server can read.", "lost_samples"),
+    ("client_forgotten", "1 if the client's held-out cached rows show a loss.", "forgotten"),
+    ("client_harm_share", "Share of the blame for the forgotten clients' loss.", "harm_share"),
+    ("client_labels_suspect", "1 if the tail cannot predict its labels.", "labels_suspect"),
+)
+_SCORE_METRICS = (
+    ("client_score", "Fraction of the held-out cached labels that are predicted.", "score"),
+    ("client_score_drop", "Estimated loss of score since the rows were cached.", "drop"),
 )
 
 
@@ -55,9 +62,11 @@ class _StatusCollector(Collector):
     def collect(self) -> Iterator[Metric]:
         status = self.status
         yield GaugeMetricFamily("cutlayer_can_commit", "1 if steps commit.", status.can_commit)
-        # Saturation can last for weeks, and must not hide other warnings from an alert.
-        warning_count = len(status.warnings) - bool(status.required_server_count)
-        yield GaugeMetricFamily("cutlayer_warnings", "Warnings, except saturation.", warning_count)
+        # Saturation or an absent client can last for weeks, and must not hide other warnings.
+        warning_count = len(status.warnings) - status.client_warning_count
+        warning_count -= bool(status.required_server_count)
+        warning_count -= any(client.lost_samples for client in status.clients)
+        yield GaugeMetricFamily("cutlayer_warnings", "Warnings about servers.", warning_count)
         yield GaugeMetricFamily(
             "cutlayer_required_servers",
             "Servers that the load needs, or 0 unless the cluster is saturated.",
@@ -68,6 +77,12 @@ class _StatusCollector(Collector):
             yield from _build_metrics(_CLUSTER_METRICS, [], [([], status)])
             clients = [([each.name], each) for each in status.clients if each.state != "left"]
             yield from _build_metrics(_CLIENT_METRICS, ["client"], clients)
+            scores = [
+                ([client.name, metric], score)
+                for client in status.clients
+                for metric, score in client.cache_scores.items()
+            ]
+            yield from _build_metrics(_SCORE_METRICS, ["client", "metric"], scores)
         servers = [([server.address], server) for server in status.servers]
         yield from _build_metrics(_SERVER_METRICS, ["server"], servers)
         reports = [(labels, server.report) for labels, server in servers if server.report]

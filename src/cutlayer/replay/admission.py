@@ -10,6 +10,8 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
+from cutlayer.replay.held_out import find_held_out_rows
+
 if TYPE_CHECKING:  # The cache process imports this module, and must not import torch.
     from cutlayer.replay.rows import RowCodec, Rows
 
@@ -173,7 +175,10 @@ class RowCollector:
         # Rare rows come first, because a shrinking quota evicts a block's last rows.
         rare = self._select_rare_rows(candidate)[: max(1, len(recent) // 2)]
         rows = list({id(row): row for row in (*rare, *reversed(recent))}.values())
-        return candidate.step_id, np.concatenate(rows[:block_size])
+        block = np.concatenate(rows[:block_size])
+        if rare:  # They repeat in other blocks, so the last rows move to the held-out indices.
+            block[np.argsort(find_held_out_rows(len(block)), kind="stable")] = block.copy()
+        return candidate.step_id, block
 
     def _get_memory_capacity(self, candidate: _OpenBlock, demand: Demand) -> int:
         """Return how many rows MAX_COLLECTED_BYTES lets `candidate` hold."""

@@ -13,6 +13,7 @@ from cutlayer.protocol.task import TaskSettings
 from cutlayer.protocol.tensors import UNKNOWN_LABEL
 from cutlayer.protocol.transposition import make_contiguous
 from cutlayer.replay import row_kernels
+from cutlayer.replay.held_out import find_held_out_rows
 from cutlayer.replay.row_payloads import PayloadCodec, check_payload_version
 
 Rows = NDArray[np.void]
@@ -107,14 +108,17 @@ class RowCodec:
     ) -> None:
         """Draw the views of a block in place, and store what `predict` returns for each.
 
-        The first view's partner is the previous row, so every prefix of the block has a usable
-        view for each of its rows. The others' partners are in the same group of 8 rows.
+        Replayed rows mix only with each other. The first view's partner is the previous one, so
+        every prefix of the block has a usable view for each of its rows. The others' partners are
+        in the same group of 8. A held-out row is its own partner.
         """
-        indices = np.arange(len(rows))
+        replayed = np.flatnonzero(~find_held_out_rows(len(rows)))
+        indices, partners = np.arange(len(replayed)), np.arange(len(rows))
         rows["boxes"] = self._draw_boxes(len(rows), generator)
         for view in range(VIEW_COUNT):
-            partners = indices ^ (view + 1) if view else np.maximum(indices - 1, 0)
-            partners = np.where(partners < len(rows), partners, generator.permutation(indices))
+            others = indices ^ (view + 1) if view else np.maximum(indices - 1, 0)
+            others = np.where(others < len(replayed), others, generator.permutation(indices))
+            partners[replayed] = replayed[others]
             rows["partners"][:, view] = partners
             activations, _ = self.mix_rows(rows, rows[partners], np.full(len(rows), view))
             rows["outputs"][:, view] = predict(activations)

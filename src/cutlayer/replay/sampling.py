@@ -1,9 +1,10 @@
-"""Draws replay rows: a client by its weight, and then a row and a view uniformly."""
+"""Reads held-out rows, and draws replay rows: a client by its weight, then a row and a view."""
 
 from __future__ import annotations
 
 import contextlib
 from collections.abc import Mapping
+from functools import partial
 from typing import TYPE_CHECKING, NamedTuple
 
 import msgspec
@@ -11,6 +12,7 @@ import numpy as np
 
 from cutlayer.protocol.cache_records import BlockRef
 from cutlayer.replay.block_store import BlockStore
+from cutlayer.replay.held_out import HELD_OUT_STRIDE, is_held_out
 
 if TYPE_CHECKING:  # The cache process imports this module, and must not import torch.
     from cutlayer.protocol.bfloat16 import Array
@@ -32,6 +34,14 @@ class ReplayRows(NamedTuple):
     teacher_outputs: Floats
     targets: Floats
     teacher_versions: list[int]
+
+
+class _StoredView(NamedTuple):
+    owner: str
+    row: bytes
+    partner: bytes
+    view_index: int
+    teacher_version: int
 
 
 class ReplaySampler:
@@ -62,30 +72,32 @@ class ReplaySampler:
         weights = np.array([draw_weights.get(client, 0.0) for client, _ in clients])
         if not weights.any():
             return None
-        owners, rows, partners, views, teacher_versions = [], [], [], [], []
+        views = []
         for owner in self._generator.choice(len(clients), row_count, p=weights / weights.sum()):
             client, blocks = clients[owner]
             row_draw, view_draw = self._generator.random(2).tolist()
-            readable, index = _select_row(blocks, row_draw)
-            drawn = None
-            with contextlib.suppress(OSError, ValueError):
-                drawn = self._read_view(client, readable, index, view_draw)
-            if drawn:
-                owners.append(client)
-                rows.append(drawn[0])
-                partners.append(drawn[1])
-                views.append(drawn[2])
-                teacher_versions.append(readable.block.teacher_version)
-            else:
-                self._unreadable_clients.add(client)
-        if not owners:
+            views.append(self._read_view(client, *_select_row(blocks, row_draw), view_draw))
+        return self._mix_views(views)
+
+    def read_held_out_rows(self, client: str, max_count: int) -> ReplayRows | None:
+        """Return the first view of the oldest readable rows at held-out indices, or None."""
+        locations = [
+            (readable, index)
+            for readable in self._blocks.get(client, ())
+            for index in range(HELD_OUT_STRIDE - 1, readable.block.row_count, HELD_OUT_STRIDE)
+        ]
+        return self._mix_views([self._read_view(client, *each) for each in locations[:max_count]])
+
+    def _mix_views(self, views: list[_StoredView | None]) -> ReplayRows | None:
+        if not any(views):
             return None
-        own_rows, view_indices = self._codec.parse_rows(rows), np.array(views)
+        owners, rows, partners, indices, teacher_versions = zip(*filter(None, views), strict=True)
+        own_rows, view_indices = self._codec.parse_rows(rows), np.array(indices)
         mixed, targets = self._codec.mix_rows(
             own_rows, self._codec.parse_rows(partners), view_indices
         )
         outputs = own_rows["outputs"][np.arange(len(owners)), view_indices]
-        return ReplayRows(owners, mixed, outputs, targets, teacher_versions)
+        return ReplayRows(list(owners), mixed, outputs, targets, list(teacher_versions))
 
     def read_rows(self, client: str, readable: ReadableBlock) -> Rows | None:
         """Return a writable copy of a block's rows, or None if any is unreadable."""
@@ -98,17 +110,26 @@ class ReplaySampler:
         return None
 
     def _read_view(
-        self, client: str, readable: ReadableBlock, index: int, view_draw: float
-    ) -> tuple[bytes, bytes, int] | None:
-        """Return a row, its partner and the view. `view_draw` is uniform in [0, 1)."""
-        row = self._store.read_row(client, readable.block, readable.secret, index)
-        if row is None:
-            return None
-        partners = self._codec.parse_rows([row])["partners"][0].tolist()
-        views = [view for view, other in enumerate(partners) if other < readable.block.row_count]
-        view = views[int(view_draw * len(views))]
-        partner = self._store.read_row(client, readable.block, readable.secret, partners[view])
-        return None if partner is None else (row, partner, view)
+        self, client: str, readable: ReadableBlock, index: int, view_draw: float | None = None
+    ) -> _StoredView | None:
+        """Return a row's first view, or with `view_draw` in [0, 1) a view for replay.
+
+        For replay, one of the rows since the previous held-out row stands in for a held-out row.
+        """
+        block = readable.block
+        read_row = partial(self._store.read_row, client, block, readable.secret)
+        with contextlib.suppress(OSError, ValueError):
+            row = read_row(index) or b""
+            partners = self._codec.parse_rows([row])["partners"][0].tolist()
+            if view_draw is not None and is_held_out(index, partners):
+                index -= int(self._generator.integers(1, HELD_OUT_STRIDE))
+                return self._read_view(client, readable, index, view_draw)
+            views = [view for view, other in enumerate(partners) if other < block.row_count]
+            view = views[int((view_draw or 0.0) * len(views))]
+            if partner := row if partners[view] == index else read_row(partners[view]):
+                return _StoredView(client, row, partner, view, block.teacher_version)
+        self._unreadable_clients.add(client)
+        return None
 
 
 def _select_row(blocks: tuple[ReadableBlock, ...], row_draw: float) -> tuple[ReadableBlock, int]:

@@ -4,6 +4,7 @@ import msgspec
 
 from cutlayer.protocol.errors import ErrorReply
 from cutlayer.protocol.records import Identity, InputScaling, LedgerEntry, Restore
+from cutlayer.protocol.scores import CacheEvaluation
 from cutlayer.protocol.task import Task
 from cutlayer.state.ledger import Step
 from cutlayer.system.buffers import Buffer
@@ -73,6 +74,10 @@ class Abandoned(_WorkerMessage, frozen=True):
     request_id: int
 
 
+class Evaluated(_WorkerMessage, frozen=True):
+    evaluation: CacheEvaluation
+
+
 class ControlRequest(_WorkerMessage, frozen=True):
     request_id: int
     identity: Identity
@@ -133,6 +138,12 @@ class NodeStatus(_WorkerMessage, frozen=True):
     inactive_clients: frozenset[str]
 
 
+class ScoringShard(_WorkerMessage, frozen=True):
+    """Sent once a second. The worker scores these clients, initially in this order."""
+
+    clients: list[str]
+
+
 class RetireWorker(_WorkerMessage, frozen=True):
     """A successor takes the new connections. Finish the requests in progress, and exit."""
 
@@ -145,5 +156,14 @@ class ControlReply(_WorkerMessage, frozen=True):
     offset: int = 0
 
 
-ToNode = Alive | AdmissionRequest | Computed | Abandoned | ControlRequest
-ToWorker = Admitted | Failed | NewVersion | ControlReply | RetireWorker | TaskUpdate | NodeStatus
+ToNode = Alive | AdmissionRequest | Computed | Abandoned | ControlRequest | Evaluated
+ToWorker = (
+    Admitted
+    | Failed
+    | NewVersion
+    | ControlReply
+    | RetireWorker
+    | TaskUpdate
+    | NodeStatus
+    | ScoringShard
+)

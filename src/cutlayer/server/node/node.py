@@ -6,6 +6,7 @@ import functools
 import itertools
 import secrets
 import time
+from collections.abc import Callable
 from pathlib import Path
 
 import msgspec
@@ -22,10 +23,11 @@ from cutlayer.etcd.log import EtcdLog
 from cutlayer.etcd.member import EtcdMember
 from cutlayer.model.layout import Layout, build_tail
 from cutlayer.protocol.errors import ConfigurationError, CutlayerError
+from cutlayer.protocol.scores import CacheEvaluation
 from cutlayer.protocol.task import Task
 from cutlayer.replay.quota import QuotaPolicy
 from cutlayer.server.ipc.channel import create_listener
-from cutlayer.server.ipc.worker_messages import Alive, ControlRequest, TaskUpdate, ToNode
+from cutlayer.server.ipc.worker_messages import Alive, ControlRequest, Evaluated, TaskUpdate, ToNode
 from cutlayer.server.node.control.api import ControlApi
 from cutlayer.server.node.local_task import LocalTask
 from cutlayer.server.node.replication.commit_driver import CommitDriver
@@ -60,6 +62,7 @@ class Node:
         self.index = config.index
         self.local_task = local_task = LocalTask(directory, data_directory)
         self.task_warnings: tuple[str, ...] = ()
+        self.on_evaluation: Callable[[CacheEvaluation], None]
         store = VersionStore(data_directory / "versions")
         snapshot, candidates = store.load()
         local_task.check_stored(snapshot, candidates)
@@ -214,6 +217,8 @@ class Node:
     def _handle_worker_message(self, worker: WorkerHandle, message: ToNode) -> None:
         if isinstance(message, ControlRequest):
             self._tasks.create_task(self._answer_control_request(worker, message))
+        elif isinstance(message, Evaluated):
+            self.on_evaluation(message.evaluation)
         elif isinstance(message, Alive):
             worker.request_count = message.request_count
             self.driver.stage_times.add_all(message.stage_seconds)

@@ -16,6 +16,7 @@ from cutlayer.server.node.control.administration import Administration
 from cutlayer.server.node.control.configuration import Configuration
 from cutlayer.server.node.control.enrollment import Enrollment
 from cutlayer.server.node.control.erasure import ErasureApi
+from cutlayer.server.node.control.forgetting import ForgettingMonitor
 from cutlayer.server.node.control.inspection import Inspection
 from cutlayer.server.node.control.releases import ReleaseApi
 from cutlayer.server.node.node import Node
@@ -92,7 +93,8 @@ async def _serve_node(
     Administration(node, ReleaseApi(node, release_files))
     configuration = Configuration(node)
     cache = CacheSupervisor(node)
-    Inspection(node, lambda: cache.health)
+    forgetting = ForgettingMonitor(node)
+    Inspection(node, lambda: cache.health, forgetting)
     ErasureApi(node.api, cache)
     finish_start_up()
     logger.info("serving %s with %d workers", node.servers[node.index], len(workers))
@@ -100,6 +102,7 @@ async def _serve_node(
         running = [
             tasks.create_task(node.run(len(workers))),
             tasks.create_task(cache.run()),
+            tasks.create_task(forgetting.run()),
             tasks.create_task(configuration.run()),
             tasks.create_task(release_files.run()),
         ]

@@ -15,6 +15,7 @@ from cutlayer.server.ipc.worker_messages import (
     NewVersion,
     NodeStatus,
     RetireWorker,
+    ScoringShard,
     TaskUpdate,
     ToNode,
     ToWorker,
@@ -60,6 +61,7 @@ class NodeLink:
         self.silence_seconds = 0.0
         self.unavailable_reason = ""
         self.inactive_clients: frozenset[str] = frozenset()
+        self.scored_clients: list[str] = []
         self._channel = channel
         self._request_ids = itertools.count(first_request_id)
         self._requests: dict[int, PendingRequest] = {}
@@ -97,6 +99,8 @@ class NodeLink:
             if isinstance(message, NodeStatus):
                 self.unavailable_reason = message.unavailable_reason
                 self.inactive_clients = message.inactive_clients
+            elif isinstance(message, ScoringShard):
+                self.scored_clients = message.clients
             elif isinstance(message, TaskUpdate):
                 on_task(message.task)
             elif isinstance(message, RetireWorker):

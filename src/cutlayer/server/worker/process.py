@@ -30,6 +30,7 @@ from cutlayer.server.worker.http.release_service import ReleaseService
 from cutlayer.server.worker.http.server import HttpServer
 from cutlayer.server.worker.node_link import NodeLink
 from cutlayer.server.worker.replay_cache import WorkerCache
+from cutlayer.server.worker.scoring import ClientScorer
 from cutlayer.storage.task_code import check_code_copy
 from cutlayer.system.logs import configure_logging
 from cutlayer.system.processes import finish_start_up
@@ -81,6 +82,7 @@ class Worker:
             replica,
             self._cache_link,
         )
+        self._scorer = ClientScorer(task.task, self._link, self._queue, self._cache)
         self._batches = BatchService(task.task, self._link, self._queue, self._cache)
         self._releases = ReleaseService(
             task, code_directory, Path(options.data_directory), options.device
@@ -95,6 +97,7 @@ class Worker:
         self._replica.set_task(task)
         self._batches.set_limits(task.task)
         self._releases.task = task
+        self._scorer.settings = task.task
 
     async def run(self) -> None:
         async with self._tasks as tasks:
@@ -107,6 +110,7 @@ class Worker:
     async def _start_serving(self) -> None:
         await self._link.wait_for_version_after(None)
         asyncio.get_running_loop().add_reader(self._connections, self._take_connection)
+        self._tasks.create_task(self._scorer.run())
         link_task = self._tasks.create_task(
             self._cache_link.run(self._link.version.number, self._cache.handle_instruction)
         )

@@ -77,7 +77,7 @@ class WorkerCache:
         self._uncompressed_row_size = self._codec.uncompressed_row_size + TAG_SIZE
         self._collector = RowCollector(self._codec, task.task.is_multilabel, self._generator)
         store = BlockStore(data_directory / "cache")
-        self._sampler = sampling.ReplaySampler(self._codec, store, self._generator)
+        self.sampler = sampling.ReplaySampler(self._codec, store, self._generator)
         self._clients: dict[str, ClientCache | None] = {}
         # Rows are collected, but not sealed, until the cache process sends the real quota.
         self._quota = get_quota(task.replay, {})
@@ -94,7 +94,7 @@ class WorkerCache:
         await self._has_update.wait()
         while True:
             await asyncio.sleep(_POLL_SECONDS)
-            if clients := self._sampler.take_unreadable_clients():
+            if clients := self.sampler.take_unreadable_clients():
                 self._send_report(UnreadableRows(clients))
             clients_with_rows = self._collector.list_pending_clients(time.monotonic())
             if is_drained() and not any(
@@ -143,7 +143,7 @@ class WorkerCache:
     def _draw_replay_batch(self, row_weight: float, row_count: int) -> ReplayBatch | None:
         # The plan is stale while the cache process is down or hangs.
         draw_weights = self._plan.draw_weights | dict.fromkeys(self._link.inactive_clients, 0.0)
-        rows = self._sampler.draw_rows(row_count, draw_weights)
+        rows = self.sampler.draw_rows(row_count, draw_weights)
         if rows is None:
             return None
         owners = [cache for owner in rows.owners if (cache := self._clients[owner])]
@@ -174,6 +174,9 @@ class WorkerCache:
         demand = self._get_demand(client)
         self._collector.add_step(client, step_id, selection, demand=demand, now=time.monotonic())
 
+    def get_readable_caches(self) -> dict[str, ClientCache]:
+        return {name: each for name, each in self._clients.items() if each and each.readable_blocks}
+
     def handle_instruction(self, payload: bytes) -> None:
         instruction = _INSTRUCTION_DECODER.decode(payload)
         if isinstance(instruction, CacheUpdate):
@@ -185,7 +188,7 @@ class WorkerCache:
             for client, cache in instruction.clients.items():
                 previous, self._clients[client] = self._clients.get(client), cache
                 blocks = cache.readable_blocks if cache else ()
-                self._sampler.set_blocks(client, blocks)
+                self.sampler.set_blocks(client, blocks)
                 if previous and previous.readable_blocks and not blocks:
                     self._queue.discard_replay()  # The client has left or is suspended.
                 self._update_stale_blocks(client)
@@ -241,7 +244,7 @@ class WorkerCache:
             blocks = self._stale_blocks[client]
             # If the replacement is not listed, the client's next update adds the block again.
             stale = blocks.pop(self._generator.integers(len(blocks)))
-            rows = await asyncio.to_thread(self._sampler.read_rows, client, stale)
+            rows = await asyncio.to_thread(self.sampler.read_rows, client, stale)
             if rows is not None:
                 await self._seal_block(client, stale.block.step_id, rows, stale.block.block_id)
 

@@ -31,20 +31,21 @@ def list_cache_warnings(version: Version, reports: Mapping[int, CacheHealth]) ->
             yield f"{name} has not verified its cache yet"
     if exposed := find_exposed_clients(version, reports):
         yield (
-            f"the cached samples of {_format_clients(exposed)} may not survive another lost disk; "
-            "replace no disk or server until every server is healthy"
+            f"the cached samples of {format_clients(sorted(exposed))} may not survive another "
+            "lost disk; replace no disk or server until every server is healthy"
         )
     lost = {
         name: entry.lost_row_count for name, entry in version.cache.items() if entry.lost_blocks
     }
     if lost:
         yield (
-            f"{sum(lost.values())} cached samples of {_format_clients(lost)} are lost; restart the "
-            "servers on their earlier disks if those exist, or have these clients train again"
+            f"{sum(lost.values())} cached samples of {format_clients(sorted(lost))} are lost; "
+            "restart the servers on their earlier disks if those exist, or have these clients "
+            "train again"
         )
 
 
-def _format_clients(clients: Iterable[str]) -> str:
-    names = [repr(name) for name in sorted(clients)]
+def format_clients(clients: Iterable[str]) -> str:
+    names = [repr(name) for name in clients]
     ellipsis = ", ..." if len(names) > _MAX_LISTED_NAMES else ""
     return f"{len(names)} client(s) ({', '.join(names[:_MAX_LISTED_NAMES])}{ellipsis})"

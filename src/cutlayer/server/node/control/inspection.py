@@ -14,9 +14,11 @@ from cutlayer.protocol.errors import UnavailableError
 from cutlayer.protocol.metrics import format_metrics
 from cutlayer.protocol.records import Identity
 from cutlayer.protocol.releases import MISSING_GAUGE
+from cutlayer.replay.forgetting import Assessment
 from cutlayer.replay.quota import EMPTY_CACHE_ENTRY, Quota, get_quota
 from cutlayer.server.node.control.cache_status import find_exposed_clients, list_cache_warnings
 from cutlayer.server.node.control.export import encode_tail
+from cutlayer.server.node.control.forgetting import ForgettingMonitor, list_score_warnings
 from cutlayer.server.node.node import Node
 from cutlayer.server.node.steps.queue_balancer import estimate_required_servers
 from cutlayer.state.ledger import EMPTY_ENTRY
@@ -27,7 +29,10 @@ _MAX_LISTED_NAMES = 5
 
 
 class Inspection:
-    def __init__(self, node: Node, get_cache_health: Callable[[], CacheHealth]) -> None:
+    def __init__(
+        self, node: Node, get_cache_health: Callable[[], CacheHealth], forgetting: ForgettingMonitor
+    ) -> None:
+        self._forgetting = forgetting
         self._get_cache_health = get_cache_health
         self._node = node
         self._certificate_expires_at = node.directory.read_expiry_time()
@@ -55,7 +60,9 @@ class Inspection:
             reason = str(error).removeprefix("not applied: ")
         if not reason and node.driver.get_status().coordinator is None:
             reason = "the servers are choosing a coordinator"
-        reports = await self._collect_reports()
+        reports, assessments = await asyncio.gather(
+            self._collect_reports(), self._forgetting.assess_clients(REPORT_TIMEOUT_SECONDS)
+        )
         version = node.driver.version
         servers = self._list_servers(reports)
         lifetime = 86400 * node.directory.config.client_certificate_days
@@ -65,6 +72,11 @@ class Inspection:
         serving = list(itertools.compress(servers, node.get_routing_weights()))
         required_count = estimate_required_servers([server.gauges for server in serving])
         rates = node.step_statistics.compute_learning_rates(version)
+        clients = tuple(
+            _describe_client(version, name, quota, name in exposed, assessments.get(name))
+            for name in version.clients
+        )
+        client_warnings = (*list_score_warnings(clients), *_list_client_warnings(version, lifetime))
         return api.StatusReply(
             can_commit=not reason,
             problem=reason,
@@ -74,9 +86,7 @@ class Inspection:
             learning_rate=rates.merge,
             local_learning_rate=rates.local,
             servers=tuple(servers),
-            clients=tuple(
-                _describe_client(version, name, quota, name in exposed) for name in version.clients
-            ),
+            clients=clients,
             warnings=(
                 *_list_server_warnings(servers),
                 *(
@@ -85,8 +95,9 @@ class Inspection:
                 ),
                 *_list_saturation_warnings(required_count, len(serving)),
                 *list_cache_warnings(version, cache_reports),
-                *_list_client_warnings(version, lifetime),
+                *client_warnings,
             ),
+            client_warning_count=len(client_warnings),
             servers_revision=version.servers_revision,
             feature_level=version.feature_level,
             required_server_count=required_count,
@@ -199,7 +210,7 @@ def _list_client_warnings(version: Version, lifetime: float) -> Iterator[str]:
 
 
 def _describe_client(
-    version: Version, name: str, quota: Quota, is_exposed: bool
+    version: Version, name: str, quota: Quota, is_exposed: bool, assessment: Assessment | None
 ) -> api.ClientStatus:
     record = version.clients[name]
     entry = version.ledger.get(name, EMPTY_ENTRY)
@@ -218,4 +229,5 @@ def _describe_client(
         cache_exposed=is_exposed,
         lost_samples=cached.lost_row_count,
         certificate_expires_at=record.certificate_expires_at,
+        **msgspec.structs.asdict(assessment) if assessment and record.state == "active" else {},
     )

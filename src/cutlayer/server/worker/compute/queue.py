@@ -105,6 +105,7 @@ class ComputeQueue:
         self._committed: WeightsRef | None = None
         self._scheduler = ReplicaScheduler[_Member]()
         self.seconds_per_row: float | None = None
+        self.load_seconds = 0.0  # Of the latest load of committed weights.
         self._runner = runner
         link.on_step_end = self._release_slot
 
@@ -173,8 +174,10 @@ class ComputeQueue:
                 if self._replica.has_one_instance:
                     self._base = None
                 read = partial(self._weights.read, version.weights, self._replica.load_committed)
+                started_at = time.monotonic()
                 if await self._run_computation(row_count, read):
                     self._committed = version.weights
+                    self.load_seconds = time.monotonic() - started_at
                 else:
                     await self._link.wait_for_version_after(version)
             return await self._run_computation(row_count, partial(compute, self._replica)), version

@@ -1,0 +1,140 @@
+"""Which clients are being forgotten, and whose steps do the harm. No I/O."""
+
+import math
+import statistics
+from collections import Counter, defaultdict
+from collections.abc import Container, Mapping
+
+import msgspec
+
+from cutlayer.protocol.scores import CacheEvaluation, CacheScore
+from cutlayer.replay.drop_estimates import estimate_drops
+
+RECENT_ROWS_SECONDS = 20.0
+"""The time constant of the live rows on which a loss is blamed."""
+MIN_JUDGED_SAMPLE_COUNT = 4096
+"""Before this many samples, a low skill means only that the client's head is new."""
+MIN_TYPICAL_SKILL = 0.3
+MIN_MISFIT = 0.1
+
+
+class ScoreReport(msgspec.Struct):
+    """One server's latest evaluations, and the lost labels that it blames on each client."""
+
+    evaluations: dict[str, CacheEvaluation] = {}
+    blame: dict[str, float] = {}
+
+
+class Assessment(msgspec.Struct):
+    """The fields that `ClientStatus` has for scores."""
+
+    cache_scores: dict[str, CacheScore] = {}
+    scored_at: float = 0.0
+    forgotten: bool = False
+    harm_share: float = 0.0
+    label_skill: float | None = None
+    labels_suspect: bool = False
+
+
+class ScoreTracker:
+    """Keeps a server's `report`, whose blame divides the labels that are lost at present.
+
+    A new loss goes to the senders of the latest rows. A recovery shrinks everyone's blame.
+    """
+
+    def __init__(self, sample_counts: Mapping[str, int]) -> None:
+        self.report = ScoreReport()
+        self._sample_counts = sample_counts
+        self._recent_row_counts: dict[str, float] = {}
+        self._unassigned_loss = 0
+
+    def add_evaluation(self, evaluation: CacheEvaluation) -> None:
+        if previous := self.report.evaluations.get(evaluation.client):
+            self._unassigned_loss += _count_lost_labels(evaluation) - _count_lost_labels(previous)
+        self.report.evaluations[evaluation.client] = evaluation
+
+    def assign_blame(self, sample_counts: Mapping[str, int], elapsed_seconds: float) -> None:
+        """Count the rows merged since the last call. `sample_counts` are the ledger's totals."""
+        row_decay = math.exp(-elapsed_seconds / RECENT_ROWS_SECONDS)
+        self._recent_row_counts = {
+            client: row_decay * self._recent_row_counts.get(client, 0.0)
+            + max(0, count - self._sample_counts.get(client, 0))
+            for client, count in sample_counts.items()
+        }
+        change, blame = self._unassigned_loss, self.report.blame
+        loss_per_row = max(0, change) / (sum(self._recent_row_counts.values()) or math.inf)
+        retention = max(0.0, 1 + min(0, change) / (sum(blame.values()) or 1.0))
+        self.report.blame = {
+            client: retention * blame.get(client, 0.0) + loss_per_row * row_count
+            for client, row_count in self._recent_row_counts.items()
+        }
+        self._sample_counts, self._unassigned_loss = sample_counts, 0
+
+    def retain_evaluations(self, clients: Container[str]) -> None:
+        evaluations = self.report.evaluations
+        self.report.evaluations = {name: e for name, e in evaluations.items() if name in clients}
+
+
+def assess_clients(
+    reports: list[ScoreReport], sample_counts: Mapping[str, int]
+) -> dict[str, Assessment]:
+    """Combine the servers' reports on the clients in `sample_counts`."""
+    assessments = {client: Assessment() for client in sample_counts}
+    reported = [each for report in reports for each in report.evaluations.values()]
+    reported.sort(key=lambda each: each.version)
+    latest = {each.client: each for each in reported if each.client in assessments}
+    judged = [e for e in latest.values() if sample_counts[e.client] >= MIN_JUDGED_SAMPLE_COUNT]
+    for client in _find_suspect_labels(judged):
+        assessments[client].labels_suspect = True
+    clients_by_metric = defaultdict(list)
+    for client, evaluation in latest.items():
+        assessments[client].scored_at = evaluation.scored_at
+        assessments[client].label_skill = evaluation.label_skill
+        for metric in evaluation.counts:
+            clients_by_metric[metric].append(client)
+    for metric, clients in clients_by_metric.items():
+        estimates = estimate_drops([latest[client].counts[metric] for client in clients])
+        for client, estimate in zip(clients, estimates, strict=True):
+            assessment = assessments[client]
+            assessment.cache_scores[metric] = estimate.score
+            if estimate.is_forgotten and _has_learned(assessment, sample_counts[client]):
+                assessment.forgotten = True
+    if any(each.forgotten for each in assessments.values()):
+        _set_harm_shares(assessments, reports)
+    return assessments
+
+
+def _has_learned(assessment: Assessment, sample_count: int) -> bool:
+    """Otherwise the client's predictions are guesses, which change with every version."""
+    if sample_count >= MIN_JUDGED_SAMPLE_COUNT:
+        return not assessment.labels_suspect
+    return (assessment.label_skill or 0.0) >= MIN_TYPICAL_SKILL
+
+
+def _find_suspect_labels(evaluations: list[CacheEvaluation]) -> list[str]:
+    """Return the clients whose skill is three standard errors below half of the median skill."""
+    skills = [(each, each.label_skill) for each in evaluations if each.label_skill is not None]
+    typical = statistics.median_high([skill for _, skill in skills] or [0.0])
+    return [
+        each.client
+        for each, skill in skills
+        if typical >= MIN_TYPICAL_SKILL and skill + 3 * each.label_skill_error < typical / 2
+    ]
+
+
+def _set_harm_shares(assessments: dict[str, Assessment], reports: list[ScoreReport]) -> None:
+    """Of clients that trained together, those whose labels the tail cannot fit pull it most."""
+    blame: Counter[str] = Counter()
+    for report in reports:
+        blame.update(report.blame)
+    harms = {
+        client: blame[client] * min(1.0, max(MIN_MISFIT, 1 - (each.label_skill or 0.0)))
+        for client, each in assessments.items()
+    }
+    total = sum(harms.values()) or math.inf
+    for client, harm in harms.items():
+        assessments[client].harm_share = round(harm / total, 4)
+
+
+def _count_lost_labels(evaluation: CacheEvaluation) -> int:
+    return sum(max(0, each.lost_count - each.gained_count) for each in evaluation.counts.values())

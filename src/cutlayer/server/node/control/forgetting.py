@@ -1,0 +1,96 @@
+"""Divides the scoring among the cluster's workers, and collects their evaluations.
+
+Nothing is stored: each baseline is in the cached rows, so any server can score any client again.
+"""
+
+import asyncio
+import hashlib
+from collections.abc import Iterator, Sequence
+
+import msgspec
+
+from cutlayer.protocol.api import ClientStatus
+from cutlayer.replay.forgetting import Assessment, ScoreReport, ScoreTracker, assess_clients
+from cutlayer.server.ipc.worker_messages import ScoringShard
+from cutlayer.server.node.control.cache_status import format_clients
+from cutlayer.server.node.node import Node
+from cutlayer.state.version import Version
+
+UPDATE_SECONDS = 1.0
+
+
+class ForgettingMonitor:
+    def __init__(self, node: Node) -> None:
+        self._node = node
+        self._tracker = ScoreTracker(_get_sample_counts(node.driver.version))
+        node.on_evaluation = self._tracker.add_evaluation
+        node.peers.register("scores", self._answer_scores)
+
+    async def run(self) -> None:
+        while True:
+            await asyncio.sleep(UPDATE_SECONDS)
+            version = self._node.driver.version
+            self._tracker.assign_blame(_get_sample_counts(version), UPDATE_SECONDS)
+            cached = _list_cached_clients(version)
+            self._tracker.retain_evaluations(set(cached))
+            self._send_shards(cached)
+
+    async def assess_clients(self, timeout: float) -> dict[str, Assessment]:
+        """Return the assessments of the clients that have trained and have not left."""
+        node = self._node
+        peers = node.driver.get_status().connected_peers
+        replies = await node.peers.collect_replies(peers, "scores", ScoreReport, timeout)
+        own = ScoreReport(dict(self._tracker.report.evaluations), self._tracker.report.blame)
+        sample_counts = _get_sample_counts(node.driver.version)
+        return await asyncio.to_thread(assess_clients, [own, *replies.values()], sample_counts)
+
+    def _send_shards(self, clients: list[str]) -> None:
+        node = self._node
+        worker_counts = list(map(int, node.get_routing_weights()))
+        first_index, total = sum(worker_counts[: node.index]), sum(worker_counts)
+        for index, (_, worker) in enumerate(sorted(node.pool.responsive.items()), first_index):
+            shard = clients[index::total] if worker_counts[node.index] else []
+            worker.channel.send(ScoringShard(shard))
+
+    async def _answer_scores(self, sender: int, payload: bytes) -> bytes:
+        return msgspec.msgpack.encode(self._tracker.report)
+
+
+def list_score_warnings(clients: Sequence[ClientStatus]) -> Iterator[str]:
+    drops = {
+        client.name: max((score.drop, metric) for metric, score in client.cache_scores.items())
+        for client in clients
+        if client.forgotten
+    }
+    if drops:
+        names = sorted(drops, key=drops.__getitem__, reverse=True)
+        drop, metric = drops[names[0]]
+        shares = {client.name: client.harm_share for client in clients}
+        threshold = max(shares.values()) / 4
+        harmful = [name for name in shares if shares[name] > threshold]
+        harmful.sort(key=shares.__getitem__, reverse=True)
+        cause = f"; the likeliest cause is the steps of {format_clients(harmful)}" * bool(harmful)
+        yield (
+            f"the tail is forgetting {format_clients(names)}: the first has lost about "
+            f"{100 * drop:.0f} points of {metric} on its held-out cached rows{cause}"
+        )
+    if suspects := sorted(client.name for client in clients if client.labels_suspect):
+        yield (
+            f"the tail predicts the labels of {format_clients(suspects)} far worse than the "
+            "others'; have them check their labels and images, and suspend them meanwhile"
+        )
+
+
+def _get_sample_counts(version: Version) -> dict[str, int]:
+    ledger, records = version.ledger.items(), version.clients
+    return {name: entry.sample_count for name, entry in ledger if records[name].state == "active"}
+
+
+def _list_cached_clients(version: Version) -> list[str]:
+    """The order is pseudorandom, so that the first evaluations are a sample of the network."""
+    names = (
+        name
+        for name, entry in version.cache.items()
+        if entry.blocks and version.clients[name].state == "active"
+    )
+    return sorted(names, key=lambda name: hashlib.sha256(name.encode()).digest())

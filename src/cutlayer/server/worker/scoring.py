@@ -1,0 +1,104 @@
+"""A worker scores its shard of the clients on their held-out cached rows, between batches."""
+
+import asyncio
+import logging
+import math
+import statistics
+import time
+from collections import deque
+from functools import partial
+
+import torch
+
+from cutlayer.model.batch_size import REFERENCE_BATCH_SIZE
+from cutlayer.model.losses import create_builtin_loss
+from cutlayer.protocol.bfloat16 import view_as_tensor
+from cutlayer.protocol.errors import InvalidBatchError, UnavailableError
+from cutlayer.protocol.scores import CacheEvaluation
+from cutlayer.protocol.task import TaskSettings
+from cutlayer.replay.held_out import HELD_OUT_STRIDE
+from cutlayer.server.ipc.cache_messages import ClientCache
+from cutlayer.server.ipc.worker_messages import Evaluated, WeightsRef
+from cutlayer.server.worker.compute.queue import ComputeQueue
+from cutlayer.server.worker.node_link import NodeLink
+from cutlayer.server.worker.replay_cache import WorkerCache
+from cutlayer.tail.evaluation import LabeledRows
+from cutlayer.tail.replica import Replica
+
+MAX_TIME_FRACTION = 0.007
+"""Scoring takes at most this part of a worker's time, unless the cluster is idle."""
+IDLE_SECONDS = 5.0
+MAX_ROW_COUNT = 128
+_POLL_SECONDS = 0.1
+
+logger = logging.getLogger(__name__)
+
+
+class ClientScorer:
+    """Scores the client that has waited longest, unless its rows and the weights are unchanged."""
+
+    def __init__(
+        self, settings: TaskSettings, link: NodeLink, queue: ComputeQueue, cache: WorkerCache
+    ) -> None:
+        self.settings = settings
+        self._link = link
+        self._queue = queue
+        self._cache = cache
+        self._scored: dict[str, tuple[float, WeightsRef, ClientCache]] = {}
+
+    async def run(self) -> None:
+        weights, active_at, due_at = self._link.version.weights, time.monotonic(), 0.0
+        # The median keeps a first pass, or a pause of the process, from delaying the next for long.
+        costs = deque([0.0], maxlen=3)
+        while not self.settings.has_custom_loss:
+            await asyncio.sleep(_POLL_SECONDS)
+            now = time.monotonic()
+            if self._link.request_count or weights != self._link.version.weights:
+                weights, active_at = self._link.version.weights, now
+            is_due = now >= min(due_at, active_at + IDLE_SECONDS)
+            if is_due and (seconds := await self._score_next_client()):
+                costs.append(seconds)
+                due_at = now + statistics.median_low(costs) / MAX_TIME_FRACTION
+
+    async def _score_next_client(self) -> float:
+        """Send one client's evaluation to the node, and return the seconds that it cost."""
+        caches = self._cache.get_readable_caches()
+        clients = [client for client in self._link.scored_clients if client in caches]
+        self._scored = {name: self._scored[name] for name in clients if name in self._scored}
+        weights = self._link.version.weights
+        stale = [c for c in clients if self._scored.get(c, ())[1:] != (weights, caches[c])]
+        if not stale:
+            return 0.0
+        client = min(stale, key=lambda name: self._scored.get(name, (-math.inf,))[0])
+        self._scored[client] = (time.monotonic(), weights, caches[client])
+        compute = partial(self._evaluate_client, client, caches[client])
+        row_count = min(MAX_ROW_COUNT, caches[client].listed_row_count // HELD_OUT_STRIDE + 1)
+        try:
+            (evaluation, seconds), _ = await self._queue.run_committed(row_count, compute)
+        except (InvalidBatchError, UnavailableError) as error:
+            logger.warning("skipped the scores of %r: %s", client, error)
+            return _POLL_SECONDS
+        if evaluation:
+            self._link.send(Evaluated(evaluation))
+        # A replica with one instance must load its training weights again as well.
+        return seconds + 2 * self._queue.load_seconds
+
+    def _evaluate_client(
+        self, client: str, cache: ClientCache, replica: Replica
+    ) -> tuple[CacheEvaluation | None, float]:
+        started_at, evaluation = time.monotonic(), None
+        rows = self._cache.sampler.read_held_out_rows(client, MAX_ROW_COUNT)
+        if rows and cache.label_counts:
+            batches = torch.split(view_as_tensor(rows.activations), REFERENCE_BATCH_SIZE)
+            outputs = torch.cat([replica.predict(batch, is_teacher=True) for batch in batches])
+            baseline = torch.from_numpy(rows.teacher_outputs)
+            loss = create_builtin_loss(self.settings)
+            labeled = LabeledRows(loss, torch.from_numpy(rows.targets), cache.label_counts)
+            evaluation = CacheEvaluation(
+                client,
+                self._link.version.number,
+                time.time(),
+                labeled.count_changes(baseline, outputs),
+                *labeled.compute_skill(baseline, outputs),
+            )
+        return evaluation, time.monotonic() - started_at

@@ -1,0 +1,74 @@
+"""Compares the tail's outputs on a client's held-out rows with those stored at admission."""
+
+import math
+
+import torch
+from torch import Tensor
+
+from cutlayer.model.losses import BuiltinLoss, LabelCounts, MultilabelLoss
+from cutlayer.protocol.scores import PairedCounts
+
+MIN_MINORITY_LABEL_COUNT = 8
+"""With fewer, one missed label would look like labels that cannot be predicted."""
+
+
+class LabeledRows:
+    """The targets of one client's rows. Those of a mixed row count as their majority label."""
+
+    def __init__(self, loss: BuiltinLoss, targets: Tensor, label_counts: LabelCounts) -> None:
+        self._loss, self._label_counts = loss, label_counts
+        self._is_multilabel = isinstance(loss, MultilabelLoss)
+        self._is_known = targets >= 0
+        counts = torch.tensor(label_counts, dtype=torch.float32)
+        if self._is_multilabel:
+            positive_counts, negative_counts = counts.chunk(2)
+            self._frequencies = positive_counts / (positive_counts + negative_counts).clamp(min=1)
+        else:
+            self._frequencies = counts / counts.sum()
+        self._labels = self._decide_labels(targets)
+        if self._is_multilabel:
+            negatives = self._is_known & ~self._labels
+            self._masks = {"sensitivity": self._labels, "specificity": negatives}
+        else:
+            # Accuracy would hide the loss of the findings at a clinic with mostly normal scans.
+            minority = self._labels & ~self._decide_labels(self._frequencies)
+            self._masks = {"accuracy": self._labels, "sensitivity": minority}
+
+    def count_changes(self, baseline_outputs: Tensor, outputs: Tensor) -> dict[str, PairedCounts]:
+        """Return the counts of each metric for which the rows have a label."""
+        was_correct, is_correct = (
+            self._decide_labels(self._compute_probabilities(each)) == self._labels
+            for each in (baseline_outputs, outputs)
+        )
+        events = torch.stack([was_correct, was_correct & ~is_correct, is_correct & ~was_correct])
+        return {
+            metric: PairedCounts(int(mask.sum()), *events[:, mask].sum(dim=1).tolist())
+            for metric, mask in self._masks.items()
+            if mask.any()
+        }
+
+    def compute_skill(self, *outputs: Tensor) -> tuple[float | None, float]:
+        """Return the best Brier skill score of any of `outputs`, and its standard error."""
+        is_minority = self._labels != self._decide_labels(self._frequencies)
+        if (is_minority & self._is_known).any(dim=1).sum() < MIN_MINORITY_LABEL_COUNT:
+            return None, 0.0
+        reference = self._compute_squared_errors(self._frequencies)
+        errors = [self._compute_squared_errors(self._compute_probabilities(o)) for o in outputs]
+        skills = (reference - min(errors, key=lambda each: float(each.sum()))) / reference.mean()
+        return float(skills.mean()), float(skills.std()) / math.sqrt(len(skills))
+
+    def _compute_probabilities(self, outputs: Tensor) -> Tensor:
+        """Return the probabilities that the client computes from the tail's `outputs`."""
+        loss, counts = self._loss, outputs.new_tensor(self._label_counts)
+        if isinstance(loss, MultilabelLoss):
+            logits = loss.adjust_predictions(outputs, self._label_counts)
+            return (logits - loss.compute_positive_weights(counts).log()).sigmoid()
+        return (loss.add_offset(outputs, counts) - loss.class_weights.log()).softmax(dim=1)
+
+    def _decide_labels(self, probabilities: Tensor) -> Tensor:
+        if self._is_multilabel:
+            return probabilities > 0.5
+        return torch.arange(probabilities.shape[-1]) == probabilities.argmax(dim=-1, keepdim=True)
+
+    def _compute_squared_errors(self, probabilities: Tensor) -> Tensor:
+        return ((probabilities - self._labels.float()).square() * self._is_known).sum(dim=1)

@@ -1,0 +1,74 @@
+"""A joiner with contrary labels overwrites what absent clients taught, since replay is too weak."""
+
+import torch
+from torch.nn import functional
+
+from cutlayer import Client
+from cutlayer.bench.cluster.local import LocalCluster, wait_until
+from cutlayer.protocol.metrics import format_metrics
+
+TASK = """
+task = {tail = "linear:build_tail", loss = "cross_entropy", activation_shape = [4], class_count = 4}
+merge = {rule = "sum", learning_rate = 0.5}
+replay = {ratio = 1e-6, max_samples_per_client = 64}
+"""
+TAIL = "import torch\ndef build_tail():\n    return torch.nn.Linear(4, 4)\n"
+
+
+def train_client(state_directory, step_count, label_shift=0):
+    classes = torch.arange(64) // 16
+    with Client(state_directory) as client:
+        for _ in range(step_count):
+            activations = 3 * functional.one_hot(classes) + torch.rand(64, 4)
+            client.train_step(activations, (classes + label_shift) % 4)
+
+
+def test_the_warning_names_absent_clients_and_the_cause_until_they_leave(tmp_path):
+    (tmp_path / "task.toml").write_text(TASK)
+    (tmp_path / "linear.py").write_text(TAIL)
+    with LocalCluster(tmp_path, 3, tmp_path / "task.toml") as cluster:
+
+        def get_clients():
+            return {client.name: client for client in cluster.admin.get_status().clients}
+
+        def has_scores(names, expected, scored_after=0.0):
+            clients = [get_clients()[name] for name in names]
+            return all(
+                each.scored_at > scored_after and each.cache_scores["accuracy"].score == expected
+                for each in clients
+            )
+
+        first, second, joiner = cluster.join_clients(["first", "second", "joiner"])
+        train_client(first, 30)
+        train_client(second, 30)
+        wait_until(lambda: has_scores(["first", "second"], 1))
+        assert not any(each.forgotten for each in get_clients().values())
+
+        train_client(joiner, 30, label_shift=1)
+        wait_until(lambda: has_scores(["first", "second"], 0))
+        wait_until(lambda: get_clients()["joiner"].harm_share > 0)
+        status = cluster.admin.get_status()
+        assert status.client_warning_count == 1
+        forgotten, cause = status.warnings[-1].split("cause")
+        assert ("'first'" in forgotten, "'second'" in forgotten) == (True, True)
+        assert "'joiner'" in cause
+        assert 'cutlayer_client_forgotten{client="second"} 1.0' in format_metrics(status)
+
+        # No server keeps its evaluations, and the coordinator stays down.
+        scored_at = max(each.scored_at for each in status.clients)
+        survivors = {0, 1, 2} - {cluster.get_coordinator()}
+        for index in range(3):
+            cluster.kill(index)
+        for index in survivors:
+            cluster.start(index)
+        cluster.wait_until_available()
+        wait_until(lambda: has_scores(["first", "second"], 0, scored_at))
+        assert get_clients()["second"].cache_scores["accuracy"].baseline == 1
+
+        with Client(second) as client:
+            client.leave()
+        status, left = cluster.admin.get_status(), get_clients()["second"]
+        assert (left.cache_scores, left.forgotten, left.label_skill) == ({}, False, None)
+        assert "'first'" in status.warnings[-1]
+        assert "second" not in status.warnings[-1]
+        assert 'client="second"' not in format_metrics(status)
