@@ -256,7 +256,7 @@ loses too. Trained heads and the small set were not run again with slow merges, 
 
 In `film-forgetting` with four classes and frozen heads, 130 cost absent clinics 2.8, 0.7 and 1.5 points of sensitivity (`source`, seeds 12,
 1 and 2) and 3.0 (`screening`, seed 13). At 11 they lost 3.4 and 0.1 (`source`, seeds 1 and 2) and 2.3 (`screening`, seed 13).
-AUROC fell by at most 0.1. Trained heads and `long` were not run at 130.
+AUROC fell by at most 0.1. With trained heads nothing was lost at 130 (`source`, seed 1). `long` was not run at 130.
 
 ### Heads with batch statistics
 
