@@ -32,7 +32,7 @@ from cutlayer.protocol.invitation import (
 from cutlayer.protocol.quality import (
     HISTORY_PATH,
     MAX_HISTORY_CLIENT_COUNT,
-    History,
+    HistoryReply,
     HistoryRequest,
 )
 from cutlayer.protocol.settings import ConfigureRequest, SettingsReply, format_value, parse_value
@@ -104,15 +104,15 @@ class AsyncAdmin(Channel):
         metrics: Iterable[str] = (),
         since: float = 0.0,
         timeout: float | None = COMMAND_TIMEOUT_SECONDS,
-    ) -> History:
+    ) -> HistoryReply:
         """Return the network's series and those of `clients`, from the Unix time `since`."""
         names = (clients,) if isinstance(clients, str) else tuple(clients)
         metrics = (metrics,) if isinstance(metrics, str) else tuple(metrics)
-        history = History({}, {})
+        history = HistoryReply({}, {})
         for start in range(0, len(names) or 1, MAX_HISTORY_CLIENT_COUNT):
             page = names[start : start + MAX_HISTORY_CLIENT_COUNT]
             request = HistoryRequest(page, metrics, since, includes_network=not start)
-            reply = await self.call("POST", HISTORY_PATH, request, History, timeout)
+            reply = await self.call("POST", HISTORY_PATH, request, HistoryReply, timeout)
             history.network.update(reply.network)
             history.clients.update(reply.clients)
         return history

@@ -19,6 +19,7 @@ _COMMANDS_BY_MODULE = {
         *("backup", "restore", "recover", "replace-server", "dashboard"),
     ),
     "admin.releases": ("release", "releases"),
+    "admin.history": ("history",),
     "admin.configure": ("configure",),
     "clinic.join": ("join",),
     "clinic.training": ("train",),

@@ -25,6 +25,7 @@ from cutlayer.protocol import errors
 from cutlayer.protocol.api import SessionReply
 from cutlayer.protocol.cache_records import ErasureReport
 from cutlayer.protocol.invitation import Invitation
+from cutlayer.protocol.quality import QUALITY_PATH, QualityReport
 from cutlayer.protocol.records import ServerAddress
 from cutlayer.protocol.releases import find_release
 from cutlayer.protocol.tensors import WireFormat, compute_batch_digest, encode_batch
@@ -250,6 +251,10 @@ class AsyncClient:
         session = await self.get_session(timeout=timeout)
         release = find_release(session.releases, name)
         return await asyncio.to_thread(PinStore(self.state.path).pin_release, session, release)
+
+    async def report_quality(self, report: QualityReport, *, timeout: float | None = None) -> None:
+        """Replace this client's held-out scores in the operator's status."""
+        await self._session.channel.call("POST", QUALITY_PATH, report, type(None), timeout)
 
     async def leave(self, *, timeout: float | None = None) -> ErasureReport:
         """Leave permanently. Returns once this client's cached activations are unrecoverable."""

@@ -183,6 +183,7 @@ class Client(BlockingWrapper[AsyncClient]):
 
     pin_release = make_blocking(AsyncClient.pin_release)
     flush = make_blocking(AsyncClient.flush)
+    report_quality = make_blocking(AsyncClient.report_quality)
     leave = make_blocking(AsyncClient.leave)
     get_session = make_blocking(AsyncClient.get_session)
     download_file = make_blocking(AsyncClient.download_file)

@@ -9,6 +9,7 @@ import msgspec
 
 from cutlayer.protocol.cache_records import CacheHealth
 from cutlayer.protocol.public_files import PublicFiles
+from cutlayer.protocol.quality import ClientQuality, NetworkQuality
 from cutlayer.protocol.records import ClientName, ClientState, InputScaling, ServerAddress
 from cutlayer.protocol.releases import Release
 from cutlayer.protocol.scores import CacheScore
@@ -218,6 +219,7 @@ class ClientStatus(msgspec.Struct, frozen=True):
     harm_share: float = 0.0
     label_skill: float | None = None
     labels_suspect: bool = False
+    quality: ClientQuality | None = None
 
 
 class StatusReply(msgspec.Struct, frozen=True):
@@ -237,3 +239,4 @@ class StatusReply(msgspec.Struct, frozen=True):
     learning_rate: float = 0.0  # Of a merge with one batch, at this point of the schedule.
     local_learning_rate: float = 0.0
     client_warning_count: int = 0  # The last `warnings`, which concern clients and not servers.
+    quality: NetworkQuality | None = None

@@ -73,7 +73,7 @@ class HistoryRequest(msgspec.Struct, frozen=True):
     includes_network: bool = True
 
 
-class History(msgspec.Struct, frozen=True):
+class HistoryReply(msgspec.Struct, frozen=True):
     """Series by metric, of the network and of each requested client. Empty ones are left out."""
 
     network: dict[str, Series]

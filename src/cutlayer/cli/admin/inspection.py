@@ -48,6 +48,14 @@ def format_status(status: StatusReply) -> str:
         if status.can_commit
         else f"Cannot commit: {status.problem}"
     )
+    if quality := status.quality:
+        scores = ", ".join(
+            f"{metric} {score.mean:.3f} (lowest {score.min:.3f})"
+            for metric, score in quality.scores.items()
+        )
+        summary += (
+            f"\nHeld-out scores, as {quality.client_count:,} client(s) last reported: {scores}."
+        )
     server_rows = [
         (
             server.address,

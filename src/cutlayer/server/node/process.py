@@ -17,9 +17,12 @@ from cutlayer.server.node.control.configuration import Configuration
 from cutlayer.server.node.control.enrollment import Enrollment
 from cutlayer.server.node.control.erasure import ErasureApi
 from cutlayer.server.node.control.forgetting import ForgettingMonitor
+from cutlayer.server.node.control.history import HistoryApi
 from cutlayer.server.node.control.inspection import Inspection
+from cutlayer.server.node.control.quality import QualityApi
 from cutlayer.server.node.control.releases import ReleaseApi
 from cutlayer.server.node.node import Node
+from cutlayer.server.node.replication.history import HistoryReplica
 from cutlayer.server.node.replication.release_files import ReleaseFiles
 from cutlayer.server.node.supervision.cache_process import CacheSupervisor
 from cutlayer.server.node.supervision.worker_process import WorkerProcess, fork_workers
@@ -94,7 +97,10 @@ async def _serve_node(
     configuration = Configuration(node)
     cache = CacheSupervisor(node)
     forgetting = ForgettingMonitor(node)
-    Inspection(node, lambda: cache.health, forgetting)
+    history_replica = HistoryReplica(node)
+    inspection = Inspection(node, lambda: cache.health, forgetting)
+    inspection.status_extensions.append(QualityApi(node, history_replica).add_quality)
+    history = HistoryApi(node, history_replica, inspection.get_status)
     ErasureApi(node.api, cache)
     finish_start_up()
     logger.info("serving %s with %d workers", node.servers[node.index], len(workers))
@@ -105,6 +111,8 @@ async def _serve_node(
             tasks.create_task(forgetting.run()),
             tasks.create_task(configuration.run()),
             tasks.create_task(release_files.run()),
+            tasks.create_task(history_replica.run()),
+            tasks.create_task(history.run()),
         ]
         await stop_requested.wait()
         logger.info("draining")

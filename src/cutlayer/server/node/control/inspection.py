@@ -34,6 +34,7 @@ class Inspection:
     ) -> None:
         self._forgetting = forgetting
         self._get_cache_health = get_cache_health
+        self.status_extensions: list[Callable[[api.StatusReply], api.StatusReply]] = []
         self._node = node
         self._certificate_expires_at = node.directory.read_expiry_time()
         node.peers.register("report", self._answer_report)
@@ -53,6 +54,12 @@ class Inspection:
         return api.HealthReply(False, time.time(), reason)
 
     async def _get_status(self, identity: Identity, body: bytes) -> api.StatusReply:
+        status = await self.get_status()
+        for extend_status in self.status_extensions:
+            status = extend_status(status)
+        return status
+
+    async def get_status(self) -> api.StatusReply:
         node, reason = self._node, ""
         try:
             await node.driver.read()

@@ -1,0 +1,112 @@
+"""Accepts the clients' held-out scores, and adds them to the status."""
+
+import collections
+import statistics
+import time
+from collections.abc import Iterable, Mapping, Sequence
+
+import msgspec
+from msgspec.structs import asdict, replace
+
+from cutlayer.protocol.api import StatusReply
+from cutlayer.protocol.errors import InvalidRequestError
+from cutlayer.protocol.quality import (
+    QUALITY_PATH,
+    ClientQuality,
+    NetworkQuality,
+    QualityReport,
+    ScoreSummary,
+)
+from cutlayer.protocol.records import Identity
+from cutlayer.protocol.task import TaskSettings
+from cutlayer.server.node.node import Node
+from cutlayer.server.node.replication.history import HistoryReplica
+from cutlayer.state.ledger import require_active_client
+from cutlayer.storage.history import HistoryPoint
+
+MAX_REPORTS_PER_MINUTE = 10
+"""Of one client, at one server."""
+
+
+class QualityApi:
+    def __init__(self, node: Node, replica: HistoryReplica) -> None:
+        self._node = node
+        self._replica = replica
+        self._report_counts: collections.Counter[str] = collections.Counter()
+        self._counts_expire_at = 0.0
+        node.api.add_route("POST", QUALITY_PATH, "client", self._accept_report, QualityReport)
+
+    def add_quality(self, status: StatusReply) -> StatusReply:
+        """A server without a majority shows no scores, because it may be missing a leave."""
+        reports = self._replica.reports
+        if not (reports and status.can_commit):
+            return status
+        clients = tuple(
+            each if each.state == "left" else replace(each, quality=reports.get(each.name))
+            for each in status.clients
+        )
+        active = [each.quality for each in clients if each.quality and each.state == "active"]
+        return replace(status, clients=clients, quality=_summarize_reports(active))
+
+    async def _accept_report(self, identity: Identity, report: QualityReport) -> None:
+        name = identity.name
+        self._count_report(name)
+        require_active_client(await self._node.driver.read(), identity)
+        _check_report(report, self._node.task.task)
+        # The previous report may have the time of a server whose clock is ahead.
+        previous = self._replica.reports.get(name)
+        now = max(time.time(), previous.reported_at + 0.001 if previous else 0)
+        quality = ClientQuality(**asdict(report), reported_at=now)
+        await self._replica.publish_points(
+            [
+                HistoryPoint("report", name, now, msgspec.json.encode(quality).decode()),
+                HistoryPoint(
+                    "scores", name, now, msgspec.json.encode(report.get_scores()).decode()
+                ),
+            ]
+        )
+
+    def _count_report(self, name: str) -> None:
+        if (now := time.monotonic()) >= self._counts_expire_at:
+            self._report_counts.clear()
+            self._counts_expire_at = now + 60
+        self._report_counts[name] += 1
+        if self._report_counts[name] > MAX_REPORTS_PER_MINUTE:
+            raise InvalidRequestError(
+                f"client {name!r} sent over {MAX_REPORTS_PER_MINUTE} reports in a minute; "
+                "send the next one later"
+            )
+
+
+def _check_report(report: QualityReport, task: TaskSettings) -> None:
+    if not report.get_scores():
+        raise InvalidRequestError("the report has no score; send accuracy or mean_auroc")
+    names = task.class_names or map(str, range(task.class_count))
+    if unknown_names := sorted(report.auroc.keys() - names):
+        raise InvalidRequestError(
+            f"auroc has the key {unknown_names[0][:100]!r}; use the task's class names"
+        )
+
+
+def _summarize_reports(reports: Sequence[ClientQuality]) -> NetworkQuality | None:
+    if not reports:
+        return None
+    return NetworkQuality(
+        client_count=len(reports),
+        patient_count=sum(report.patient_count for report in reports),
+        oldest_reported_at=min(report.reported_at for report in reports),
+        newest_reported_at=max(report.reported_at for report in reports),
+        scores=_summarize_scores(report.get_scores() for report in reports),
+        auroc=_summarize_scores(report.auroc for report in reports),
+    )
+
+
+def _summarize_scores(rows: Iterable[Mapping[str, float]]) -> dict[str, ScoreSummary]:
+    columns = collections.defaultdict(list)
+    for row in rows:
+        for name, value in row.items():
+            columns[name].append(value)
+    return {
+        name: ScoreSummary(statistics.fmean(each), statistics.median(each), min(each), len(each))
+        for name, each in columns.items()
+    }

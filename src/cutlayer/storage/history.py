@@ -1,0 +1,179 @@
+"""A server's copy of the history, in SQLite. Older points are kept at longer intervals.
+
+In each interval the latest point wins, so copies converge in whatever order points arrive.
+"""
+
+import contextlib
+import itertools
+import json
+import sqlite3
+from collections.abc import Collection, Iterable
+from pathlib import Path
+from typing import Literal, NamedTuple
+
+import msgspec
+
+from cutlayer.protocol.checked_format import check_format_version
+from cutlayer.protocol.quality import SCORE_METRICS, Series
+
+FORMAT_VERSION = 1
+FILE_NAME = "history.sqlite"
+NETWORK = ""
+"""The `client` of the network's points. No client has this name."""
+_HOUR, _DAY = 3600, 86400
+RETENTION_SECONDS = 371 * _DAY
+
+Kind = Literal["totals", "loss", "status", "scores", "report"]
+
+
+class _Tier(NamedTuple):
+    """From `min_age` seconds, one point is kept per `interval`, a multiple of the previous one."""
+
+    min_age: int
+    interval: int
+
+
+_NETWORK_TIERS = (_Tier(0, 10), _Tier(_HOUR, 300), _Tier(_DAY, _HOUR), _Tier(14 * _DAY, _DAY))
+_CLIENT_TIERS = (_Tier(0, 60), _Tier(1800, _HOUR), _Tier(_DAY, _DAY), _Tier(14 * _DAY, 7 * _DAY))
+_TIERS: dict[Kind, tuple[_Tier, ...]] = {
+    "totals": _NETWORK_TIERS,
+    "loss": _NETWORK_TIERS,
+    "status": _CLIENT_TIERS,
+    "scores": _CLIENT_TIERS,
+    "report": (_Tier(0, 1 << 60),),  # Only the latest.
+}
+
+# Commits are not synced, so that they do not compete with those of versions. `sync_file` is.
+_SCHEMA = f"""
+PRAGMA locking_mode = EXCLUSIVE;
+PRAGMA journal_mode = WAL;
+PRAGMA synchronous = NORMAL;
+PRAGMA secure_delete = ON;
+CREATE TABLE IF NOT EXISTS points (
+    id INTEGER PRIMARY KEY AUTOINCREMENT, kind TEXT, client TEXT, bucket INTEGER, time REAL,
+    content TEXT, UNIQUE (kind, client, bucket)
+);
+PRAGMA user_version = {FORMAT_VERSION};
+"""
+_INSERT = """
+REPLACE INTO points (kind, client, bucket, time, content) SELECT :kind, :client, :bucket, :time,
+:content WHERE NOT EXISTS (
+    SELECT 1 FROM points WHERE kind = :kind AND client = :client AND bucket = :bucket
+    AND time >= :time
+)"""
+_DOWNSAMPLE = """
+DELETE FROM points AS old WHERE kind = :kind AND bucket < :end AND EXISTS (
+    SELECT 1 FROM points WHERE kind = :kind AND client = old.client AND bucket > old.bucket
+    AND bucket < (old.bucket / :width + 1) * :width
+)"""
+
+
+class HistoryPoint(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """`content` is a JSON object: a ClientQuality for a "report", else numbers by metric."""
+
+    kind: Kind
+    client: str
+    time: float
+    content: str
+
+
+class HistoryStore:
+    """Only one thread may use it at a time. Methods raise sqlite3.Error if the disk fails."""
+
+    def __init__(self, data_directory: Path) -> None:
+        self.erased_clients: frozenset[str] = frozenset()
+        path = data_directory / FILE_NAME
+        path.touch(mode=0o600)
+        with contextlib.ExitStack() as stack:
+            self._database = database = sqlite3.connect(path, check_same_thread=False)
+            stack.callback(database.close)
+            [(format_version,)] = database.execute("PRAGMA user_version")
+            check_format_version(path, format_version or FORMAT_VERSION, 1, FORMAT_VERSION)
+            database.executescript(_SCHEMA)
+            stack.pop_all()
+
+    def close(self) -> None:
+        self._database.close()
+
+    def add_points(self, points: Iterable[HistoryPoint]) -> None:
+        rows = (
+            msgspec.structs.asdict(each) | {"bucket": each.time // _TIERS[each.kind][0].interval}
+            for each in points
+            if each.client not in self.erased_clients
+        )
+        with self._database:
+            self._database.executemany(_INSERT, rows)
+
+    def list_changes(self, last_id: int, max_count: int) -> tuple[int, list[HistoryPoint]]:
+        """Return the points that were added after `last_id`, and the ID of the last of them."""
+        rows = self._database.execute(
+            "SELECT id, kind, client, time, content FROM points WHERE id > ? ORDER BY id LIMIT ?",
+            (last_id, max_count),
+        ).fetchall()
+        return rows[-1][0] if rows else last_id, [HistoryPoint(*row[1:]) for row in rows]
+
+    def list_reports(self) -> list[HistoryPoint]:
+        query = "SELECT kind, client, time, content FROM points WHERE kind = 'report'"
+        return list(itertools.starmap(HistoryPoint, self._database.execute(query)))
+
+    def read_series(self, client: str) -> dict[str, Series]:
+        """Return the values of `client` or of NETWORK, by metric."""
+        series: dict[str, Series] = {}
+        for time, content in self._database.execute(
+            "SELECT time, content FROM points WHERE kind IN ('totals', 'loss', 'status', 'scores') "
+            "AND client = ? ORDER BY time",
+            (client,),
+        ):
+            for metric, value in msgspec.json.decode(content, type=dict[str, float]).items():
+                series.setdefault(metric, []).append((time, value))
+        return series
+
+    def compute_mean_scores(self, clients: Collection[str], now: float) -> dict[str, Series]:
+        """Return the mean of the latest scores of `clients` at each time.
+
+        It is not stored, because a stored mean would reveal a score after its erasure.
+        """
+        intervals = " ".join(
+            f"WHEN time < :now - {tier.min_age} THEN {tier.interval}"
+            for tier in reversed(_NETWORK_TIERS[1:])
+        )
+        query = f"""
+        WITH scores AS (
+            SELECT time, json_extract(content, :path) AS value, lag(json_extract(content, :path))
+                OVER (PARTITION BY client ORDER BY bucket) AS previous,
+                CASE {intervals} ELSE {_NETWORK_TIERS[0].interval} END AS width
+            FROM points WHERE kind = 'scores' AND client IN (SELECT value FROM json_each(:clients))
+        )
+        SELECT max(time), total(value) - total(previous), count(value) - count(previous)
+        FROM scores GROUP BY width, CAST(time / width AS INTEGER) ORDER BY 1"""
+        series: dict[str, Series] = {}
+        for metric in SCORE_METRICS:
+            parameters = {"now": now, "path": f"$.{metric}", "clients": json.dumps([*clients])}
+            total, count = 0.0, 0
+            for time, total_change, count_change in self._database.execute(query, parameters):
+                total, count = total + total_change, count + count_change
+                if count:
+                    series.setdefault(metric, []).append((time, round(total / count, 6)))
+        return series
+
+    def downsample_points(self, now: float) -> None:
+        with self._database as database:
+            database.execute("DELETE FROM points WHERE time < ?", (now - RETENTION_SECONDS,))
+            for kind, (first, *others) in _TIERS.items():
+                for min_age, interval in others:
+                    width, end = interval // first.interval, (now - min_age) // first.interval
+                    database.execute(_DOWNSAMPLE, {"kind": kind, "width": width, "end": end})
+
+    def erase_clients(self, clients: frozenset[str]) -> None:
+        """Delete the points of `clients` from the files, and ignore any that arrive later."""
+        with self._database as database:
+            query = "DELETE FROM points WHERE client IN (SELECT value FROM json_each(?))"
+            database.execute(query, (json.dumps([*clients]),))
+        self.sync_file()
+        # secure_delete misses the stale copies that moving a row leaves in a page.
+        self._database.execute("VACUUM")
+        self.sync_file()
+        self.erased_clients |= clients
+
+    def sync_file(self) -> None:
+        self._database.execute("PRAGMA wal_checkpoint(TRUNCATE)")

@@ -1,0 +1,91 @@
+"""The history's store, on simulated time."""
+
+import contextlib
+import itertools
+import json
+import random
+import sqlite3
+
+import pytest
+
+from cutlayer.protocol.errors import FormatVersionError
+from cutlayer.storage.history import FILE_NAME, NETWORK, HistoryPoint, HistoryStore
+
+DAY = 86400
+
+
+@pytest.fixture
+def store(tmp_path):
+    with contextlib.closing(HistoryStore(tmp_path)) as history_store:
+        yield history_store
+
+
+def create_score(client, time, accuracy):
+    return HistoryPoint("scores", client, time, json.dumps({"accuracy": accuracy}))
+
+
+@pytest.mark.parametrize(
+    ("kind", "client", "max_count", "max_gap"),
+    [("totals", NETWORK, 1400, DAY), ("status", "clinic", 130, 7 * DAY)],
+)
+def test_two_years_leave_one_year_in_bounded_space(store, kind, client, max_count, max_gap):
+    end = 730 * DAY
+    times = [*range(0, end - DAY, 3000), *range(end - DAY, end, 10)]
+    for _, group in itertools.groupby(times, lambda time: time // (20 * DAY)):
+        points = [HistoryPoint(kind, client, time, f'{{"loss": {time}}}') for time in group]
+        store.add_points(points)
+        store.downsample_points(points[-1].time)
+    kept = [time for time, value in store.read_series(client)["loss"] if value == time]
+    assert max_count * 0.8 < len(kept) <= max_count
+    assert 364 * DAY <= end - kept[0] <= 372 * DAY
+    assert kept[-1] == times[-1]
+    assert max(b - a for a, b in itertools.pairwise(kept)) <= max_gap + 3000
+
+
+def test_copies_converge_in_any_order(tmp_path):
+    generator, copies = random.Random(0), []
+    points = [create_score("a", generator.uniform(0, 30 * DAY), n / 2000) for n in range(2000)]
+    for name in "ab":
+        (tmp_path / name).mkdir()
+        generator.shuffle(points)
+        with contextlib.closing(HistoryStore(tmp_path / name)) as copy:
+            for part in (points[:1000], points[500:]):
+                copy.add_points(part)
+                copy.downsample_points(30 * DAY)
+            last_id, changes = copy.list_changes(0, 10_000)
+            copy.add_points(changes)
+            assert copy.list_changes(last_id, 10) == (last_id, [])
+            copies.append(copy.read_series("a"))
+    assert copies[0] == copies[1]
+
+
+def test_mean_is_of_each_clients_latest_score(store):
+    store.add_points([create_score("a", 0, 0.5), create_score("b", 100, 0.7)])
+    store.add_points([create_score("a", 200, 0.9), create_score("excluded", 250, 0.0)])
+    store.add_points([HistoryPoint("scores", "b", 300, '{"mean_auroc": 0.6}')])
+    assert store.compute_mean_scores(["a", "b"], 400) == {
+        "accuracy": [(0, 0.5), (100, 0.6), (200, 0.8), (300, 0.9)],
+        "mean_auroc": [(300, 0.6)],
+    }
+
+
+def test_erasure_leaves_no_bytes_and_ignores_late_points(store, tmp_path):
+    def read_files():
+        return b"".join(path.read_bytes() for path in tmp_path.iterdir())
+
+    for minute in range(200):
+        store.add_points(create_score(name, 60 * minute, 0.25) for name in "abc")
+        store.add_points([create_score("leaving", 60 * minute, 0.876543)])
+    store.downsample_points(60 * 200)
+    assert b"0.876543" in read_files()
+    store.erase_clients(frozenset(["leaving"]))
+    store.add_points([create_score("leaving", 60 * 200, 0.876543)])
+    assert b"0.876543" not in read_files() and b"leaving" not in read_files()
+    assert store.read_series("a")["accuracy"][-1] == (60 * 199, 0.25)
+
+
+def test_newer_format_is_refused(tmp_path):
+    with contextlib.closing(sqlite3.connect(tmp_path / FILE_NAME)) as database:
+        database.execute("PRAGMA user_version = 2")
+    with pytest.raises(FormatVersionError, match="format version 2"):
+        HistoryStore(tmp_path)
