@@ -23,6 +23,7 @@ from cutlayer.clinic.tensor_file import (
 from cutlayer.clinic.thresholds import Thresholds
 from cutlayer.protocol.errors import ConfigurationError
 from cutlayer.protocol.records import InputScaling
+from cutlayer.system.files import write_atomically
 
 
 class Checkpoint(msgspec.Struct, frozen=True):
@@ -77,6 +78,7 @@ class CheckpointStore:
         self._head_path = self._directory / "head.safetensors"
         self._schedule_path = self._directory / "schedule.safetensors"
         self._thresholds_path = self._directory / "thresholds.safetensors"
+        self._opt_out_path = self._directory / "no-report-scores"
 
     @contextlib.contextmanager
     def lock(self) -> Iterator[None]:
@@ -142,6 +144,15 @@ class CheckpointStore:
 
     def save_thresholds(self, step_id: int, thresholds: Thresholds) -> None:
         write_tensor_file(self._thresholds_path, _ThresholdsHeader(step_id, thresholds), {})
+
+    def update_report_consent(self, reports_scores: bool | None) -> bool:
+        """Store `reports_scores` unless it is None, and return whether scores may be reported."""
+        if reports_scores:
+            self._opt_out_path.unlink(missing_ok=True)
+        elif reports_scores is not None:
+            self._directory.mkdir(mode=0o700, exist_ok=True)
+            write_atomically(self._opt_out_path)
+        return not self._opt_out_path.exists()
 
     def read_schedule(self) -> Schedule | None:
         if not self._schedule_path.exists():

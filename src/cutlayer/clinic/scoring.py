@@ -94,7 +94,7 @@ class Predictions:
         accuracy = estimate_proportion(is_correct, self.patients)
         masks = (self.labels == label for label in np.unique(self.labels))
         recalls = [estimate_proportion(is_correct[mask], self.patients[mask]) for mask in masks]
-        balanced_accuracy, balanced_interval = _average_estimates(recalls)
+        balanced_accuracy, balanced_interval = average_estimates(recalls)
         findings = {}
         for index, name in enumerate(class_names):
             rows = LabeledScores(self.probabilities[:, index], self.labels == index, self.patients)
@@ -127,9 +127,7 @@ class Predictions:
             used_rows = rows.select_rows(is_used)
             findings[name] = _score_finding(rows, used_rows, decisions[is_used], threshold)
         auroc = {name: each.auroc.value if each.auroc else None for name, each in findings.items()}
-        mean, interval = _average_estimates(
-            [each.auroc for each in findings.values() if each.auroc]
-        )
+        mean, interval = average_estimates([each.auroc for each in findings.values() if each.auroc])
         return Evaluation(
             len(self.labels),
             auroc=auroc,
@@ -169,7 +167,7 @@ def estimate_auroc(rows: LabeledScores) -> Estimate:
     return _add_interval(value, residuals, rows.patients, max_trial_count)
 
 
-def _average_estimates(estimates: Sequence[Estimate]) -> tuple[float | None, Interval | None]:
+def average_estimates(estimates: Sequence[Estimate]) -> tuple[float | None, Interval | None]:
     """The mean of the bounds holds however the estimates are correlated."""
     if not estimates:
         return None, None

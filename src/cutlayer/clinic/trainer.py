@@ -6,7 +6,7 @@ import functools
 import logging
 import math
 import time
-from collections.abc import Iterator, Sequence, Sized
+from collections.abc import Callable, Iterator, Sequence, Sized
 from typing import Any, cast, get_args
 
 import msgspec
@@ -97,6 +97,11 @@ class Trainer:
         if digest and not (keep_weights or self._checkpoint.update_count):
             load_public_weights(client, digest, self.head, timeout)
 
+    @property
+    def step_id(self) -> int:
+        """The last step that updated the head."""
+        return self._checkpoint.step_id
+
     def train(
         self,
         dataset: Dataset[Any],
@@ -105,13 +110,15 @@ class Trainer:
         batch_size: int | None = None,
         sample_keys: Sequence[str] | None = None,
         worker_count: int = 0,
+        between_epochs: Callable[[TrainingSummary], None] | None = None,
     ) -> TrainingSummary:
         """Train on (image, label) pairs until `epochs` epochs are complete, earlier runs included.
 
         It waits out any outage. After a crash, the next call continues where the servers' ledger
         says, so no sample is trained twice in an epoch. `sample_keys` name the samples (default:
         their indices); pass them if rows can be inserted, removed or reordered between runs.
-        `worker_count` is the DataLoader's number of processes.
+        `worker_count` is the DataLoader's number of processes. `between_epochs` is called after
+        each epoch but the last, while no step is pending.
         """
         size = len(cast(Sized, dataset))
         if batch_size is None:
@@ -125,9 +132,15 @@ class Trainer:
             pipeline = StepPipeline(self._client, self.head, self._description.clinic)
             try:
                 for session in self._generate_sessions():
+                    previous_epoch = summary.completed_epochs
                     plan = self._plan_epoch(session, sample_ids, batch_size, summary)
                     if summary.completed_epochs >= epochs:
                         break
+                    is_new_epoch = (
+                        summary.trained_steps and summary.completed_epochs > previous_epoch
+                    )
+                    if between_epochs and is_new_epoch:
+                        between_epochs(summary)
                     loader = DataLoader(
                         dataset, batch_sampler=plan.batches, num_workers=worker_count
                     )

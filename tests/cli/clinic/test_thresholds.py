@@ -1,4 +1,4 @@
-"""Thresholds on their way from `evaluate` and `finetune` to `predict`."""
+"""Thresholds on their way from `train`, `evaluate` and `finetune` to `predict`."""
 
 import csv
 import importlib.resources
@@ -22,7 +22,7 @@ def test_predict_uses_the_thresholds_of_its_own_head_and_names_its_tail(tmp_path
         state = ["--state", *cluster.join_clients(["clinic"])]
         dataset = [*state, "--images", images, "--labels", labels]
         run("train", *dataset, "--epochs", 1, "--holdout", 0.4)
-        assert "No fitted threshold for any finding" in predict(*state)[1]
+        assert "The thresholds were fitted on" in predict(*state)[1]
         evaluation = run_json("evaluate", *dataset)
         score = evaluation["findings"]["edema"]
         assert score["positives"] == evaluation["patient_count"] >= 10
@@ -33,7 +33,7 @@ def test_predict_uses_the_thresholds_of_its_own_head_and_names_its_tail(tmp_path
             assert row["tail"].startswith("version")
         assert run_json("evaluate", *dataset, "--all")["findings"]["edema"]["positives"] == 60
         assert predict(*state)[1] == messages
-        run("train", *dataset, "--epochs", 2, "--holdout", 0.4)
+        run("train", *dataset, "--epochs", 2, "--holdout", 0.4, "--no-validate")
         assert "No fitted threshold for any finding" in predict(*state)[1]
         run("export", tmp_path / "tail", "--admin", cluster.admin_directory)
         finetune = ["finetune", *dataset, "--tail-weights", tmp_path / "tail", "--holdout", 0.4]

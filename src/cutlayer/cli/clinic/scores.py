@@ -1,9 +1,11 @@
 """An evaluation as text."""
 
 from collections import defaultdict
+from collections.abc import Sequence
 
 from cutlayer.cli.tables import format_table
 from cutlayer.clinic.scoring import Estimate, Evaluation
+from cutlayer.clinic.validation import CurvePoint
 
 _HEADER = ("POSITIVES", "NEGATIVES", "AUROC", "SENSITIVITY", "SPECIFICITY", "THRESHOLD", "FINDING")
 
@@ -32,6 +34,20 @@ def format_evaluation(evaluation: Evaluation) -> str:
     for reason, names in withheld_names.items():
         lines.append(f"Withheld, because {reason}: {', '.join(names)}.")
     return "\n".join(lines)
+
+
+def format_curve(curve: Sequence[CurvePoint]) -> str:
+    metrics = dict.fromkeys(metric for point in curve for metric in point.scores)
+    rows = [
+        (
+            point.epoch,
+            f"{point.loss:.4f}",
+            point.patient_count,
+            *(_format_estimate(point.scores.get(metric)) for metric in metrics),
+        )
+        for point in curve
+    ]
+    return format_table(("EPOCH", "LOSS", "HELD-OUT PATIENTS", *map(str.upper, metrics)), rows)
 
 
 def _format_estimate(estimate: Estimate | None) -> str:

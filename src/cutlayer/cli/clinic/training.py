@@ -14,6 +14,7 @@ from torch import nn
 
 from cutlayer.cli.clinic import input as clinic_input
 from cutlayer.cli.clinic.input import EXISTING_FILE, DatasetSource
+from cutlayer.cli.clinic.scores import format_curve
 from cutlayer.cli.options import json_option, proxy_option
 from cutlayer.client.async_client import ClientOptions
 from cutlayer.client.client import Client
@@ -26,6 +27,7 @@ from cutlayer.clinic.scans.training_record import TrainingRecord
 from cutlayer.clinic.task_description import TaskDescription
 from cutlayer.clinic.task_download import fetch_description
 from cutlayer.clinic.trainer import Trainer
+from cutlayer.clinic.validation import Validator
 from cutlayer.protocol.errors import CutlayerError
 from cutlayer.protocol.task import WireFormat
 from cutlayer.system.files import write_atomically
@@ -34,6 +36,7 @@ from cutlayer.system.runtime import tune_process
 _BYTES_PER_MEGABIT = 125_000
 OFFLINE_TIMEOUT_SECONDS = 5.0
 _MAX_SINGLE_THREAD_PARAMETER_COUNT = 100_000
+_REPORT_NOTICE = "Aggregate held-out scores go to the operator; --no-report-scores declines that"
 
 
 class _TerminatedError(BaseException):
@@ -92,6 +95,17 @@ def _unwind_on_sigterm() -> Iterator[None]:
     default=None,
     help="Vary each image's position and exposure.  [default: the task's]",
 )
+@click.option(
+    "--validate/--no-validate",
+    default=True,
+    show_default=True,
+    help="Score held-out patients between epochs, and fit the thresholds at the end.",
+)
+@click.option(
+    "--report-scores/--no-report-scores",
+    default=None,
+    help="Send the aggregate scores to the servers.  [default: the last choice, at first yes]",
+)
 @clinic_input.device_option
 @click.option("--check", is_flag=True, help="Train nothing: count the samples, write a preview.")
 @json_option
@@ -110,6 +124,8 @@ def train_command(
     head_weights: Path | None,
     optimizer: OptimizerName | None,
     augment: bool | None,
+    validate: bool,
+    report_scores: bool | None,
     device: torch.device,
     check: bool,
     as_json: bool,
@@ -117,6 +133,7 @@ def train_command(
 ) -> None:
     """Train on a directory of scans and a label file. Run it again to resume."""
     store = CheckpointStore(state)
+    report_scores = store.update_report_consent(report_scores)
     if check:
         description = load_description(state, proxy)
         if head:
@@ -156,15 +173,30 @@ def train_command(
             cache.remove_deleted_files()
             samples, held_out = split_samples(state, inventory.samples, holdout, save=True)
             click.echo(f"{len(samples)} training images, {len(held_out)} held out", err=True)
+            if validate and held_out and report_scores:
+                click.echo(_REPORT_NOTICE, err=True)
+            validator = Validator(
+                client,
+                trainer,
+                held_out if validate else [],
+                cache,
+                training_image_count=len(samples),
+                reports_scores=report_scores,
+            )
             summary = trainer.train(
                 ScanDataset(samples, cache, description.clinic, augment=augment),
                 epochs,
                 batch_size=batch_size,
                 sample_keys=[sample.key for sample in samples],
+                between_epochs=validator.validate_epoch,
             )
+            validator.validate_run(summary)
     if as_json:
-        clinic_input.print_report(msgspec.to_builtins(summary), as_json)
+        report = msgspec.to_builtins(summary) | {"curve": validator.curve}
+        clinic_input.print_report(report, as_json)
     else:
+        if validator.curve:
+            click.echo(format_curve(validator.curve))
         click.echo(
             f"Trained {summary.trained_samples} samples in {summary.trained_steps} steps. "
             f"Epoch {summary.completed_epochs} is complete; to train more, pass "

@@ -1,0 +1,67 @@
+"""What `cutlayer train` validates, prints and reports."""
+
+from types import SimpleNamespace
+
+import msgspec
+import numpy as np
+
+from cutlayer import Client
+from cutlayer.clinic.scoring import Predictions
+from cutlayer.clinic.validation import create_report, select_patients
+from cutlayer.protocol.errors import UnavailableError
+from tests.admin.harness import get_client_status
+from tests.cli.clinic.test_training import run, run_json
+from tests.scan_files import write_scans
+
+
+def test_train_validates_within_its_share_and_reports_unless_declined(
+    cluster, state_directory, client_name, tmp_path, monkeypatch
+):
+    images, labels = write_scans(tmp_path, 200)
+    train = ["train", "--state", state_directory, "--images", images, "--labels", labels]
+    train += ["--holdout", 0.3, "--epochs"]
+    result = run(*train, 1, "--no-report-scores")
+    assert "HELD-OUT PATIENTS  ACCURACY" in result.stdout
+    assert run_json(*train, 2, "--no-validate")["curve"] == []
+    assert len(run_json(*train, 3)["curve"]) == 1
+    assert get_client_status(cluster, client_name).quality is None
+
+    summary = run_json(*train, 15, "--report-scores")
+    *earlier, last = summary["curve"]
+    assert 0 < sum(each["image_count"] for each in earlier) <= 0.1 * summary["trained_samples"]
+    assert last["epoch"] == 15
+    quality = get_client_status(cluster, client_name).quality
+    assert quality.accuracy == round(last["scores"]["accuracy"]["value"], 3)
+    assert quality.patient_count == last["patient_count"] // 10 * 10
+    assert quality.auroc.keys() == {"0", "1"}
+
+    def raise_unavailable(*arguments, **options):
+        raise UnavailableError("no majority")
+
+    for epochs, method in enumerate(("report_quality", "predict"), 16):
+        monkeypatch.setattr(Client, method, raise_unavailable)
+        result = run(*train, epochs)
+        assert "no majority" in result.stderr and f"Epoch {epochs} is complete" in result.stdout
+
+
+def test_report_has_nothing_of_few_patients():
+    def report_classes(labels, patients):
+        probabilities = np.eye(3)[np.minimum(labels, 1)]
+        return create_report(Predictions(probabilities, labels, patients).score_classes("abc"))
+
+    assert report_classes(np.arange(190) % 2, np.arange(190) // 10) is None
+    assert msgspec.to_builtins(report_classes(np.array([0, 1] * 14 + [2]), np.arange(29))) == {
+        "patient_count": 20,
+        "accuracy": 0.966,
+        "mean_auroc": 0.983,
+        "mean_sensitivity": 1.0,
+        "mean_specificity": 0.967,
+        "auroc": {"a": 1.0, "b": 0.967},
+    }
+
+
+def test_subset_has_whole_patients_whatever_their_order():
+    samples = [SimpleNamespace(group=str(index // 3)) for index in range(300)]
+    groups = [sample.group for sample in select_patients(samples, 100)]
+    assert len(groups) == 99 and len(set(groups)) == 33
+    assert groups == [sample.group for sample in select_patients(samples[::-1], 100)]
