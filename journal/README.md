@@ -21,6 +21,7 @@ is of the code at that time; [the manual](../README.md#documentation) describes 
 - [operations](operations.md): Recovery, certificate renewal and server replacement.
 - [restore-and-recovery](restore-and-recovery.md): What a restore and a recovery must not bring back.
 - [scale-out](scale-out.md): What grows with the number of servers, and how fast a cluster forms.
+- [round-overlap](round-overlap.md): What a round waits for, and a coordinator that stalls.
 - [setting-checks](setting-checks.md): Refusing and confirming mistyped settings.
 - [hung-processes](hung-processes.md): A hang of each process of a server.
 

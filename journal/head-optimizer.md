@@ -14,7 +14,7 @@ For a layer whose input patches have the second moment `A`, scaled to a mean dia
 of 0.2 times the learning rate, where `M` is Nesterov's momentum of 0.7. The rate is 0.3 for 10 steps
 and then falls as 1 / step to 0.009. Biases and all other parameters take Adam at a tenth of it.
 
-A forward hook takes the patches of three images, in the first 8 steps and then in every third.
+A forward hook takes the patches of three images, in the first 8 steps and then in every third (now every eighth).
 Each group of a convolution has its own `A`, and inputs of over 192 columns get a block-diagonal one.
 
 ## Five iterations overfit small clinics
@@ -186,6 +186,90 @@ had uploaded 3.7 to 4.3 KB in [an earlier measurement](pending-client.md).
 A checkpoint names its optimizer, and one without a name is Adam's. That was not enough: release 0.4.0
 loaded a Muon state into Adam, crashed in its first step, and saved the state again without the name.
 Then neither release could continue. A Muon checkpoint now has format version 2, which 0.4.0 refuses.
+
+## The rest of the way to 6 s
+
+The emulation was set to the cluster's 72,000 samples/s and rounds of 80 ms, and reproduced its 7.0 s. Full runs
+have 400 heads and give seconds to 91%. Screening runs have 100, and give the accuracy after 4 and 6 s. Each is
+one run, and two seeds of the baseline differ by 0.4 and 0.2 points.
+
+| Change | Screening | Seconds |
+|---|---|---|
+| None | 79.9, 88.1 | 7.0 |
+| No replay | 82.9, 89.6 | |
+| Replay at 0.3 of its weight | | 6.1 |
+| **Replay's weight grows with the clients' first 1,024 samples** | 83.4, 89.1 | 6.5, with the next row |
+| **The whitening is refreshed in every eighth step** | 79.3, 88.2 | |
+| That from the fourth step, in every sixth | 76.6, 87.7 | |
+| Two iterations | 83.3, 89.3 | 6.9 |
+| Three; five | 80.5, 89.0; 81.0, 88.8 | |
+| The heads' rate halved; doubled with an earlier decay | 77.6, 87.9; 77.5, 87.5 | |
+| It decays after 5; 20 steps | 79.1, 87.7; 79.9, 88.0 | |
+| 0.3 of the rate for the first convolution | 80.8, 88.4 | |
+| Damping 0.05 | 78.1, 87.7 | |
+| The merge's cap at 0.004 | | 7.3 |
+| A moving average of the tail is scored | | 6.9 |
+| The merge is whitened by activations | | 7.0 |
+
+| Added to the two bold rows | Seconds |
+|---|---|
+| Rounds of 55 ms | 6.0 |
+| A merge momentum of 0.8 and a lookahead of 1.7 | 6.5 |
+| Half the local rate | 6.6 |
+| The heads' rate falls as 1 / step², and 0.3 of it for the first convolution | 6.6 |
+
+Rows from a client's first steps hold the outputs of an untrained tail, and replay distilled those at the live
+rows' full weight. That was the largest loss. Two iterations lead early, but have lost the lead at 91%, and cost six
+small Fashion-MNIST clinics 0.7 and 0.9 points. The rarer refresh cost them nothing (85.67 and 84.08, against 85.67 and 84.12).
+
+With both changes, seed 1 of the checks [above](#forgetting-joiners-and-other-tasks) gave these figures, on a build with other
+changes to replay too. Pretrained heads use Adam, and were not run again.
+
+| | Founders' score | Their mean loss | The worst one's | Joiners' score |
+|---|---|---|---|---|
+| `short-synthetic-replay` | 91.8 | -0.1 | 0.3 | 93.7 |
+| `short-multilabel-replay` | 94.0 | -0.1 | 0.0 | 94.7 |
+
+The five-class case scored 73.1, the low end of the 73.1 to 79.9 above.
+
+**The cluster did not confirm the emulation.** 18 servers and 20 load VMs, all of 4 cores, ran the builds alternately. The later
+one also replays a quarter as many rows, and has the other changes of that period. The load VMs set the rate.
+
+| | ae0e9e8 | With both changes |
+|---|---|---|
+| Seconds to 88% | 6.9, 7.2 | 6.9, 6.4 |
+| Thousand samples until then | 378, 408 | 385, 373 |
+| Accuracy after 9 s | 90.7, 90.5 | 90.7, 91.0 |
+| Samples/s | 56,300; 58,300 | 57,900; 59,400 |
+
+The direction is right, but two runs each establish no gain, and 91% still takes over 0.5 million samples.
+
+**Nothing halved the time on Fashion-MNIST.** The emulation took 8.8 s to 88%, 8.6 with the whitened merge, 8.9 with the
+lower replay weight, and over 9 with two iterations. After 4 s, which is the target, the best of them had 85.3%. So the
+whitened merge gains nothing once the heads are whitened and the rate is capped, and no statistics of activations are kept.
+
+**A head's step has no dominant cost.** Of about 23 ms for 32 images, generating them takes 2.4, the passes 12, the codec
+over 3 and the optimizer 3.2. The refreshes were a third of the optimizer, and after the first eight steps there are now
+3 for every 8 of before. Autocast saved a quarter of the passes, and was again left out: whitening amplifies the fine
+contrasts that bfloat16 rounds. The servers' bfloat16 layers and batches in chunks of 8 were no faster than PyTorch.
+
+A program that used `Trainer` paid far more, since only the command line tuned glibc. Each step faulted in 1,700 to 2,300
+pages, and now at most 24. Without the client, a step took 28.9 ms of CPU time untuned and 17.9 tuned. Through `Trainer`, on
+a very busy machine, it took 34.5, 33.3 and 40.1 ms before, and 23.6, 29.9 and 41.3 after.
+
+### No rule for other new heads
+
+The hope was that only deep heads overfit. Six clients trained shallow ones against the sequential tail.
+
+| Head | Synthetic, step 60: Adam, Muon | Fashion-MNIST, step 400: Adam | Muon |
+|---|---|---|---|
+| Two convolutions with BatchNorm | 71.5, 86.1 | 85.9, 84.0 | 85.6, 84.0 |
+| One 7x7 convolution with BatchNorm | 62.8, 87.1 | 86.2, 84.8 | 85.9, 84.8 |
+| Two convolutions without normalization | 60.9, 88.6 | 86.6, 84.0 | 85.6, 83.6 |
+
+Muon wins the start by 15 to 28 points, but ends 0.3 points lower on average on small datasets, and lower in five of six
+pairs. A clinic trains for far more than 60 steps, and a `--head` function may load trained weights, which Muon's first
+steps overwrite. So the default stays with the reference head, and `--optimizer whitened_muon` serves the others.
 
 ## Earlier figures
 
