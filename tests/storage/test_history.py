@@ -9,7 +9,13 @@ import sqlite3
 import pytest
 
 from cutlayer.protocol.errors import FormatVersionError
-from cutlayer.storage.history import FILE_NAME, NETWORK, HistoryPoint, HistoryStore
+from cutlayer.storage.history import (
+    FILE_NAME,
+    NETWORK,
+    HistoryPoint,
+    HistoryStore,
+    compute_mean_scores,
+)
 
 DAY = 86400
 
@@ -34,7 +40,7 @@ def test_two_years_leave_one_year_in_bounded_space(store, kind, client, max_coun
     for _, group in itertools.groupby(times, lambda time: time // (20 * DAY)):
         points = [HistoryPoint(kind, client, time, f'{{"loss": {time}}}') for time in group]
         store.add_points(points)
-        store.downsample_points(points[-1].time)
+        store.downsample_points([client], points[-1].time)
     kept = [time for time, value in store.read_series(client)["loss"] if value == time]
     assert max_count * 0.8 < len(kept) <= max_count
     assert 364 * DAY <= end - kept[0] <= 372 * DAY
@@ -51,7 +57,7 @@ def test_copies_converge_in_any_order(tmp_path):
         with contextlib.closing(HistoryStore(tmp_path / name)) as copy:
             for part in (points[:1000], points[500:]):
                 copy.add_points(part)
-                copy.downsample_points(30 * DAY)
+                copy.downsample_points(["a"], 30 * DAY)
             last_id, changes = copy.list_changes(0, 10_000)
             copy.add_points(changes)
             assert copy.list_changes(last_id, 10) == (last_id, [])
@@ -63,7 +69,8 @@ def test_mean_is_of_each_clients_latest_score(store):
     store.add_points([create_score("a", 0, 0.5), create_score("b", 100, 0.7)])
     store.add_points([create_score("a", 200, 0.9), create_score("excluded", 250, 0.0)])
     store.add_points([HistoryPoint("scores", "b", 300, '{"mean_auroc": 0.6}')])
-    assert store.compute_mean_scores(["a", "b"], 400) == {
+    changes = store.list_score_changes(["a"], 400) + store.list_score_changes(["b"], 400)
+    assert compute_mean_scores(changes) == {
         "accuracy": [(0, 0.5), (100, 0.6), (200, 0.8), (300, 0.9)],
         "mean_auroc": [(300, 0.6)],
     }
@@ -76,7 +83,7 @@ def test_erasure_leaves_no_bytes_and_ignores_late_points(store, tmp_path):
     for minute in range(200):
         store.add_points(create_score(name, 60 * minute, 0.25) for name in "abc")
         store.add_points([create_score("leaving", 60 * minute, 0.876543)])
-    store.downsample_points(60 * 200)
+    store.downsample_points(["a", "leaving"], 60 * 200)
     assert b"0.876543" in read_files()
     store.erase_clients(frozenset(["leaving"]))
     store.add_points([create_score("leaving", 60 * 200, 0.876543)])

@@ -6,12 +6,14 @@ In each interval the latest point wins, so copies converge in whatever order poi
 import contextlib
 import itertools
 import json
+import operator
 import sqlite3
-from collections.abc import Collection, Iterable
+from collections.abc import Iterable, Sequence
 from pathlib import Path
 from typing import Literal, NamedTuple
 
 import msgspec
+import numpy as np
 
 from cutlayer.protocol.checked_format import check_format_version
 from cutlayer.protocol.quality import SCORE_METRICS, Series
@@ -61,11 +63,36 @@ REPLACE INTO points (kind, client, bucket, time, content) SELECT :kind, :client,
     SELECT 1 FROM points WHERE kind = :kind AND client = :client AND bucket = :bucket
     AND time >= :time
 )"""
-_DOWNSAMPLE = """
-DELETE FROM points AS old WHERE kind = :kind AND bucket < :end AND EXISTS (
+_HAS_CLIENT = "client IN (SELECT value FROM json_each(:clients))"
+_EXPIRE = f"DELETE FROM points WHERE kind = :kind AND {_HAS_CLIENT} AND time < :start"
+_DOWNSAMPLE = f"""
+DELETE FROM points AS old WHERE kind = :kind AND {_HAS_CLIENT} AND bucket < :end AND EXISTS (
     SELECT 1 FROM points WHERE kind = :kind AND client = old.client AND bucket > old.bucket
     AND bucket < (old.bucket / :width + 1) * :width
 )"""
+_INTERVAL_CASES = " ".join(
+    f"WHEN time < :now - {min_age} THEN CAST(time / {interval} AS INTEGER) * {interval}"
+    for min_age, interval in reversed(_NETWORK_TIERS[1:])
+)
+_SCORE_COLUMNS = ", ".join(
+    f"json_extract(content, '$.{name}') AS {name}, json_extract(previous, '$.{name}') AS old_{name}"
+    for name in SCORE_METRICS
+)
+_SCORE_SUMS = ", ".join(
+    f"total({name}) - total(old_{name}), count({name}) - count(old_{name})"
+    for name in SCORE_METRICS
+)
+_SCORE_CHANGES = f"""
+SELECT CASE {_INTERVAL_CASES} ELSE CAST(time / 10 AS INTEGER) * 10 END, max(time), {_SCORE_SUMS}
+FROM (
+    SELECT time, {_SCORE_COLUMNS} FROM (
+        SELECT time, content, lag(content) OVER (PARTITION BY client ORDER BY bucket) AS previous
+        FROM points WHERE kind = 'scores' AND {_HAS_CLIENT}
+    )
+) GROUP BY 1"""
+
+ScoreChange = tuple[float, ...]
+"""An interval's start, its last report's time, and each score's change in sum and in count."""
 
 
 class HistoryPoint(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -128,47 +155,27 @@ class HistoryStore:
                 series.setdefault(metric, []).append((time, value))
         return series
 
-    def compute_mean_scores(self, clients: Collection[str], now: float) -> dict[str, Series]:
-        """Return the mean of the latest scores of `clients` at each time.
+    def list_score_changes(self, clients: Sequence[str], now: float) -> list[ScoreChange]:
+        """Return how the sums of the latest scores of `clients` changed in each interval."""
+        parameters = {"now": now, "clients": json.dumps(clients)}
+        return self._database.execute(_SCORE_CHANGES, parameters).fetchall()
 
-        It is not stored, because a stored mean would reveal a score after its erasure.
-        """
-        intervals = " ".join(
-            f"WHEN time < :now - {tier.min_age} THEN {tier.interval}"
-            for tier in reversed(_NETWORK_TIERS[1:])
-        )
-        query = f"""
-        WITH scores AS (
-            SELECT time, json_extract(content, :path) AS value, lag(json_extract(content, :path))
-                OVER (PARTITION BY client ORDER BY bucket) AS previous,
-                CASE {intervals} ELSE {_NETWORK_TIERS[0].interval} END AS width
-            FROM points WHERE kind = 'scores' AND client IN (SELECT value FROM json_each(:clients))
-        )
-        SELECT max(time), total(value) - total(previous), count(value) - count(previous)
-        FROM scores GROUP BY width, CAST(time / width AS INTEGER) ORDER BY 1"""
-        series: dict[str, Series] = {}
-        for metric in SCORE_METRICS:
-            parameters = {"now": now, "path": f"$.{metric}", "clients": json.dumps([*clients])}
-            total, count = 0.0, 0
-            for time, total_change, count_change in self._database.execute(query, parameters):
-                total, count = total + total_change, count + count_change
-                if count:
-                    series.setdefault(metric, []).append((time, round(total / count, 6)))
-        return series
-
-    def downsample_points(self, now: float) -> None:
+    def downsample_points(self, clients: Sequence[str], now: float) -> None:
+        common = {"clients": json.dumps(clients), "start": now - RETENTION_SECONDS}
         with self._database as database:
-            database.execute("DELETE FROM points WHERE time < ?", (now - RETENTION_SECONDS,))
             for kind, (first, *others) in _TIERS.items():
+                database.execute(_EXPIRE, common | {"kind": kind})
                 for min_age, interval in others:
                     width, end = interval // first.interval, (now - min_age) // first.interval
-                    database.execute(_DOWNSAMPLE, {"kind": kind, "width": width, "end": end})
+                    database.execute(
+                        _DOWNSAMPLE, common | {"kind": kind, "width": width, "end": end}
+                    )
 
     def erase_clients(self, clients: frozenset[str]) -> None:
         """Delete the points of `clients` from the files, and ignore any that arrive later."""
         with self._database as database:
-            query = "DELETE FROM points WHERE client IN (SELECT value FROM json_each(?))"
-            database.execute(query, (json.dumps([*clients]),))
+            query = f"DELETE FROM points WHERE {_HAS_CLIENT}"
+            database.execute(query, {"clients": json.dumps([*clients])})
         self.sync_file()
         # secure_delete misses the stale copies that moving a row leaves in a page.
         self._database.execute("VACUUM")
@@ -177,3 +184,20 @@ class HistoryStore:
 
     def sync_file(self) -> None:
         self._database.execute("PRAGMA wal_checkpoint(TRUNCATE)")
+
+
+def compute_mean_scores(changes: Iterable[ScoreChange]) -> dict[str, Series]:
+    """Return the mean of the clients' latest scores at each time.
+
+    It is not stored, because a stored mean would reveal a score after its erasure.
+    """
+    series: dict[str, Series] = {}
+    sums = np.zeros((len(SCORE_METRICS), 2))
+    for _, group in itertools.groupby(sorted(changes), operator.itemgetter(0)):
+        rows = np.array(list(group))
+        sums += rows[:, 2:].sum(axis=0).reshape(sums.shape)
+        for metric, (total, count) in zip(SCORE_METRICS, sums.tolist(), strict=True):
+            if count:
+                point = (float(rows[:, 1].max()), round(total / count, 6))
+                series.setdefault(metric, []).append(point)
+    return series

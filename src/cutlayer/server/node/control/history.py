@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import itertools
 import math
 import statistics
 import time
@@ -15,12 +16,13 @@ from cutlayer.protocol.quality import HISTORY_PATH, HistoryReply, HistoryRequest
 from cutlayer.protocol.records import Identity
 from cutlayer.server.node.node import Node
 from cutlayer.server.node.replication.history import HistoryReplica
-from cutlayer.storage.history import NETWORK, HistoryPoint, HistoryStore, Kind
+from cutlayer.storage.history import NETWORK, HistoryPoint, HistoryStore, Kind, compute_mean_scores
 
 NETWORK_SAMPLE_SECONDS = 10.0
 CLIENT_SAMPLE_SECONDS = 60.0
+MIN_CACHED_QUERY_SECONDS = 0.2
 MAX_QUERY_TIME_SHARE = 0.05
-"""The network's mean scores take a scan of all scores, so a result is reused accordingly."""
+"""The network's mean scores take a scan of all scores, so a slow result is reused."""
 
 
 class HistoryApi:
@@ -35,6 +37,7 @@ class HistoryApi:
         self._mean_scores: dict[str, Series] = {}
         self._mean_score_clients: list[str] = []
         self._mean_scores_expire_at = 0.0
+        self._mean_score_lock = asyncio.Lock()
         node.api.add_route("POST", HISTORY_PATH, "admin", self._query_history, HistoryRequest)
 
     async def run(self) -> None:
@@ -87,29 +90,41 @@ class HistoryApi:
             )
         active_clients = [name for name, record in registry.items() if record.state == "active"]
         await self._replica.pull_points()
+        network = {}
         if request.includes_network:
             await self._sample_network()
             await self._sample_clients()
-
-        def read_history(store: HistoryStore) -> HistoryReply:
-            network = self._read_network(store, active_clients) if request.includes_network else {}
-            clients = {
+            network = await self._read_network(active_clients)
+        clients = await self._replica.call_store(
+            lambda store: {
                 name: _select_series(store.read_series(name), request) for name in request.clients
             }
-            return HistoryReply(_select_series(network, request), clients)
+        )
+        return HistoryReply(_select_series(network, request), clients)
 
-        return await self._replica.call_store(read_history)
-
-    def _read_network(self, store: HistoryStore, clients: list[str]) -> dict[str, Series]:
-        started_at = time.monotonic()
-        if started_at >= self._mean_scores_expire_at or clients != self._mean_score_clients:
-            self._mean_scores = store.compute_mean_scores(clients, time.time())
-            self._mean_score_clients = clients
-            seconds = time.monotonic() - started_at
-            self._mean_scores_expire_at = started_at + seconds / MAX_QUERY_TIME_SHARE
-        series = store.read_series(NETWORK)
+    async def _read_network(self, active_clients: list[str]) -> dict[str, Series]:
+        async with self._mean_score_lock:
+            started_at = time.monotonic()
+            if (
+                started_at >= self._mean_scores_expire_at
+                or active_clients != self._mean_score_clients
+            ):
+                parts = await self._replica.map_clients(
+                    HistoryStore.list_score_changes, active_clients
+                )
+                self._mean_scores = await asyncio.to_thread(
+                    compute_mean_scores, itertools.chain(*parts)
+                )
+                self._mean_score_clients = active_clients
+                seconds = time.monotonic() - started_at
+                is_cheap = seconds < MIN_CACHED_QUERY_SECONDS
+                self._mean_scores_expire_at = (
+                    0 if is_cheap else started_at + seconds / MAX_QUERY_TIME_SHARE
+                )
+            mean_scores = self._mean_scores
+        series = await self._replica.call_store(lambda store: store.read_series(NETWORK))
         rates = compute_rates(series.get("sample_count", []))
-        return {"samples_per_second": rates} | series | self._mean_scores
+        return {"samples_per_second": rates} | series | mean_scores
 
 
 def compute_rates(totals: Series) -> Series:

@@ -18,12 +18,13 @@ import msgspec
 from cutlayer.protocol.errors import CutlayerError, UnavailableError
 from cutlayer.protocol.quality import ClientQuality
 from cutlayer.server.node.node import Node
-from cutlayer.storage.history import FILE_NAME, HistoryPoint, HistoryStore
+from cutlayer.storage.history import FILE_NAME, NETWORK, HistoryPoint, HistoryStore
 
 POLL_SECONDS = 2.0
 SYNC_SECONDS = 10.0
 DOWNSAMPLE_SECONDS = 600.0
 PAGE_POINT_COUNT = 1000
+SLICE_CLIENT_COUNT = 200
 PUSH_TIMEOUT_SECONDS = 0.5
 PULL_TIMEOUT_SECONDS = 2.0
 _DAMAGE_CODES = (sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB)
@@ -66,7 +67,7 @@ class HistoryReplica:
                 await self.pull_points()
                 if now >= downsample_at:
                     downsample_at = now + DOWNSAMPLE_SECONDS
-                    await self.call_store(self._downsample_points)
+                    await self._downsample_points()
                 if now >= sync_at:
                     sync_at = now + SYNC_SECONDS
                     await self.call_store(HistoryStore.sync_file)
@@ -81,6 +82,20 @@ class HistoryReplica:
             )
         loop = asyncio.get_running_loop()
         return await loop.run_in_executor(self._executor, self._call_in_thread, function)
+
+    async def map_clients(
+        self,
+        method: Callable[[HistoryStore, Sequence[str], float], _Result],
+        clients: Sequence[str],
+    ) -> list[_Result]:
+        """Call `method` with the time on slices of `clients`, so that no report waits for all."""
+        now = time.time()
+
+        async def call_on_slice(start: int) -> _Result:
+            names = clients[start : start + SLICE_CLIENT_COUNT]
+            return await self.call_store(lambda store: method(store, names, now))
+
+        return [await call_on_slice(start) for start in range(0, len(clients), SLICE_CLIENT_COUNT)]
 
     async def publish_points(self, points: Sequence[HistoryPoint]) -> None:
         """Store `points` here, and on each connected peer that answers in time."""
@@ -142,8 +157,12 @@ class HistoryReplica:
 
         await self.call_store(add_points)
 
-    def _downsample_points(self, store: HistoryStore) -> None:
-        store.downsample_points(time.time())
+    async def _downsample_points(self) -> None:
+        clients = [NETWORK, *self._node.driver.version.clients]
+        await self.map_clients(HistoryStore.downsample_points, clients)
+        await self.call_store(self._load_reports)
+
+    def _load_reports(self, store: HistoryStore) -> None:
         self.reports = _decode_reports(store.list_reports())
 
     def _call_in_thread(self, function: Callable[[HistoryStore], _Result]) -> _Result:
@@ -151,7 +170,7 @@ class HistoryReplica:
             if self._store is None:
                 self._store = HistoryStore(self._node.data_directory)
                 self._incarnation, self._positions = 1 + secrets.randbits(62), {}
-                self.reports = _decode_reports(self._store.list_reports())
+                self._load_reports(self._store)
             if clients := self._left_clients - self._store.erased_clients:
                 self.reports = {k: v for k, v in self.reports.items() if k not in clients}
                 self._store.erase_clients(clients)
