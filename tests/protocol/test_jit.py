@@ -2,12 +2,21 @@ import os
 import subprocess
 import sys
 
+from cutlayer.protocol.jit import compile_in_parallel
+
 SOURCE = """
 from cutlayer.protocol.jit import compile_kernel
 
 @compile_kernel("i8(i8)")
 def double_value(value):
     return 2 * value
+"""
+CALLER_SOURCE = """
+from kernels import compile_kernel, double_value
+
+@compile_kernel("i8(i8)")
+def add_one(value):
+    return double_value(value) + 1
 """
 DEPENDENT_SOURCE = """
 @compile_kernel("i8(f8)")
@@ -52,6 +61,23 @@ print(add_half(2.75), len(truncate_value.signatures), sum(add_half.stats.cache_h
     environment = os.environ | {"NUMBA_CACHE_DIR": str(tmp_path / "cache")}
     output = subprocess.check_output([sys.executable, "-c", source], cwd=tmp_path, env=environment)
     assert output.split() == [b"2.5", b"1", b"1"]
+
+
+def test_kernel_is_recompiled_when_a_callee_in_another_file_changes(tmp_path):
+    (tmp_path / "caller.py").write_text(CALLER_SOURCE)
+    command = [sys.executable, "-B", "-c", "import caller; print(caller.add_one(4))"]
+    environment = os.environ | {"NUMBA_CACHE_DIR": str(tmp_path / "cache")}
+    for factor in (2, 3):
+        (tmp_path / "kernels.py").write_text(SOURCE.replace("2 *", f"{factor} *"))
+        output = subprocess.check_output(command, cwd=tmp_path, env=environment)
+        assert int(output) == 4 * factor + 1
+
+
+def test_nothing_is_forked_without_a_cache_directory(monkeypatch):
+    monkeypatch.delattr(os, "fork")
+    with compile_in_parallel(3):
+        exec(f"{SOURCE}{DEPENDENT_SOURCE}", namespace := {})
+    assert namespace["add_half"](2.75) == 2.5
 
 
 def test_kernel_works_without_a_cache_directory():

@@ -34,7 +34,7 @@ class _KernelFiles:
 
     def __init__(self, directory: Path, function: Callable[..., object]) -> None:
         self._prefix = directory / f"{function.__module__}.{function.__name__}"
-        self._source = Path(inspect.getfile(function)).read_bytes()
+        self._sources = sorted(_read_sources(function))
 
     def load(self, key: object) -> object:
         """Return None for a missing or damaged file, so that Numba compiles and saves it again."""
@@ -52,7 +52,7 @@ class _KernelFiles:
 
     def _get_path(self, key: object) -> Path:
         """Numba's `key` has the signature, the CPU's features and a hash of the bytecode."""
-        inputs = (key, self._source, numba.__version__, sys.version, _FORMAT_VERSION)
+        inputs = (key, self._sources, numba.__version__, sys.version, _FORMAT_VERSION)
         digest = hashlib.sha256(repr(inputs).encode()).hexdigest()
         return Path(f"{self._prefix}-{digest[:16]}.nbc")
 
@@ -74,7 +74,9 @@ def compile_kernel(*signatures: str) -> Callable[[_Function], _Function]:
             _deferred_kernels[kernel] = signatures
         else:
             _compile_signatures(kernel, signatures)
-            if _deferred_kernels is not None and kernel.stats.cache_misses:
+            # Without a cache directory, the forks' code could not reach this process.
+            should_defer = kernel.stats.cache_misses and kernel.stats.cache_path
+            if _deferred_kernels is not None and should_defer:
                 _deferred_kernels[kernel] = ()
         return cast(_Function, kernel)
 
@@ -109,9 +111,19 @@ def compile_in_parallel(process_count: int) -> Iterator[None]:
 def _fill_cache(selected: Iterable[Any], kernels: dict[Any, tuple[str, ...]]) -> None:
     """A kernel's callees are compiled first, because they must get their declared signatures."""
     for kernel in selected:
-        values = map(kernel.py_func.__globals__.get, kernel.py_func.__code__.co_names)
-        _fill_cache([each for each in values if is_jitted(each) and each in kernels], kernels)
+        _fill_cache([each for each in _list_callees(kernel.py_func) if each in kernels], kernels)
         _compile_signatures(kernel, kernels.pop(kernel, ()))
+
+
+def _list_callees(function: Callable[..., object]) -> list[Any]:
+    values: Iterable[Any] = map(function.__globals__.get, function.__code__.co_names)
+    return [each for each in values if is_jitted(each)]
+
+
+def _read_sources(function: Callable[..., object]) -> set[bytes]:
+    """A kernel's machine code includes that of its callees, which may be in other files."""
+    source = Path(inspect.getfile(function)).read_bytes()
+    return {source}.union(*(_read_sources(each.py_func) for each in _list_callees(function)))
 
 
 def _compile_signatures(kernel: Any, signatures: tuple[str, ...]) -> None:
