@@ -134,17 +134,12 @@ async def test_slot_with_a_partial_step_is_never_submitted(runner, monkeypatch):
 
 
 @pytest.mark.parametrize(
-    ("rule", "sample_count", "row_count", "expected_sizes"),
-    [
-        ("muon", 999, 17, [1, 1, 1]),
-        ("muon", 999, 16, [1, 2]),
-        ("muon", 1000, 17, [1, 2]),
-        ("sum", 0, 17, [1, 2]),
-    ],
+    ("rule", "sample_count", "expected_sizes"),
+    [("muon", 999, [1, 1, 1]), ("muon", 1000, [1, 2]), ("sum", 0, [1, 2])],
 )
 @use_runner
-async def test_new_tail_groups_only_up_to_the_reference_batch_size(
-    runner, rule, sample_count, row_count, expected_sizes, monkeypatch
+async def test_new_tail_takes_separate_steps(
+    runner, rule, sample_count, expected_sizes, monkeypatch
 ):
     monkeypatch.setattr(compute_queue, "MAX_GROUP_SECONDS", 1e6)
     harness = Harness(create_task(rule=rule, decay_start_samples=1000))
@@ -153,7 +148,7 @@ async def test_new_tail_groups_only_up_to_the_reference_batch_size(
     slots = np.empty((3, harness.layout.slot_size), np.float32)
     link = Mock(stage_times=StageTimes(), version=Mock(sample_count=sample_count))
     queue = ComputeQueue(harness.replica, link, weights, slots, runner)
-    batch = create_batch(row_count)
+    batch = create_batch()
     results = await asyncio.gather(
         *(queue.train(PendingRequest(index), "clinic", 1, batch, ()) for index in range(3))
     )
@@ -457,6 +452,18 @@ async def test_overdue_computation_completes_and_other_requests_fail_over(runner
     await asyncio.gather(slow_step, cache_block)
     assert cache_block.result()[0] == "sealed" and not queue.is_overdue
     await start_step(queue)
+
+
+@pytest.mark.parametrize(("row_count", "expected_seconds"), [(1, 10), (64, 64)])
+@use_runner
+async def test_first_computation_has_a_timeout_in_proportion_to_its_rows(
+    runner, row_count, expected_seconds, monkeypatch
+):
+    queue, loop = await create_queue(runner), asyncio.get_running_loop()
+    queue.seconds_per_row = None
+    monkeypatch.setattr(loop, "call_later", call_later := Mock(wraps=loop.call_later))
+    await queue.run_committed(row_count, lambda replica: None)
+    call_later.assert_any_call(expected_seconds, queue._refuse_waiters)
 
 
 @pytest.mark.parametrize("iteration_count", range(IO_ITERATIONS_PER_COMPUTATION + 3))

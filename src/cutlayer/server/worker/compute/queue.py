@@ -11,7 +11,6 @@ from typing import TypeVar
 
 import torch
 
-from cutlayer.model.batch_size import REFERENCE_BATCH_SIZE
 from cutlayer.model.layout import FlatArray
 from cutlayer.model.losses import LabelCounts
 from cutlayer.protocol.errors import InvalidBatchError, UnavailableError
@@ -201,7 +200,7 @@ class ComputeQueue:
         replays = [member for member in group if isinstance(member, _QueuedReplay)]
         live_row_count = row_count - sum(replay.row_count for replay in replays)
         return (
-            (self._replica.should_group_batches or row_count <= REFERENCE_BATCH_SIZE)
+            self._replica.should_group_batches
             # A step that arrived during the rebase may have been admitted on a newer version.
             and self._base is self._link.version
             and len(group) <= self._replica.group_limits.max_size
