@@ -21,7 +21,7 @@ TAILS = {
 }
 
 
-def simulate_worker(tail, batch_sizes, pause_seconds):
+def simulate_worker(tail, batch_sizes, pauses):
     """Return the worst client's part of its max-min fair share, and the mean rows of a pass."""
     pass_seconds, row_seconds, max_pass_size, window_size = TAILS[tail]
     flow, scheduler, end_time = FlowControl(lambda: window_size), ReplicaScheduler(), 0.0
@@ -33,7 +33,7 @@ def simulate_worker(tail, batch_sizes, pause_seconds):
 
     async def send_batches(index, size):
         while row_counts.total() < 600 * len(batch_sizes):
-            await asyncio.sleep(pause_seconds * generator.uniform(0.5, 1.5))
+            await asyncio.sleep(pauses[index] * generator.uniform(0.5, 1.5))
             credit, is_computed = flow.open_credit(index, size), asyncio.Event()
             await flow.reserve_body(credit, 1)
             await flow.reserve_rows(credit, size)
@@ -56,7 +56,9 @@ def simulate_worker(tail, batch_sizes, pause_seconds):
         end_time = time.monotonic()
 
     run_in_virtual_time(run_clients())
-    step_seconds = [pause_seconds + pass_seconds + size * row_seconds for size in batch_sizes]
+    step_seconds = [
+        pauses[i] + pass_seconds + size * row_seconds for i, size in enumerate(batch_sizes)
+    ]
     demands = [size * end_time / each for size, each in zip(batch_sizes, step_seconds, strict=True)]
     shares = compute_fair_shares(demands, row_counts.total())
     min_share = min(row_counts[index] / share for index, share in enumerate(shares))
@@ -68,10 +70,15 @@ def simulate_worker(tail, batch_sizes, pause_seconds):
 @pytest.mark.parametrize("pause_seconds", [0.003, 0.04, 0.3])
 def test_each_client_gets_most_of_its_fair_share(tail, client_count, pause_seconds):
     batch_sizes = (BATCH_SIZES * client_count)[:client_count]
-    min_share, _ = simulate_worker(tail, batch_sizes, pause_seconds)
+    min_share, _ = simulate_worker(tail, batch_sizes, [pause_seconds] * client_count)
     assert min_share > 0.6
 
 
 def test_equal_batches_share_passes_without_a_limit():
-    min_share, mean_pass_size = simulate_worker("reference", [32] * 8, 0.003)
+    min_share, mean_pass_size = simulate_worker("reference", [32] * 8, [0.003] * 8)
     assert min_share > 0.9 and mean_pass_size > 3.5 * 32
+
+
+def test_occasional_small_batches_do_not_shorten_passes():
+    min_share, mean_pass_size = simulate_worker("reference", [32] * 8 + [1], [0.003] * 8 + [0.3])
+    assert min_share > 0.6 and mean_pass_size > 3.5 * 32

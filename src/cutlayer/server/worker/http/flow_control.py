@@ -34,6 +34,8 @@ PASS_SIZE_FACTOR = 0.75
 """A client with a batch in every second pass then gets two thirds of its share."""
 MIN_BATCH_SIZE_RATIO = 0.6
 """A client whose batches have this part of the mean size gets enough rows from equal turns."""
+MAX_PAUSE_RATIO = 2.0
+"""A client that pauses this many times as long as it waits has two thirds of its demand."""
 
 
 @dataclass
@@ -48,6 +50,8 @@ class _Account:
     is_slow: bool = False
     rows_per_byte: float = 0.0
     computed_at: float | None = None
+    wait_seconds: float = 0.0
+    is_backlogged: bool = False
 
 
 @dataclass
@@ -69,6 +73,7 @@ class Credit:
     charged_byte_count: int = 0
     charged_row_count: int = 0
     transfer_seconds: float = 0.0
+    received_at: float = 0.0
     is_answered: bool = False
     grant: asyncio.Future[str] | None = None
 
@@ -113,7 +118,9 @@ class FlowControl:
         await self._wait_for_grant(credit, credit.pool.upload_waiters)
 
     async def reserve_rows(self, credit: Credit, row_count: int) -> None:
-        account, credit.row_count = credit.account, row_count
+        account, credit.row_count, credit.received_at = credit.account, row_count, time.monotonic()
+        pause_seconds = credit.received_at - (account.computed_at or -math.inf)
+        account.is_backlogged = pause_seconds < MAX_PAUSE_RATIO * account.wait_seconds
         credit.start_tag = max(credit.start_tag, account.finish_tag)
         credit.finish_tag = account.finish_tag = credit.start_tag + row_count
         account.rows_per_byte = row_count / credit.body_size
@@ -128,14 +135,18 @@ class FlowControl:
         """Return how many rows may share a pass, so that small batches get their share.
 
         A client's next batch misses the pass after its last one, so it has every second at best.
+        Shorter passes cost throughput, and help only a client that the worker's queue limits.
         """
-        sizes = [account.mean_row_count for account in self._recent_accounts]
-        is_uniform = min(sizes) >= MIN_BATCH_SIZE_RATIO * sum(sizes) / len(sizes)
-        return math.inf if is_uniform else PASS_SIZE_FACTOR * min(sizes) * self._batch_count
+        accounts = self._recent_accounts
+        min_size = min(each.mean_row_count if each.is_backlogged else math.inf for each in accounts)
+        mean_size = sum(each.mean_row_count for each in accounts) / len(accounts)
+        is_uniform = min_size >= MIN_BATCH_SIZE_RATIO * mean_size
+        return math.inf if is_uniform else PASS_SIZE_FACTOR * min_size * self._batch_count
 
     def release_rows(self, credit: Credit, held_byte_count: int) -> None:
         """Free the decoded batch and its body. What remains has `held_byte_count` bytes."""
         credit.account.computed_at = time.monotonic()
+        credit.account.wait_seconds = credit.account.computed_at - credit.received_at
         self._set_charges(credit, held_byte_count, 0)
         self._grant_credit()
 
