@@ -7,7 +7,7 @@ from typing import Annotated
 
 import msgspec
 
-from cutlayer.protocol.cache_records import CacheHealth
+from cutlayer.protocol.cache_records import CacheHealth, ErasureReport
 from cutlayer.protocol.public_files import PublicFiles
 from cutlayer.protocol.quality import ClientQuality, NetworkQuality
 from cutlayer.protocol.records import ClientName, ClientState, InputScaling, ServerAddress
@@ -163,7 +163,11 @@ class InviteReply(msgspec.Struct, frozen=True):
 
 
 class ServerReport(msgspec.Struct, frozen=True):
-    """What a server says of itself. `latency_counts` has its steps per LATENCY_BOUNDS_SECONDS."""
+    """What a server says of itself.
+
+    `latency_counts` has its steps per LATENCY_BOUNDS_SECONDS, and `latency_histogram` has the same
+    steps per bucket of `get_latency_bucket`, which are too many for Prometheus.
+    """
 
     problem: str
     has_alarm: bool
@@ -174,6 +178,7 @@ class ServerReport(msgspec.Struct, frozen=True):
     drift: float
     cache: CacheHealth = CacheHealth()
     task_warnings: tuple[str, ...] = ()
+    latency_histogram: dict[int, int] = {}
 
 
 class ServerStatus(msgspec.Struct, frozen=True):
@@ -220,6 +225,7 @@ class ClientStatus(msgspec.Struct, frozen=True):
     label_skill: float | None = None
     labels_suspect: bool = False
     quality: ClientQuality | None = None
+    erasure: ErasureReport | None = None  # Of a client that has left.
 
 
 class StatusReply(msgspec.Struct, frozen=True):

@@ -88,7 +88,7 @@ class _StatusCollector(Collector):
         reports = [(labels, server.report) for labels, server in servers if server.report]
         yield from _build_metrics(_REPORT_METRICS, ["server"], reports)
         latency = HistogramMetricFamily(
-            "cutlayer_step_latency_seconds", "From end of upload to commit.", labels=["server"]
+            "cutlayer_step_latency_seconds", "Until commit, except the upload.", labels=["server"]
         )
         for labels, report in reports:
             bounds = map(floatToGoString, LATENCY_BOUNDS_SECONDS)

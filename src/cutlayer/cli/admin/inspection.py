@@ -8,11 +8,11 @@ import msgspec
 
 from cutlayer.admin.client import COMMAND_TIMEOUT_SECONDS, Admin
 from cutlayer.admin.releases import export_release
+from cutlayer.admin.server_state import describe_server_state, has_answered
 from cutlayer.cli.options import admin_option, json_option
 from cutlayer.cli.tables import format_table
 from cutlayer.protocol.api import ServerStatus, StatusReply
 from cutlayer.protocol.errors import UnavailableError
-from cutlayer.protocol.releases import MISSING_GAUGE
 from cutlayer.system.files import write_atomically
 from cutlayer.transport.blocking import run_blocking
 
@@ -29,14 +29,13 @@ def check_output_file(file: Path) -> None:
         raise click.BadParameter(f"{file} is not a regular file in an existing directory")
 
 
-def _describe_server_state(server: ServerStatus) -> str:
-    if server.healthy:
-        return "coordinator" if server.coordinator else "healthy"
-    if server.report and (
-        server.report.cache.missing_byte_count or server.gauges.get(MISSING_GAUGE)
-    ):
-        return "repairing"
-    return "unavailable" if server.report else "down"
+def _format_server(server: ServerStatus) -> tuple[object, ...]:
+    values = (server.version, server.digest[:12], f"{server.cache_bytes / 2**20:.1f}")
+    return (
+        server.address,
+        describe_server_state(server),
+        *(values if has_answered(server) else ["-"] * 3),
+    )
 
 
 def format_status(status: StatusReply) -> str:
@@ -56,16 +55,7 @@ def format_status(status: StatusReply) -> str:
         summary += (
             f"\nHeld-out scores, as {quality.client_count:,} client(s) last reported: {scores}."
         )
-    server_rows = [
-        (
-            server.address,
-            _describe_server_state(server),
-            server.version,
-            server.digest[:12],
-            f"{server.cache_bytes / 2**20:.1f}",
-        )
-        for server in status.servers
-    ]
+    server_rows = [_format_server(server) for server in status.servers]
     client_rows = [
         (
             client.state,

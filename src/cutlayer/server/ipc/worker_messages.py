@@ -61,6 +61,7 @@ class AdmissionRequest(_WorkerMessage, frozen=True):
     row_count: int
     was_acknowledged: bool = False
     previous_request_id: int | None = None
+    waited_seconds: float = 0.0  # In the worker so far, except for the upload.
 
 
 class Computed(_WorkerMessage, frozen=True):

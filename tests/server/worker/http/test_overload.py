@@ -70,7 +70,8 @@ def create_cluster(directory, server_count=1):
     (directory / "task/task.toml").write_text(TASK_SOURCE)
     source = TAIL_SOURCE.format(delay_file=os.fspath(directory / "delay"))
     (directory / "task/delayed_tail.py").write_text(source)
-    prefixes = {0: ["env", f"PYTHONPATH={directory}"]}
+    python_path = os.pathsep.join(filter(None, [os.fspath(directory), os.getenv("PYTHONPATH")]))
+    prefixes = {0: ["env", f"PYTHONPATH={python_path}"]}
     return LocalCluster(
         directory, server_count, directory / "task/task.toml", command_prefixes=prefixes
     )
@@ -133,6 +134,27 @@ def test_pending_steps_are_not_charged_for_freed_memory(tmp_path, path):
             connection = stack.enter_context(open_connection(cluster, directory))
             assert "T" in read_frame_kinds(connection, path, body)
         assert cluster.admin.get_status().batch_count == 0
+
+
+def test_reported_latency_includes_the_wait_for_memory(tmp_path):
+    body = encode_batch(*create_batch(64), "float32")
+    with create_cluster(tmp_path) as cluster, contextlib.ExitStack() as stack:
+        *uploading, waiting = [
+            stack.enter_context(open_connection(cluster, directory))
+            for directory in cluster.join_clients("abc")
+        ]
+        for connection in uploading:
+            start_upload(connection, "/v1/steps/1", len(body), body[: len(body) // 2])
+        start_upload(waiting, "/v1/steps/1", len(body))
+        for _ in range(20):
+            for connection in uploading:
+                connection.send(b"\0")
+            time.sleep(0.1)
+        for connection in uploading:
+            connection.close()
+        waiting.send(body)
+        assert read_reply(waiting)[0] == 200
+        assert cluster.admin.get_status().servers[0].report.latency_sum > 1
 
 
 def test_waiting_batches_are_refused_without_a_majority(tmp_path):

@@ -17,6 +17,7 @@ from cutlayer.protocol.releases import MISSING_GAUGE
 from cutlayer.replay.forgetting import Assessment
 from cutlayer.replay.quota import EMPTY_CACHE_ENTRY, Quota, get_quota
 from cutlayer.server.node.control.cache_status import find_exposed_clients, list_cache_warnings
+from cutlayer.server.node.control.erasure import build_report
 from cutlayer.server.node.control.export import encode_tail
 from cutlayer.server.node.control.forgetting import ForgettingMonitor, list_score_warnings
 from cutlayer.server.node.node import Node
@@ -120,6 +121,7 @@ class Inspection:
             has_alarm=self._node.driver.get_status().has_alarm,
             certificate_expires_at=self._certificate_expires_at,
             latency_counts=tuple(statistics.latency_counts),
+            latency_histogram=dict(statistics.latency_histogram),
             latency_sum=statistics.latency_sum,
             refusal_count=statistics.refusal_count,
             drift=statistics.drift,
@@ -235,6 +237,7 @@ def _describe_client(
         seen_at=entry.seen_at,
         cache_exposed=is_exposed,
         lost_samples=cached.lost_row_count,
+        erasure=build_report(version, name) if record.state == "left" else None,
         certificate_expires_at=record.certificate_expires_at,
         **msgspec.structs.asdict(assessment) if assessment and record.state == "active" else {},
     )

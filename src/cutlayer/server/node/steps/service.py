@@ -110,7 +110,7 @@ class StepService:
                 )
             else:
                 self._waiting[request_id] = message
-                self._statistics.start_request(request_id)
+                self._statistics.start_request(request_id, message.waited_seconds)
                 min_version = read_receipt(self._receipt_key, message.receipt)
                 machine.add_request(
                     AdmissionQuery(

@@ -3,13 +3,14 @@
 import bisect
 import math
 import time
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Iterable
 
 import numpy as np
 
 from cutlayer.model.layout import FlatArray, Layout
 from cutlayer.protocol.api import LATENCY_BOUNDS_SECONDS
+from cutlayer.protocol.latency import get_latency_bucket
 from cutlayer.protocol.task import Task
 from cutlayer.state.version import Version
 from cutlayer.tail.merge import MergeRule
@@ -23,12 +24,13 @@ _DRIFT_SAMPLE_COUNT = 1 << 17
 class StepStatistics:
     """The counters start at zero with the process.
 
-    A latency runs from the end of the upload to the commit, so a slow client does not add to it.
+    A latency runs from the request to the commit, without the upload, which a client can prolong.
     Each request that was started must be committed or forgotten.
     """
 
     def __init__(self, task: Task, rule: MergeRule, layout: Layout) -> None:
         self.latency_counts = [0] * len(LATENCY_BOUNDS_SECONDS)
+        self.latency_histogram = Counter[int]()
         self.latency_sum = 0.0
         self.refusal_count = 0
         self._task = task
@@ -46,8 +48,8 @@ class StepStatistics:
         is_recent = time.monotonic() < self._drift_measured_at + 5 * _DRIFT_INTERVAL_SECONDS
         return self._drift if is_recent else 0.0
 
-    def start_request(self, request_id: int) -> None:
-        self._start_times[request_id] = time.monotonic()
+    def start_request(self, request_id: int, waited_seconds: float) -> None:
+        self._start_times[request_id] = time.monotonic() - waited_seconds
 
     def record_slot(self, request_id: int, replica: int, slot: FlatArray) -> None:
         if request_id in self._start_times:
@@ -63,6 +65,7 @@ class StepStatistics:
         for request_id in step_request_ids:
             latency = now - self._start_times[request_id]
             self.latency_counts[bisect.bisect_left(LATENCY_BOUNDS_SECONDS, latency)] += 1
+            self.latency_histogram[get_latency_bucket(latency)] += 1
             self.latency_sum += latency
             self.forget_request(request_id)
 

@@ -211,6 +211,7 @@ class BatchService:
                 row_count=len(batch.activations),
                 was_acknowledged=job.caller.was_acknowledged,
                 previous_request_id=previous.request.request_id if previous else None,
+                waited_seconds=time.monotonic() - job.started_at - job.credit.transfer_seconds,
             )
         )
         with self._link.stage_times.measure("admission"):
