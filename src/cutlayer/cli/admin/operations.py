@@ -167,8 +167,18 @@ def replace_server_command(
 @click.command()
 @admin_option
 @click.option("--port", default=8470, show_default=True, type=click.IntRange(0, 65535))
-def dashboard_command(admin_directory: Path, port: int) -> None:
-    """Serve a read-only page and Prometheus metrics on 127.0.0.1."""
+@click.option(
+    "--token-file",
+    type=click.Path(dir_okay=False, path_type=Path),
+    help="Created if it is missing.  [default: dashboard-token in the admin directory]",
+)
+def dashboard_command(admin_directory: Path, port: int, token_file: Path | None) -> None:
+    """Serve a read-only page and Prometheus metrics on 127.0.0.1, to those who have the token."""
     from cutlayer.admin.dashboard.server import run_dashboard
 
-    run_dashboard(admin_directory, port, lambda url: click.echo(f"{url} and {url}metrics"))
+    token_path = token_file or admin_directory / "dashboard-token"
+
+    def report_url(url: str) -> None:
+        click.echo(f"{url}\n/metrics needs the bearer token in {token_path}.")
+
+    run_dashboard(admin_directory, port, token_path, report_url)

@@ -1,159 +1,153 @@
-// Renders /data. Every value enters the page as a text node, never as markup.
+// Renders the page. It does so on a timer too, so that its data ages whether or not replies arrive.
 
-const REFRESH_MILLISECONDS = 2000;
-const PLOT = { left: 46, right: 292, top: 8, bottom: 112 };
-const CHARTS = {
+import { METRIC_TITLES, describeForgetting, describeQuality, describeReleases, formatScore } from "./answers.js";
+import { createChart, createTrend } from "./charts.js";
+import { createElement, createParagraph, createTable, updateContent } from "./elements.js";
+import { formatAge, formatChange, formatCount, formatInteger, formatNumber, formatPercent, formatTime } from "./elements.js";
+import { Source } from "./source.js";
+
+const RENDER_MILLISECONDS = 1000;
+const MIN_TREND_SPAN = 0.2;
+const RECENT_CHARTS = {
   "Throughput": { samples_per_second: "samples/s" },
-  "Server latency": { latency_p50_ms: "ms p50", latency_p99_ms: "ms p99" },
-  "Loss": { loss: "mean of last steps" },
+  "Server latency": { latency_p50_ms: "ms p50", latency_p99_ms: "ms p99 of the last minute" },
   "Replica drift": { drift_percent: "% of the weights' norm" },
 };
+const SERVER_COLUMNS = [
+  ["Address", "address"],
+  ["State", "state"],
+  ["Version", "version", formatInteger],
+  ["Digest", "digest"],
+  ["Workers", "worker_count", formatInteger],
+  ["Drift", "drift", formatPercent],
+  ["Cache MiB", "cache_bytes", (bytes) => formatNumber(bytes / 2 ** 20)],
+];
 
-const formatInteger = new Intl.NumberFormat("en", { maximumFractionDigits: 0 }).format;
-const formatNumber = new Intl.NumberFormat("en", { maximumSignificantDigits: 3 }).format;
-const formatPercent = (value) => `${formatNumber(100 * value)}%`;
-const formatTime = (time) => new Date(1000 * time).toLocaleTimeString("en-GB");
+const source = new Source(render);
+const getElement = (id) => document.getElementById(id);
+const isHealthy = (server) => ["healthy", "coordinator"].includes(server.state);
 
-function formatAge(seconds) {
-  const units = [["d", 86400], ["h", 3600], ["min", 60]];
-  const [unit, size] = units.find(([, size]) => seconds >= size) ?? ["s", 1];
-  return `${Math.floor(seconds / size)} ${unit} ago`;
+// Returns undefined if the history is unknown.
+function getSeries(metric, client) {
+  const history = source.getHistory(client);
+  const start = source.time - Number(getElement("period").value);
+  return history && (history[metric] ?? []).filter(([time]) => time >= start);
 }
 
-function roundUp(value) {
-  const step = 10 ** Math.floor(Math.log10(value)) / 2;
-  return value && step * Math.ceil(value / step);
+function createValueWithTrend(text, value, metric, row, minSpan = MIN_TREND_SPAN) {
+  const { time } = source.data.overview;
+  const series = getSeries(metric, row.name)?.filter(([pointTime]) => pointTime < time);
+  return [text, createTrend(series?.length ? [...series, [time, value]] : [], time, minSpan)];
 }
 
-function getState(row) {
-  if (row.report?.cache.missing_byte_count) return "repairing";
-  return row.state ?? (row.healthy ? (row.coordinator ? "coordinator" : "healthy") : "down");
+function formatCacheScore(score, row) {
+  const text = createElement("span", { title: row.cache_metric }, formatScore(score));
+  return createValueWithTrend(text, score, `cache_${row.cache_metric}`, row);
 }
 
-// A column is a title, a function from a row to its value or null, and the value's format.
-const COLUMNS = {
-  servers: [
-    ["Address", (server) => server.address, String],
-    ["State", getState, String],
-    ["Version", (server) => server.version, formatInteger],
-    ["Digest", (server) => server.digest.slice(0, 12), String],
-    ["Workers", (server) => (server.healthy ? server.gauges.workers : null), formatInteger],
-    ["Drift", (server) => server.report?.drift, formatPercent],
-    ["Cache MiB", (server) => server.cache_bytes / 2 ** 20, formatNumber],
-  ],
-  clients: [
-    ["Name", (client) => client.name, String],
-    ["State", getState, String],
-    ["Last seen", (client) => (client.seen_at ? Math.max(0, data.time - client.seen_at) : null), formatAge],
-    ["Steps", (client) => client.last_step_id, formatInteger],
-    ["Loss", (client) => (client.seen_at ? client.loss : null), formatNumber],
-    ["Clipping rate", (client) => (client.seen_at ? client.clipped_count / client.last_step_id : null), formatPercent],
-    ["Cache share", (client) => client.cache_share, formatPercent],
-  ],
-};
-
-const compareText = new Intl.Collator("en", { numeric: true }).compare;
-const sortOrders = { servers: null, clients: { index: 0, sign: 1 } };
-const search = document.getElementById("search");
-let data = null;
-
-function createElement(tag, attributes, ...children) {
-  const isSvg = ["svg", "line", "path", "text"].includes(tag);
-  const element = isSvg ? document.createElementNS("http://www.w3.org/2000/svg", tag) : document.createElement(tag);
-  for (const [name, value] of Object.entries(attributes)) element.setAttribute(name, value);
-  element.append(...children);
-  return element;
+function listClientColumns(metric) {
+  return [
+    ["Name", "name"],
+    ["State", "state", (state, row) => [state, ...row.flags].join("; ")],
+    [METRIC_TITLES[metric] ?? "Held-out score", "score", (score, row) => createValueWithTrend(formatScore(score, metric), score, metric, row)],
+    ["Cached score", "cache_score", formatCacheScore],
+    ["Change", "cache_change", (change) => formatChange(100 * change)],
+    ["Harm", "harm_share", formatPercent],
+    ["Loss", "loss", (loss, row) => createValueWithTrend(loss.toFixed(3), loss, "loss", row)],
+    ["Last step", "seen_at", (time) => formatAge(source.time - time)],
+    ["Steps", "step_count", formatInteger],
+    ["Clipping rate", "clipping_rate", formatPercent],
+    ["Cache share", "cache_share", formatPercent],
+  ];
 }
 
-function createChart(title, units, points) {
-  const keys = Object.keys(units);
-  const values = points.flatMap((point) => keys.map((key) => point[key] ?? 0));
-  const [minimum, maximum] = [0 - roundUp(-Math.min(0, ...values)), roundUp(Math.max(0, ...values)) || 1];
-  const start = Math.min(points[0]?.time ?? data.time, data.time - 30);
-  const getX = (time) => PLOT.left + ((PLOT.right - PLOT.left) * (time - start)) / (data.time - start);
-  const getY = (value) => PLOT.bottom - ((PLOT.bottom - PLOT.top) * (value - minimum)) / (maximum - minimum);
-  const svg = createElement("svg", { viewBox: "0 0 296 130", role: "img", "aria-label": title });
-  for (const value of [minimum, (minimum + maximum) / 2, maximum]) {
-    const y = getY(value);
-    svg.append(
-      createElement("line", { x1: PLOT.left, x2: PLOT.right, y1: y, y2: y }),
-      createElement("text", { x: PLOT.left - 4, y: y + 4, "text-anchor": "end" }, formatNumber(value)),
-    );
+function getClientClass({ state, flags }) {
+  return flags.some((flag) => flag !== "cache erased") ? "bad" : state === "active" ? null : "muted";
+}
+
+// Returns the banner's class and text.
+function describeCluster(data, isCurrent) {
+  if (!data?.status_time) return source.error ? ["failed", `No data: ${source.error}.`] : ["", "Loading…"];
+  if (!isCurrent) {
+    const reason = source.error ?? "no newer status has arrived";
+    return ["failed", `This page is out of date since ${formatTime(data.status_time)}: ${reason}. The cluster's state is unknown.`];
   }
-  for (const [time, anchor] of [[start, "start"], [data.time, "end"]]) {
-    svg.append(createElement("text", { x: getX(time), y: 127, "text-anchor": anchor }, formatTime(time)));
-  }
-  const legend = createElement("header", {});
-  keys.forEach((key, index) => {
-    const segments = points.map((point, pointIndex) => {
-      const command = points[pointIndex - 1]?.[key] == null ? "M" : "L";
-      return point[key] == null ? "" : `${command}${getX(point.time)},${getY(point[key])}h0`;
-    });
-    const latest = points.at(-1)?.[key];
-    const label = `${latest == null ? "–" : formatNumber(latest)} ${units[key]}`;
-    svg.append(createElement("path", { class: `series-${index}`, d: segments.join("") }));
-    legend.append(createElement("span", { class: `series-${index}` }, label));
-  });
-  return createElement("section", {}, createElement("h2", {}, title), legend, svg);
+  const countServers = (condition) => `${data.servers.filter(condition).length} of ${formatCount(data.servers.length, "server")}`;
+  const isUp = (server) => server.state !== "unreachable";
+  if (data.can_commit) return [data.servers.every(isHealthy) ? "" : "degraded", `Accepting batches: ${countServers(isHealthy)} healthy`];
+  if (data.servers.some(isUp)) return ["failed", `Outage: batches are refused. ${countServers(isUp)} reachable.`];
+  return ["failed", "Outage: no server answers. Batches are refused, unless only this machine is cut off."];
 }
 
-function createHeader(id) {
-  const cells = COLUMNS[id].map(([title], index) => {
-    const button = createElement("button", {}, title);
-    button.onclick = () => {
-      sortOrders[id] = { index, sign: sortOrders[id]?.index === index ? -sortOrders[id].sign : 1 };
-      render();
-    };
-    return createElement("th", {}, button);
-  });
-  document.querySelector(`#${id} thead`).append(createElement("tr", {}, ...cells));
+// Shows what `describe` returns, which is marked as old unless `isCurrent`. `time` is null if unknown.
+function renderSection(id, time, isCurrent, describe) {
+  const note = time && !isCurrent && createParagraph("note", `Last known at ${formatTime(time)}; not current.`);
+  getElement(id).classList.toggle("outdated", Boolean(note));
+  updateContent(id, createElement("div", {}, note || null), time ? describe() : createParagraph("answer", "Unknown"));
 }
 
-function renderTable(id, rows) {
-  const order = sortOrders[id];
-  if (order) {
-    const getKey = (row) => COLUMNS[id][order.index][1](row) ?? Number.MAX_VALUE;
-    const compare = (a, b) => (typeof a === "string" ? compareText(a, b) : a - b);
-    rows = [...rows].sort((a, b) => order.sign * compare(getKey(a), getKey(b)));
-  }
-  document.querySelectorAll(`#${id} th`).forEach((cell, index) => {
-    cell.ariaSort = index === order?.index ? (order.sign > 0 ? "ascending" : "descending") : null;
+function createChartCard(title, seriesByUnit, isCurrent) {
+  const legend = Object.entries(seriesByUnit).map(([unit, series], index) => {
+    const latest = isCurrent ? series.at(-1)?.[1] : null;
+    return createElement("span", { class: `series-${index}` }, `${latest == null ? "–" : formatNumber(latest)} ${unit}`);
   });
-  const createCell = (value, format) => createElement("td", {}, value == null ? "–" : format(value));
-  const createRow = (row) =>
-    createElement("tr", { class: getState(row) }, ...COLUMNS[id].map(([, getValue, format]) => createCell(getValue(row), format)));
-  document.querySelector(`#${id} tbody`).replaceChildren(...rows.map(createRow));
+  const chart = createChart(title, Object.values(seriesByUnit), source.time);
+  return createElement("section", {}, createElement("h2", {}, title), createElement("header", {}, legend), chart);
 }
 
-function renderSummary(text, hasFailed) {
-  Object.assign(document.getElementById("summary"), { textContent: text, className: hasFailed ? "failed" : "" });
+function renderCharts({ points }, isLive) {
+  const cards = Object.entries(RECENT_CHARTS).map(([title, units]) => {
+    const entries = Object.entries(units).map(([key, unit]) => [unit, points.map((point) => [point.time, point[key]])]);
+    return createChartCard(title, Object.fromEntries(entries), isLive);
+  });
+  const losses = getSeries("loss") ?? [];
+  const isTraining = isLive && points.at(-1).samples_per_second > 0 && losses.at(-1)?.[0] > source.time - 60;
+  updateContent("charts", createChartCard("Training loss", { "mean of last steps": losses }, isTraining), cards);
+}
+
+function renderClients({ overview, clients }, isLive) {
+  const { rows, page, page_count: pageCount } = clients;
+  const options = { getClass: getClientClass, order: source.query };
+  const createButton = (text, target) =>
+    createElement("button", { "data-page": target, disabled: target < 0 || target >= pageCount ? "" : null }, text);
+  renderSection("clients", overview?.time, isLive, () => createTable(listClientColumns(overview.score_metric), rows, options));
+  updateContent("client-count", overview && `${formatInteger(clients.match_count)} of ${formatInteger(clients.client_count)}`);
+  updateContent("pages", pageCount > 1 && [createButton("Previous", page - 1), ` Page ${page + 1} of ${pageCount} `, createButton("Next", page + 1)]);
 }
 
 function render() {
-  if (!data) return;
-  const { status, points } = data;
-  const totals = `Version ${formatInteger(status.version)} · ${formatInteger(status.batch_count)} batches · ${formatInteger(status.sample_count)} samples`;
-  renderSummary(status.can_commit ? totals : `Cannot commit: ${status.problem}`, !status.can_commit);
-  document.getElementById("warnings").replaceChildren(...status.warnings.map((text) => createElement("li", {}, text)));
-  document.getElementById("charts").replaceChildren(...Object.entries(CHARTS).map((chart) => createChart(...chart, points)));
-  const query = search.value.trim().toLowerCase();
-  const clients = status.clients.filter((client) => client.name.toLowerCase().includes(query) || client.state === query);
-  document.getElementById("client-count").textContent = `${formatInteger(clients.length)} of ${formatInteger(status.clients.length)}`;
-  renderTable("servers", status.servers);
-  renderTable("clients", clients);
+  const { data } = source;
+  const isCurrent = Boolean(data?.status_time) && source.error === null && source.isRecent(data.status_time);
+  const isLive = isCurrent && data.can_commit;
+  const [className, summary] = describeCluster(data, isCurrent);
+  getElement("banner").className = className;
+  updateContent("summary", summary);
+  if (!data?.status_time) return;
+  const { overview, releases } = data;
+  document.querySelector("main").hidden = false;
+  updateContent("totals", isLive && `Version ${formatInteger(overview.version)} · ${formatInteger(overview.batch_count)} batches · ${formatInteger(overview.sample_count)} samples`);
+  const warnings = isCurrent ? [data.problem && `Cannot commit: ${data.problem}`, ...data.warnings].filter(Boolean) : [];
+  updateContent("warnings", warnings.map((text) => createElement("li", {}, text)));
+  renderSection("quality", overview?.time, isLive, () => describeQuality(overview, getSeries(overview.score_metric), overview.time));
+  renderSection("forgetting", overview?.time, isLive, () => describeForgetting(overview, formatCacheScore));
+  renderSection("releases", releases && data.releases_time, isLive && source.isRecent(data.releases_time), () => describeReleases(releases, source.time));
+  renderCharts(data, isLive);
+  const servers = isCurrent ? data.servers : data.servers.map(({ address }) => ({ address, state: "unknown" }));
+  updateContent("servers", createTable(SERVER_COLUMNS, servers, { getClass: (server) => (isHealthy(server) ? null : "bad") }));
+  renderClients(data, isLive);
 }
 
-async function refresh() {
-  try {
-    data = await (await fetch("data")).json();
-    // Rendering would clear the text that the user is selecting.
-    if (document.getSelection().isCollapsed) render();
-  } catch (error) {
-    renderSummary(`This page is out of date: cutlayer dashboard does not answer (${error.message})`, true);
-  }
-  setTimeout(refresh, REFRESH_MILLISECONDS);
-}
-
-Object.keys(COLUMNS).forEach(createHeader);
-search.oninput = render;
-refresh();
+document.onclick = ({ target: { dataset } }) => {
+  const { sort, descending } = source.query;
+  if (dataset.sort) source.refresh({ sort: dataset.sort, descending: dataset.sort === sort && !descending, page: 0 });
+  if (dataset.page) source.refresh({ page: dataset.page });
+};
+getElement("search").oninput = ({ target }) => source.refresh({ search: target.value, page: 0 });
+getElement("period").onchange = render;
+// A hidden tab's timers are throttled, so its data may be old when it is shown again.
+document.onvisibilitychange = window.onhashchange = () => {
+  render();
+  source.refresh();
+};
+setInterval(render, RENDER_MILLISECONDS);
+source.refresh();

@@ -1,0 +1,55 @@
+"""What the page says about the model and the clients as a whole. No I/O."""
+
+import msgspec
+
+from cutlayer.admin.dashboard.tables import ClientRow, create_client_row, sort_rows
+from cutlayer.protocol.api import StatusReply
+from cutlayer.protocol.quality import NetworkQuality
+
+MAX_LISTED_CLIENT_COUNT = 4
+
+
+class ClientGroup(msgspec.Struct, frozen=True):
+    """The number of clients in some condition, and the worst of them."""
+
+    count: int
+    rows: list[ClientRow]
+
+
+class Overview(msgspec.Struct, frozen=True):
+    """From the last status that had a majority, which arrived at the Unix time `time`."""
+
+    time: float
+    version: int
+    batch_count: int
+    sample_count: int
+    quality: NetworkQuality | None
+    score_metric: str | None
+    scored_client_count: int
+    forgotten: ClientGroup
+    causes: ClientGroup
+    suspects: ClientGroup
+
+
+def summarize_status(status: StatusReply, time: float) -> tuple[Overview, list[ClientRow]]:
+    scores = status.quality.scores if status.quality else {}
+    metric = next((each for each in ("accuracy", "mean_auroc") if each in scores), None)
+    rows = [create_client_row(client, metric) for client in status.clients]
+    pairs = list(zip(status.clients, rows, strict=True))
+    overview = Overview(
+        time=time,
+        version=status.version,
+        batch_count=status.batch_count,
+        sample_count=status.sample_count,
+        quality=status.quality,
+        score_metric=metric,
+        scored_client_count=sum(row.cache_metric is not None for row in rows),
+        forgotten=_create_group([row for each, row in pairs if each.forgotten], "cache_change"),
+        causes=_create_group([row for row in rows if row.harm_share], "harm_share", True),
+        suspects=_create_group([row for each, row in pairs if each.labels_suspect], "name"),
+    )
+    return overview, rows
+
+
+def _create_group(rows: list[ClientRow], field: str, descending: bool = False) -> ClientGroup:
+    return ClientGroup(len(rows), sort_rows(rows, field, descending)[:MAX_LISTED_CLIENT_COUNT])

@@ -1,0 +1,84 @@
+// The three cards at the top: held-out quality, forgetting and releases.
+
+import { createChart } from "./charts.js";
+import { createElement, createParagraph, createTable } from "./elements.js";
+import { formatAge, formatChange, formatCount, formatInteger, formatPercent, formatTime } from "./elements.js";
+
+const MAX_LISTED_RELEASE_COUNT = 5;
+export const METRIC_TITLES = { accuracy: "Accuracy", mean_auroc: "Mean AUROC" };
+export const formatScore = (value, metric) => (metric === "mean_auroc" ? value.toFixed(3) : `${(100 * value).toFixed(1)}%`);
+
+// `series` is the history of the mean score, or undefined if that is unknown.
+export function describeQuality({ quality, score_metric: metric }, series, now) {
+  if (!metric) {
+    return [
+      createParagraph("answer", "No held-out scores yet"),
+      createParagraph("muted", "Clinics report them as cutlayer train runs. Until then, see the training loss below."),
+    ];
+  }
+  const { mean, min, client_count: clientCount } = quality.scores[metric];
+  const points = [...(series ?? []), [now, mean]];
+  const [[startTime, startValue]] = points;
+  const best = Math.max(...points.map(([, value]) => value));
+  const change = metric === "mean_auroc" ? Math.abs(mean - startValue).toFixed(3) : `${Math.abs(100 * (mean - startValue)).toFixed(1)} points`;
+  const direction = parseFloat(change) === 0 ? "unchanged" : `${mean > startValue ? "up" : "down"} ${change}`;
+  const hasTrend = points.length > 1;
+  const scale = metric === "mean_auroc" ? 1 : 100;
+  return [
+    createParagraph("answer", `${METRIC_TITLES[metric]} ${formatScore(mean, metric)}`, hasTrend && `, ${direction}`),
+    createParagraph(
+      "muted",
+      hasTrend ? `Since ${formatTime(startTime)}; best ${formatScore(best, metric)}. ` : "The trend is unknown. ",
+      `Mean of ${formatCount(clientCount, "clinic")} on held-out patients; lowest ${formatScore(min, metric)}. `,
+      `Last report ${formatAge(now - quality.newest_reported_at)}.`,
+    ),
+    createChart("Held-out score", [points.map(([time, value]) => [time, scale * value])], now, false),
+  ];
+}
+
+function listClients(group, columns) {
+  const remainingCount = group.count - group.rows.length;
+  return [
+    createTable(columns, group.rows),
+    remainingCount > 0 && createParagraph("muted", `and ${formatInteger(remainingCount)} more in the table of clinics`),
+  ];
+}
+
+export function describeForgetting({ forgotten, causes, suspects, scored_client_count: scoredCount }, formatCacheScore) {
+  const scope = `${formatCount(scoredCount, "clinic")} scored on cached rows that replay does not train on`;
+  const suspectList = suspects.count > 0 && listClients(suspects, [["Suspect labels", "name"]]);
+  if (!scoredCount) return [createParagraph("answer", "Unknown"), createParagraph("muted", "No clinic's cached rows are scored yet.")];
+  if (!forgotten.count) return [createParagraph("answer", "None detected"), createParagraph("muted", `${scope}.`), suspectList];
+  return [
+    createParagraph("answer bad", formatCount(forgotten.count, "clinic")),
+    createParagraph("muted", `Of ${scope}.`),
+    listClients(forgotten, [
+      ["Forgotten", "name"],
+      ["Score", "cache_score", formatCacheScore],
+      ["Points", "cache_change", (change) => formatChange(100 * change)],
+    ]),
+    causes.count > 0
+      ? listClients(causes, [["Likely cause", "name"], ["Share of the harm", "harm_share", formatPercent]])
+      : createParagraph("muted", "The cause is unknown."),
+    suspectList,
+  ];
+}
+
+export function describeReleases({ releases, holders, server_count: serverCount }, now) {
+  if (!releases.length) return [createParagraph("answer", "None yet"), createParagraph("muted", "cutlayer release NAME creates one.")];
+  const columns = [
+    ["Name", "name"],
+    ["Created", "created_at", (time) => formatAge(now - time)],
+    ["Version", "version", formatInteger],
+    ["Copies", "name", (name) => `${holders[name].length} of ${serverCount}`],
+  ];
+  const getClass = ({ name }) => (holders[name].length < serverCount ? "bad" : null);
+  const rows = [...releases].sort((a, b) => b.created_at - a.created_at);
+  const olderRows = rows.splice(MAX_LISTED_RELEASE_COUNT);
+  return [
+    createParagraph("answer", formatCount(releases.length, "release")),
+    createTable(columns, rows, { getClass }),
+    olderRows.length > 0 &&
+      createElement("details", {}, createElement("summary", {}, `${olderRows.length} older`), createTable(columns, olderRows, { getClass })),
+  ];
+}

@@ -1,0 +1,207 @@
+"""The page in headless Chromium, served by a dashboard whose cluster is scripted."""
+
+import asyncio
+import re
+import threading
+import time
+import types
+
+import pytest
+from aiohttp.test_utils import TestServer
+from playwright.sync_api import expect
+
+from cutlayer.admin.dashboard import server
+from cutlayer.protocol.errors import UnavailableError
+from cutlayer.protocol.quality import ClientQuality, HistoryReply, NetworkQuality, ScoreSummary
+from cutlayer.protocol.releases import Release, ReleasesReply
+from tests.admin.dashboard.statuses import (
+    create_cache_score,
+    create_client,
+    create_server,
+    create_status,
+)
+
+MARKUP = "<img src=x onerror=document.title=1>"
+HEALTHY = "Accepting batches: 3 of 3 servers healthy"
+
+
+class ScriptedAdmin:
+    """With `status` None no server answers. While `is_hung`, `get_status` does not return."""
+
+    def __init__(self):
+        self.router = types.SimpleNamespace(routes=[])
+        self.status = create_status([create_client(f"Clinic {index}") for index in range(60)])
+        self.releases = ReleasesReply(0, (), {}, 3)
+        self.history = HistoryReply({}, {})
+        self.history_requests = []
+        self.is_hung = False
+
+    async def get_status(self):
+        while self.is_hung:
+            await asyncio.sleep(0.01)
+        if self.status is None:
+            raise UnavailableError("connection refused")
+        return self.status
+
+    def create_failed_status(self, reason):
+        servers = [create_server(index, healthy=False, report=None) for index in range(3)]
+        return create_status(servers=servers, can_commit=False, problem=reason)
+
+    async def call(self, method, path, body, reply_type, timeout):
+        if not (self.status and self.status.can_commit):
+            raise UnavailableError("no majority")
+        if reply_type is HistoryReply:
+            self.history_requests.append(body)
+            return self.history
+        return self.releases
+
+    async def close(self):
+        pass
+
+
+@pytest.fixture
+def admin(tmp_path, monkeypatch):
+    """`open_page` opens its dashboard, which runs on a thread."""
+    monkeypatch.setattr(server, "POLL_SECONDS", 0.05)
+    scripted, loop = ScriptedAdmin(), asyncio.new_event_loop()
+    dashboard = server.Dashboard(lambda: scripted, tmp_path / "token")
+    http_server = TestServer(dashboard.application)
+    thread = threading.Thread(target=loop.run_forever)
+    thread.start()
+
+    def open_page(page):
+        asyncio.run_coroutine_threadsafe(http_server.start_server(), loop).result()
+        page.clock.install()
+        page.goto(f"{http_server.make_url('/')}#{dashboard.token}")
+
+    scripted.open_page, scripted.server, scripted.token = open_page, http_server, dashboard.token
+    yield scripted
+    asyncio.run_coroutine_threadsafe(http_server.close(), loop).result()
+    loop.call_soon_threadsafe(loop.stop)
+    thread.join()
+    loop.close()
+
+
+def get_cells(page, selector, row_index):
+    return page.locator(f"{selector} tbody tr").nth(row_index).locator("td")
+
+
+def expect_outdated_page(page):
+    expect(page.get_by_role("status")).to_contain_text("out of date since")
+    expect(get_cells(page, "#servers", 0)).to_have_text(["server-0:1", "unknown", *"\u2013" * 5])
+    expect(page.locator("#clients")).to_contain_text("not current")
+    assert not re.search(r"healthy|coordinator|\d samples/s", page.locator("body").inner_text())
+
+
+def test_page_updates_while_text_is_selected_and_keeps_the_selection(admin, page):
+    admin.open_page(page)
+    get_cells(page, "#clients", 3).first.select_text()
+    admin.status = create_status(admin.status.clients, can_commit=False, problem="no majority")
+    expect(page.get_by_role("status")).to_contain_text("batches are refused")
+    assert page.evaluate("getSelection().toString()") == "Clinic 3"
+
+
+def test_stalled_tunnel_makes_the_page_outdated_until_it_recovers(admin, page):
+    admin.open_page(page)
+    expect(page.get_by_role("status")).to_have_text(HEALTHY)
+    stalled_routes = []
+    page.route("**/data?*", lambda route: stalled_routes.append(route))
+    with page.expect_request("**/data?*"):
+        page.clock.run_for(2000)
+    page.clock.run_for(9000)
+    expect_outdated_page(page)
+    page.unroute("**/data?*")
+    page.clock.run_for(12_000)
+    expect(page.get_by_role("status")).to_have_text(HEALTHY)
+
+
+def test_hung_poll_makes_the_page_and_the_metrics_outdated(admin, page, monkeypatch):
+    admin.open_page(page)
+    expect(page.get_by_role("status")).to_have_text(HEALTHY)
+    admin.is_hung = True
+    monkeypatch.setattr(server, "time", types.SimpleNamespace(time=lambda: time.time() + 11))
+    expect_outdated_page(page)
+    headers = {"Authorization": f"Bearer {admin.token}"}
+    assert page.request.get(str(admin.server.make_url("/metrics")), headers=headers).status == 503
+
+
+def test_nothing_is_zero_when_no_server_has_answered(admin, page):
+    admin.status = None
+    admin.open_page(page)
+    expect(page.get_by_role("status")).to_contain_text("no server answers")
+    expect(get_cells(page, "#servers", 0)).to_have_text(
+        ["server-0:1", "unreachable", *"\u2013" * 5]
+    )
+    expect(page.locator(".answer")).to_have_text(["Unknown"] * 4)
+    assert not re.search(r"(?<![\w:-])0(?![\w:])", page.locator("body").inner_text())
+
+
+def test_banner_stays_in_view_on_a_phone(admin, page):
+    page.set_viewport_size({"width": 360, "height": 640})
+    admin.open_page(page)
+    expect(page.get_by_role("status")).to_have_text(HEALTHY)
+    admin.status = None
+    expect(page.get_by_role("status")).to_contain_text("Outage")
+    get_cells(page, "#clients", 49).first.scroll_into_view_if_needed()
+    assert page.evaluate("scrollY") > 1000
+    expect(page.get_by_role("status")).to_be_in_viewport(ratio=1)
+    assert page.evaluate("document.documentElement.scrollWidth") <= 360
+
+
+def test_page_answers_the_three_questions_and_keeps_text_as_text(admin, page):
+    now = time.time()
+    scores = {
+        "accuracy": create_cache_score(0.8, 0.05),
+        "sensitivity": create_cache_score(0.3, 0.59),
+    }
+    quality = ClientQuality(patient_count=100, accuracy=0.9, reported_at=now)
+    clients = [
+        create_client(MARKUP, cache_scores=scores, forgotten=True, quality=quality),
+        create_client("__proto__", harm_share=0.8, labels_suspect=True),
+    ]
+    summary = {"accuracy": ScoreSummary(0.9, 0.9, 0.85, 2)}
+    network = NetworkQuality(2, 200, now, now, summary, {})
+    admin.status = create_status(clients, quality=network, warnings=(MARKUP,))
+    release = Release(MARKUP, "0" * 64, 1, 5, 1, 1, now - 7200, False, "")
+    admin.releases = ReleasesReply(1, (release,), {MARKUP: [0, 2]}, 3)
+    admin.history = HistoryReply(
+        {"accuracy": [(now - 9000, 0.6), (now - 600, 0.95)]},
+        {MARKUP: {"cache_sensitivity": [(now - 600, 0.89)]}},
+    )
+    admin.open_page(page)
+    expect(page.locator("#quality .answer")).to_have_text("Accuracy 90.0%, up 30.0 points")
+    expect(page.locator("#forgetting td")).to_have_text(
+        [MARKUP, "30.0%", "-59.0", "__proto__", "80%", "__proto__"]
+    )
+    expect(page.locator("#releases td")).to_have_text([MARKUP, "2 h ago", "5", "2 of 3"])
+    expect(page.locator("#warnings li")).to_have_text([MARKUP])
+    expect(page.locator("#clients").get_by_label(re.compile("From 0.89 .* to 0.3"))).to_be_visible()
+    page.get_by_label("Period").select_option(label="Last hour")
+    expect(page.locator("#quality .answer")).to_have_text("Accuracy 90.0%, down 5.0 points")
+    assert (page.locator("img").count(), page.title()) == (0, "cutlayer")
+
+
+def test_page_gets_50_of_10000_clinics_and_searches_and_sorts_all(admin, page):
+    admin.status = create_status(
+        create_client(f"São João {index}", last_step_id=index, loss=index)
+        for index in range(10_000)
+    )
+    admin.open_page(page)
+    rows = page.locator("#clients tbody tr")
+    expect(rows).to_have_count(50)
+    page.get_by_role("button", name="Next").click()
+    expect(rows.first).to_contain_text("São João 50")
+    page.locator("#clients").get_by_role("button", name="Loss").dblclick()
+    expect(rows.first).to_contain_text("São João 9999")
+    page.get_by_label("Search").fill("999 joao sao")
+    expect(page.locator("#client-count")).to_have_text("19 of 10,000")
+    expect(rows.last).to_contain_text("São João 999")
+    assert max(len(request.clients) for request in admin.history_requests) == 50
+
+
+def test_page_without_the_token_shows_no_data(admin, page):
+    admin.open_page(page)
+    page.goto("about:blank")
+    page.goto(str(admin.server.make_url("/")))
+    expect(page.get_by_role("status")).to_contain_text("open the whole address")
+    assert "Clinic 0" not in page.content()
