@@ -9,6 +9,7 @@ import pytest
 import torch
 from msgspec import structs
 from torch import nn
+from torch.nn.utils import prune
 
 from cutlayer.protocol.errors import InvalidBatchError
 from cutlayer.tail.bound_module import BoundModule
@@ -125,6 +126,12 @@ def build_mixed_layers():
     )
 
 
+def build_pruned_bias():
+    tail = LinearTail()
+    prune.l1_unstructured(tail.output, "bias", 1)
+    return tail
+
+
 def compute_in_place_loss(outputs, labels):
     return (outputs.mul_(2) - outputs.mean(dim=0)).square().sum() + outputs[0, labels[0]]
 
@@ -136,7 +143,7 @@ GROUPED_TAILS = [
 ]
 UNGROUPED_TAILS = [
     "sample_tails:build_spectral_norm",
-    f"{__name__}:build_shared_statistics",
+    *(f"{__name__}:build_{name}" for name in ("shared_statistics", "pruned_bias")),
     *(f"sample_tails:{name}Tail" for name in ("RunningMaximum", "Irregular")),
     *(f"{__name__}:{tail.__name__}" for tail in LinearTail.__subclasses__()),
     HOOKED_TAILS[0],

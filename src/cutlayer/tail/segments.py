@@ -25,6 +25,8 @@ class Segments:
         """Return the tensor that receives the gradient of `parameter`."""
         if self.count == 1:
             return parameter
+        if not parameter.is_leaf:  # Its gradient would not reach the parameters behind it.
+            raise ValueError("it computes a layer's weight or bias from other parameters")
         if parameter not in self.stacks:
             stack = parameter.detach().expand(self.count, *parameter.shape)
             self.stacks[parameter] = stack.requires_grad_(parameter.requires_grad)

@@ -26,7 +26,8 @@ def test_each_segment_gets_the_exact_convolution_and_gradients(
     expected = functional.conv2d(inputs, weight, padding=1)
     direction = create_integers(*expected.shape)
     segments = Segments(row_counts)
-    operand = weight.flatten(2).mT.bfloat16().contiguous() if is_packed else weight
+    packed = weight.detach().flatten(2).mT.bfloat16().contiguous().requires_grad_()
+    operand = packed if is_packed else weight
 
     outputs = apply_convolution(inputs, operand, None, segments)
     leaves = inputs, segments.get_leaf(operand)
