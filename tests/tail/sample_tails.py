@@ -115,6 +115,22 @@ def build_lazy():
     return nn.Sequential(nn.Flatten(), nn.LazyLinear(CLASS_COUNT))
 
 
+def build_reused_layers():
+    layer, norm = nn.Conv2d(4, 4, 3, padding=1), nn.BatchNorm2d(4)
+    return nn.Sequential(layer, norm, nn.Tanh(), layer, norm, *build_lazy())
+
+
+class RandomProjectionTail(nn.Linear):
+    """Its random matrix is outside the `state_dict`."""
+
+    def __init__(self):
+        super().__init__(8, CLASS_COUNT)
+        self.register_buffer("projection", torch.randn(144, 8), persistent=False)
+
+    def forward(self, activations):
+        return super().forward(activations.flatten(1) @ self.projection)
+
+
 def build_without_parameters():
     return nn.Sequential(nn.Flatten(), nn.AdaptiveAvgPool1d(CLASS_COUNT))
 

@@ -13,6 +13,7 @@ from torch import Tensor, nn
 
 from cutlayer.clinic.task_description import TaskDescription
 from cutlayer.model.graph import build_graph_module
+from cutlayer.model.layout import use_fixed_seed
 from cutlayer.protocol.errors import ConfigurationError
 from cutlayer.protocol.task import import_function
 from cutlayer.reference import model, resnet
@@ -73,7 +74,8 @@ def build_tail(description: TaskDescription, own_function: str | None = None) ->
     if description.tail_graph and own_function is None:
         tail: nn.Module = build_graph_module(description.tail_graph)
     else:
-        tail = _build_module("tail", description.task.tail, _BUILT_IN_TAILS, own_function)
+        with use_fixed_seed():
+            tail = _build_module("tail", description.task.tail, _BUILT_IN_TAILS, own_function)
     return tail.eval().requires_grad_(False)
 
 

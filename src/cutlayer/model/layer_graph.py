@@ -1,7 +1,7 @@
 """Traces how a tail's matrix layers and layers with running statistics are connected."""
 
 import contextlib
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass, field
 from functools import partial
 
@@ -34,6 +34,14 @@ class LayerGraph:
     following_norms: dict[str, str] = field(default_factory=dict)
 
 
+def run_with_tensors(tail: nn.Module, tensors: Mapping[str, Tensor], inputs: Tensor) -> object:
+    """Run `tail` with `tensors` in place of its own of the same names."""
+    # Given both names of a layer that is used twice, PyTorch would not restore its tensors.
+    paths = dict(tail.named_modules())
+    tensors = {name: each for name, each in tensors.items() if name.rpartition(".")[0] in paths}
+    return torch.func.functional_call(tail, tensors, inputs, tie_weights=False)
+
+
 def run_with_hook(tail: nn.Module, inputs: Tensor, hook: LayerHook) -> list[Tensor]:
     """Return the outputs in evaluation mode. `tail` is left unchanged."""
 
@@ -46,8 +54,9 @@ def run_with_hook(tail: nn.Module, inputs: Tensor, hook: LayerHook) -> list[Tens
             stack.callback(setattr, layer, "training", layer.training)
             if isinstance(layer, MATRIX_LAYERS) or layer in norms:
                 stack.enter_context(layer.register_forward_hook(partial(call_hook, name)))
-        tensors = {name: buffer.clone() for name, buffer in tail.named_buffers()}
-        outputs = torch.func.functional_call(tail.eval(), tensors, inputs)
+        buffers = tail.named_buffers(remove_duplicate=False)
+        tensors = {name: buffer.clone() for name, buffer in buffers}
+        outputs = run_with_tensors(tail.eval(), tensors, inputs)
     return [leaf for leaf in tree_leaves(outputs) if isinstance(leaf, Tensor)]
 
 

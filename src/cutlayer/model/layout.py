@@ -1,7 +1,8 @@
 """Building the user's tail, and the layout of its state in one flat float32 array."""
 
 import math
-from collections.abc import Mapping
+from collections.abc import Iterator, Mapping
+from contextlib import contextmanager
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -22,6 +23,14 @@ INPUT_GAIN_KEY = "cutlayer_input_gain"
 """One clinic's gain, in an offline model or an export of release 0.4.0. It is not the tail's."""
 EXPORT_FORMAT_KEY, EXPORT_FORMAT_VERSION = "export_format", "2"
 """An export without this metadata may have the median client's scaling folded into its weights."""
+
+
+@contextmanager
+def use_fixed_seed() -> Iterator[None]:
+    """A tail built in the block has the same state outside its `state_dict` in every process."""
+    with torch.random.fork_rng(devices=[]):
+        torch.default_generator.manual_seed(0)
+        yield
 
 
 def build_tail(task: Task, task_directory: Path) -> nn.Module:

@@ -1,7 +1,8 @@
 """A tail whose tensors are views of one flat array."""
 
-from collections.abc import Sequence
-from contextlib import AbstractContextManager
+from collections.abc import Mapping, Sequence
+from contextlib import AbstractContextManager, nullcontext, suppress
+from functools import partial
 from pathlib import Path
 
 import numpy as np
@@ -11,13 +12,14 @@ from torch.utils._pytree import tree_leaves, tree_map_only
 
 from cutlayer.model.graph import GraphModule
 from cutlayer.model.input_scaling import InputScaler
-from cutlayer.model.layer_graph import find_redundant_biases
-from cutlayer.model.layout import MATRIX_LAYERS, FlatArray, Layout, build_tail
+from cutlayer.model.layer_graph import find_redundant_biases, run_with_tensors
+from cutlayer.model.layout import MATRIX_LAYERS, FlatArray, Layout, build_tail, use_fixed_seed
 from cutlayer.model.normalization import find_running_statistics
 from cutlayer.protocol.task import Task, TaskSettings
 from cutlayer.tail.buffers import find_buffer_updates, find_owner, restore_buffers
 from cutlayer.tail.cpu.functions import run_operations
 from cutlayer.tail.cpu.layers import Bfloat16Layers, Float32Layers
+from cutlayer.tail.cpu.small_images import SmallImageGuard
 from cutlayer.tail.segments import Segments
 
 
@@ -32,12 +34,8 @@ class BoundModule:
     """
 
     def __init__(self, task: Task, task_directory: Path, device: torch.device) -> None:
-        def build_module() -> nn.Module:
-            # The fixed seed makes state outside the state_dict the same in every replica.
-            torch.default_generator.manual_seed(0)
-            return build_tail(task, task_directory)
-
-        with torch.random.fork_rng(devices=[]):
+        build_module = use_fixed_seed()(partial(build_tail, task, task_directory))
+        with use_fixed_seed():
             self.module = build_module()
             self._frozen_modules = set(find_running_statistics(self.module))
             names = [
@@ -92,8 +90,11 @@ class BoundModule:
             and any(parameter.requires_grad for parameter in layer.parameters())
         ]
         self.input_dtype, self._input_format = torch.float32, torch.contiguous_format
-        if self._layers and self._layers.is_channels_last:
-            self._choose_memory_format(self._layers, task.task.activation_shape)
+        self._guard: AbstractContextManager[object] = nullcontext()
+        if self._layers:
+            if self._layers.is_channels_last:
+                self._choose_memory_format(self._layers, task.task.activation_shape)
+            self._guard_small_images(task.task.activation_shape)
 
     def load(self, weights: FlatArray) -> None:
         """Copy `weights` into the module."""
@@ -118,22 +119,15 @@ class BoundModule:
         self, batches: Sequence[Tensor], *, training: bool, in_float32: bool = False
     ) -> tuple[list[Tensor], Segments]:
         """Like `forward`, on all `batches` in one pass. Return the outputs of each."""
-        if self._is_training != training:
-            self._is_training = training
-            self.module.train(training)
-            for module in self._frozen_modules:
-                module.training = False
+        row_counts = [len(batch) for batch in batches]
+        segments, chain = Segments(row_counts), None
+        self._prepare_layers(segments, training, in_float32)
         is_bfloat16 = self._uses_bfloat16 and not in_float32
         if is_bfloat16 and self._layers and self._needs_packing:
             self._layers.pack_weights()
             self._needs_packing = False
-        row_counts = [len(batch) for batch in batches]
-        segments, chain = Segments(row_counts), None
-        if isinstance(self._chains, Float32Layers):
-            self._chains.is_enabled = not in_float32
-        if self._chains:
-            self._chains.segments = segments
-            chain = None if in_float32 else self._chains.find_leading_chain(batches)
+        if self._chains and not in_float32:
+            chain = self._chains.find_leading_chain(batches)
         with torch.autocast(self.flat.device.type, torch.bfloat16, enabled=is_bfloat16):
             if chain and self._chains:
                 operations, layers = chain
@@ -141,7 +135,7 @@ class BoundModule:
                 outputs = run_operations(operations, *(batch.to(dtype) for batch in batches))
             else:
                 outputs, layers = self._join_batches(batches, is_bfloat16), [self.module]
-            with segments.split_layers(self._split_layers if layers else ()):
+            with segments.split_layers(self._split_layers if layers else ()), self._guard:
                 for layer in layers:
                     outputs = layer(outputs)
         self._rebind_buffers()
@@ -153,6 +147,15 @@ class BoundModule:
             return [outputs], segments
         # A custom loss may change its argument in place.
         return [part.clone() for part in torch.split(outputs, row_counts)], segments
+
+    def forward_with_state(self, state: Mapping[str, Tensor], activations: Tensor) -> Tensor:
+        """Like `forward` in evaluation mode and float32, with `state` as the `state_dict`."""
+        self._prepare_layers(Segments(), training=False, in_float32=True)
+        state = {name: tensor.to(self.flat.device) for name, tensor in state.items()}
+        inputs = self._join_batches([activations], is_bfloat16=False)
+        with self.preserve_buffers():
+            outputs = run_with_tensors(self.module, state, inputs)
+        return _concatenate_outputs(outputs, len(activations))
 
     def differentiate(
         self, losses: Sequence[Tensor], inputs: Sequence[Tensor], segments: Segments | None = None
@@ -199,6 +202,17 @@ class BoundModule:
         """Undo the block's changes to buffers, also to those outside the `state_dict`."""
         return restore_buffers(self.module, self._buffer_names)
 
+    def _prepare_layers(self, segments: Segments, training: bool, in_float32: bool) -> None:
+        if self._is_training != training:
+            self._is_training = training
+            self.module.train(training)
+            for module in self._frozen_modules:
+                module.training = False
+        if isinstance(self._chains, Float32Layers):
+            self._chains.is_enabled = not in_float32
+        if self._chains:
+            self._chains.segments = segments
+
     def _join_batches(self, batches: Sequence[Tensor], is_bfloat16: bool) -> Tensor:
         dtype = self.input_dtype if is_bfloat16 else torch.float32
         memory_format = self._input_format if is_bfloat16 else torch.contiguous_format
@@ -224,6 +238,13 @@ class BoundModule:
         except Exception:
             self.input_dtype, self._input_format = torch.float32, torch.contiguous_format
             layers.disable_channels_last()
+
+    def _guard_small_images(self, shape: tuple[int, ...]) -> None:
+        guard = SmallImageGuard()
+        with suppress(Exception), self.preserve_buffers(), use_fixed_seed(), torch.no_grad(), guard:
+            self.forward(torch.zeros(2, *shape), training=True)
+        if guard.is_needed:
+            self._guard = guard
 
     def _rebind_buffers(self) -> None:
         """Move buffers that the forward pass replaced by assignment back into `flat`."""

@@ -94,11 +94,9 @@ class Replica:
         self._local = BoundModule(task, task_directory, self._device)
         flat = self._local.flat
         self.has_one_instance = flat.is_cpu and flat.nbytes > MAX_DUPLICATED_BYTES
-        self._committed = (
-            self._local
-            if self.has_one_instance
-            else BoundModule(task, task_directory, self._device)
-        )
+        self.committed = self._local
+        if not self.has_one_instance:
+            self.committed = BoundModule(task, task_directory, self._device)
         self.layout = self._local.layout
         self.input_dtype = self._local.input_dtype
         self.group_limits = GroupLimits()
@@ -136,7 +134,7 @@ class Replica:
 
     def load_committed(self, weights: FlatArray) -> None:
         """Copy the weights that `recompute` and `predict` use."""
-        self._committed.load(weights)
+        self.committed.load(weights)
 
     @convert_allocation_failure()
     def update_scaling(
@@ -203,7 +201,7 @@ class Replica:
 
         The batch was applied before, so `label_counts` are taken to include it already.
         """
-        with self._committed.preserve_buffers():
+        with self.committed.preserve_buffers():
             step = StepInput(batch, label_counts, scaling)
             return self._compute_gradients([step], None, is_duplicate=True)[0][0]
 
@@ -219,8 +217,8 @@ class Replica:
         """Return the committed tail's outputs in evaluation mode. Raises InvalidBatchError."""
         activations = scale_activations(activations, scaling)
         in_float32 = self._predicts_in_float32 and not is_teacher
-        with self._committed.preserve_buffers(), torch.no_grad(), reject_batch_on_error():
-            outputs = self._committed.forward(activations, training=False, in_float32=in_float32)
+        with self.committed.preserve_buffers(), torch.no_grad(), reject_batch_on_error():
+            outputs = self.committed.forward(activations, training=False, in_float32=in_float32)
             outputs = outputs.to("cpu", torch.float32, copy=True)
         check_finite("the tail's output", outputs)
         return self._loss.adjust_predictions(outputs, label_counts)
@@ -272,7 +270,7 @@ class Replica:
         self, steps: Sequence[StepInput], replay: ReplayBatch | None, is_duplicate: bool = False
     ) -> tuple[list[StepOutput], list[Tensor]]:
         """Return the steps' outputs, and the parameters' gradients for `replay` and each step."""
-        model = self._committed if is_duplicate else self._local
+        model = self.committed if is_duplicate else self._local
         in_float32 = is_duplicate and self._predicts_in_float32
         needs_gradient = not self._task.clinic.freeze_head
         inputs, batches, labels, label_counts = [], [], [], []

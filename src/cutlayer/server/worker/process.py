@@ -84,9 +84,7 @@ class Worker:
         )
         self._scorer = ClientScorer(task.task, self._link, self._queue, self._cache)
         self._batches = BatchService(task.task, self._link, self._queue, self._cache)
-        self._releases = ReleaseService(
-            task, code_directory, Path(options.data_directory), options.device
-        )
+        self._releases = ReleaseService(task, Path(options.data_directory))
         http_api = HttpApi(directory, self._link, self._batches, self._releases)
         self._http_server = HttpServer(directory.create_client_port_context(), http_api.handle)
         self._connections = socket.socket(fileno=options.connections_descriptor)

@@ -17,19 +17,17 @@ from cutlayer.protocol.releases import LABEL_COUNTS_HEADER
 from cutlayer.protocol.task import Task
 from cutlayer.protocol.tensors import Batch, encode_gradient, encode_tensor
 from cutlayer.storage.releases import ReleaseStore
-from cutlayer.tail.released import ReleasedTail
+from cutlayer.tail.released import compute_release_gradient, compute_release_outputs
+from cutlayer.tail.replica import Replica
 
-Pass = Callable[[object], tuple[Sequence[memoryview], float]]
-"""Returns the reply's tensors and the loss. It ignores its argument, the replica."""
+Pass = Callable[[Replica], tuple[Sequence[memoryview], float]]
+"""Returns the reply's tensors and the loss."""
 
 
 class ReleaseService:
-    def __init__(self, task: Task, code_directory: Path, data_directory: Path, device: str) -> None:
+    def __init__(self, task: Task, data_directory: Path) -> None:
         self.task = task
-        self._code_directory = code_directory
-        self._device = device
         self._store = ReleaseStore(data_directory)
-        self._tail: ReleasedTail | None = None
         self._lock = asyncio.Lock()
 
     def find_download(self, digest: str, *, is_admin: bool) -> Path | None:
@@ -43,15 +41,12 @@ class ReleaseService:
             )
         return path
 
-    async def open_release(self, digest: str) -> tuple[ReleasedTail, Path]:
-        """Verify the file. That and the first build of the module do not hold up training."""
+    async def open_release(self, digest: str) -> Path:
+        """Verify the file, which does not hold up training, and return its path."""
         async with self._lock:
             if not await asyncio.to_thread(self._store.is_intact, digest):
                 raise _create_missing_error(digest)
-            self._tail = self._tail or await asyncio.to_thread(
-                ReleasedTail, self.task, self._code_directory, self._device
-            )
-        return self._tail, self._store.directory / digest
+        return self._store.directory / digest
 
 
 @dataclass(frozen=True)
@@ -65,7 +60,7 @@ class ReleaseCall:
 
     async def prepare_pass(self, batch: Batch) -> Pass:
         try:
-            tail, path = await self.service.open_release(self.digest)
+            path = await self.service.open_release(self.digest)
         except UnavailableError:
             if self.digest in await self.list_committed_digests():
                 raise
@@ -73,12 +68,14 @@ class ReleaseCall:
                 f"no release has the digest {self.digest[:12]}; the operator may have deleted it"
             ) from None
 
-        def run_pass(_: object) -> tuple[Sequence[memoryview], float]:
+        def run_pass(replica: Replica) -> tuple[Sequence[memoryview], float]:
             try:
                 if self.label_counts is None:
-                    outputs = tail.compute_outputs(path, batch.activations)
+                    outputs = compute_release_outputs(replica, path, batch.activations)
                     return encode_tensor("outputs", outputs, "float32"), 0.0
-                gradient, loss = tail.compute_gradient(path, batch, self.label_counts)
+                gradient, loss = compute_release_gradient(
+                    replica, path, self.service.task.task, batch, self.label_counts
+                )
             except OSError:
                 raise _create_missing_error(self.digest) from None
             return encode_gradient(gradient, batch), loss
