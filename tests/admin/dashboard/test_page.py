@@ -154,9 +154,11 @@ def test_page_answers_the_three_questions_and_keeps_text_as_text(admin, page):
         "accuracy": create_cache_score(0.8, 0.05),
         "sensitivity": create_cache_score(0.3, 0.59),
     }
-    quality = ClientQuality(patient_count=100, accuracy=0.9, reported_at=now)
+    quality = ClientQuality(patient_count=100, accuracy=0.9, reported_at=now - 3 * 86400)
     clients = [
-        create_client(MARKUP, cache_scores=scores, forgotten=True, quality=quality),
+        create_client(
+            MARKUP, cache_scores=scores, scored_at=now - 400, forgotten=True, quality=quality
+        ),
         create_client("__proto__", harm_share=0.8, labels_suspect=True),
     ]
     summary = {"accuracy": ScoreSummary(0.9, 0.9, 0.85, 2)}
@@ -165,7 +167,7 @@ def test_page_answers_the_three_questions_and_keeps_text_as_text(admin, page):
     release = Release(MARKUP, "0" * 64, 1, 5, 1, 1, now - 7200, False, "")
     admin.releases = ReleasesReply(1, (release,), {MARKUP: [0, 2]}, 3)
     admin.history = HistoryReply(
-        {"accuracy": [(now - 9000, 0.6), (now - 600, 0.95)]},
+        {"accuracy": [(now - 9000, 0.6), (now - 5000, 0.95)]},
         {MARKUP: {"cache_sensitivity": [(now - 600, 0.89)]}},
     )
     admin.open_page(page)
@@ -173,6 +175,8 @@ def test_page_answers_the_three_questions_and_keeps_text_as_text(admin, page):
     expect(page.locator("#forgetting td")).to_have_text(
         [MARKUP, "30.0%", "-59.0", "__proto__", "80%", "__proto__"]
     )
+    expect(page.locator("#forgetting")).to_contain_text(re.compile("oldest score [67] min ago"))
+    expect(get_cells(page, "#clients", 0)).to_contain_text([MARKUP, "90.0%", "3 d ago", "30.0%"])
     expect(page.locator("#releases td")).to_have_text([MARKUP, "2 h ago", "5", "2 of 3"])
     expect(page.locator("#warnings li")).to_have_text([MARKUP])
     expect(page.locator("#clients").get_by_label(re.compile("From 0.89 .* to 0.3"))).to_be_visible()

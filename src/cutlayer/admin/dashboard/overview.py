@@ -26,6 +26,7 @@ class Overview(msgspec.Struct, frozen=True):
     quality: NetworkQuality | None
     score_metric: str | None
     scored_client_count: int
+    oldest_scored_at: float | None
     forgotten: ClientGroup
     causes: ClientGroup
     suspects: ClientGroup
@@ -36,6 +37,7 @@ def summarize_status(status: StatusReply, time: float) -> tuple[Overview, list[C
     metric = next((each for each in ("accuracy", "mean_auroc") if each in scores), None)
     rows = [create_client_row(client, metric) for client in status.clients]
     pairs = list(zip(status.clients, rows, strict=True))
+    score_times = [client.scored_at for client in status.clients if client.cache_scores]
     overview = Overview(
         time=time,
         version=status.version,
@@ -43,7 +45,8 @@ def summarize_status(status: StatusReply, time: float) -> tuple[Overview, list[C
         sample_count=status.sample_count,
         quality=status.quality,
         score_metric=metric,
-        scored_client_count=sum(row.cache_metric is not None for row in rows),
+        scored_client_count=len(score_times),
+        oldest_scored_at=min(score_times, default=None),
         forgotten=_create_group([row for each, row in pairs if each.forgotten], "cache_change"),
         causes=_create_group([row for row in rows if row.harm_share], "harm_share", True),
         suspects=_create_group([row for each, row in pairs if each.labels_suspect], "name"),

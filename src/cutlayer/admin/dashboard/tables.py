@@ -44,6 +44,7 @@ class ClientRow(msgspec.Struct, frozen=True):
     step_count: int
     seen_at: float | None = None
     score: float | None = None
+    reported_at: float | None = None
     cache_metric: str | None = None
     cache_score: float | None = None
     cache_change: float | None = None
@@ -113,6 +114,7 @@ def create_client_row(client: ClientStatus, score_metric: str | None) -> ClientR
         step_count=step_count,
         seen_at=client.seen_at or None,
         score=getattr(client.quality, score_metric, None) if score_metric else None,
+        reported_at=client.quality.reported_at if client.quality else None,
         cache_metric=metric,
         cache_score=scores[metric].score if metric else None,
         cache_change=-scores[metric].drop if metric else None,

@@ -8,8 +8,8 @@ const MAX_LISTED_RELEASE_COUNT = 5;
 export const METRIC_TITLES = { accuracy: "Accuracy", mean_auroc: "Mean AUROC" };
 export const formatScore = (value, metric) => (metric === "mean_auroc" ? value.toFixed(3) : `${(100 * value).toFixed(1)}%`);
 
-// `series` is the history of the mean score, or undefined if that is unknown.
-export function describeQuality({ quality, score_metric: metric }, series, now) {
+// `series` is the history of the mean score, and is empty if that is unknown.
+export function describeQuality({ quality, score_metric: metric, time: statusTime }, series, now) {
   if (!metric) {
     return [
       createParagraph("answer", "No held-out scores yet"),
@@ -17,7 +17,7 @@ export function describeQuality({ quality, score_metric: metric }, series, now) 
     ];
   }
   const { mean, min, client_count: clientCount } = quality.scores[metric];
-  const points = [...(series ?? []), [now, mean]];
+  const points = [...series, [statusTime, mean]];
   const [[startTime, startValue]] = points;
   const best = Math.max(...points.map(([, value]) => value));
   const change = metric === "mean_auroc" ? Math.abs(mean - startValue).toFixed(3) : `${Math.abs(100 * (mean - startValue)).toFixed(1)} points`;
@@ -30,9 +30,9 @@ export function describeQuality({ quality, score_metric: metric }, series, now) 
       "muted",
       hasTrend ? `Since ${formatTime(startTime)}; best ${formatScore(best, metric)}. ` : "The trend is unknown. ",
       `Mean of ${formatCount(clientCount, "clinic")} on held-out patients; lowest ${formatScore(min, metric)}. `,
-      `Last report ${formatAge(now - quality.newest_reported_at)}.`,
+      `Newest report ${formatAge(now - quality.newest_reported_at)}, oldest ${formatAge(now - quality.oldest_reported_at)}.`,
     ),
-    createChart("Held-out score", [points.map(([time, value]) => [time, scale * value])], now, false),
+    createChart("Held-out score", [points.map(([time, value]) => [time, scale * value])], statusTime, false),
   ];
 }
 
@@ -44,8 +44,10 @@ function listClients(group, columns) {
   ];
 }
 
-export function describeForgetting({ forgotten, causes, suspects, scored_client_count: scoredCount }, formatCacheScore) {
-  const scope = `${formatCount(scoredCount, "clinic")} scored on cached rows that replay does not train on`;
+export function describeForgetting(overview, now, formatCacheScore) {
+  const { forgotten, causes, suspects, scored_client_count: scoredCount } = overview;
+  const age = formatAge(now - overview.oldest_scored_at);
+  const scope = `${formatCount(scoredCount, "clinic")} scored on held-out cached rows; oldest score ${age}`;
   const suspectList = suspects.count > 0 && listClients(suspects, [["Suspect labels", "name"]]);
   if (!scoredCount) return [createParagraph("answer", "Unknown"), createParagraph("muted", "No clinic's cached rows are scored yet.")];
   if (!forgotten.count) return [createParagraph("answer", "None detected"), createParagraph("muted", `${scope}.`), suspectList];

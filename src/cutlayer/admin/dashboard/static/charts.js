@@ -4,6 +4,8 @@ import { createElement, formatNumber, formatTime } from "./elements.js";
 
 const PLOT = { left: 40, right: 292, top: 8, bottom: 96 };
 const TREND = { left: 2, right: 54, top: 2, bottom: 16 };
+// Of a trend's vertical axis, so that noise does not look like a change.
+const MIN_TREND_SPAN = 0.2;
 
 const listValues = (series) => series.map(([, value]) => value).filter((value) => value != null);
 
@@ -46,12 +48,11 @@ export function createChart(title, seriesList, end, includesZero = true) {
   );
 }
 
-// The vertical axis spans at least `minSpan`, so that noise does not look like a change.
-export function createTrend(series, end, minSpan) {
+export function createTrend(series, end) {
   const values = listValues(series);
   if (!values.length) return createElement("svg", { class: "trend" });
   const [low, high] = [Math.min(...values), Math.max(...values)];
-  const margin = Math.max(0, minSpan - (high - low)) / 2;
+  const margin = Math.max(0, MIN_TREND_SPAN - (high - low)) / 2;
   const label = `From ${formatNumber(values[0])} at ${formatTime(series[0][0])} to ${formatNumber(values.at(-1))}`;
   const path = createPath(series, TREND, [Math.min(series[0][0], end - 30), end], [low - margin, high + margin]);
   return createElement("span", { title: label }, createElement("svg", { class: "trend", viewBox: "0 0 56 18", role: "img", "aria-label": label }, path));

@@ -7,10 +7,9 @@ import { formatAge, formatChange, formatCount, formatInteger, formatNumber, form
 import { Source } from "./source.js";
 
 const RENDER_MILLISECONDS = 1000;
-const MIN_TREND_SPAN = 0.2;
 const RECENT_CHARTS = {
   "Throughput": { samples_per_second: "samples/s" },
-  "Server latency": { latency_p50_ms: "ms p50", latency_p99_ms: "ms p99 of the last minute" },
+  "Server latency over 1 min": { latency_p50_ms: "ms p50", latency_p99_ms: "ms p99" },
   "Replica drift": { drift_percent: "% of the weights' norm" },
 };
 const SERVER_COLUMNS = [
@@ -27,17 +26,20 @@ const source = new Source(render);
 const getElement = (id) => document.getElementById(id);
 const isHealthy = (server) => ["healthy", "coordinator"].includes(server.state);
 
-// Returns undefined if the history is unknown.
+const getPeriodStart = () => source.data.time - Number(getElement("period").value);
+
+// The history has a point only for each change, so the series starts with the value that held then.
 function getSeries(metric, client) {
-  const history = source.getHistory(client);
-  const start = source.time - Number(getElement("period").value);
-  return history && (history[metric] ?? []).filter(([time]) => time >= start);
+  const series = source.getHistory(client)?.[metric] ?? [];
+  const [start, end] = [getPeriodStart(), source.data.overview.time];
+  const previous = series.findLast(([time]) => time <= start);
+  return [...(previous ? [[start, previous[1]]] : []), ...series.filter(([time]) => start < time && time < end)];
 }
 
-function createValueWithTrend(text, value, metric, row, minSpan = MIN_TREND_SPAN) {
+function createValueWithTrend(text, value, metric, row) {
   const { time } = source.data.overview;
-  const series = getSeries(metric, row.name)?.filter(([pointTime]) => pointTime < time);
-  return [text, createTrend(series?.length ? [...series, [time, value]] : [], time, minSpan)];
+  const series = getSeries(metric, row.name);
+  return [text, createTrend(series.length ? [...series, [time, value]] : [], time)];
 }
 
 function formatCacheScore(score, row) {
@@ -50,6 +52,7 @@ function listClientColumns(metric) {
     ["Name", "name"],
     ["State", "state", (state, row) => [state, ...row.flags].join("; ")],
     [METRIC_TITLES[metric] ?? "Held-out score", "score", (score, row) => createValueWithTrend(formatScore(score, metric), score, metric, row)],
+    ["Reported", "reported_at", (time) => formatAge(source.time - time)],
     ["Cached score", "cache_score", formatCacheScore],
     ["Change", "cache_change", (change) => formatChange(100 * change)],
     ["Harm", "harm_share", formatPercent],
@@ -100,7 +103,7 @@ function renderCharts({ points }, isLive) {
     const entries = Object.entries(units).map(([key, unit]) => [unit, points.map((point) => [point.time, point[key]])]);
     return createChartCard(title, Object.fromEntries(entries), isLive);
   });
-  const losses = getSeries("loss") ?? [];
+  const losses = (source.getHistory()?.loss ?? []).filter(([time]) => time >= getPeriodStart());
   const isTraining = isLive && points.at(-1).samples_per_second > 0 && losses.at(-1)?.[0] > source.time - 60;
   updateContent("charts", createChartCard("Training loss", { "mean of last steps": losses }, isTraining), cards);
 }
@@ -128,8 +131,8 @@ function render() {
   updateContent("totals", isLive && `Version ${formatInteger(overview.version)} · ${formatInteger(overview.batch_count)} batches · ${formatInteger(overview.sample_count)} samples`);
   const warnings = isCurrent ? [data.problem && `Cannot commit: ${data.problem}`, ...data.warnings].filter(Boolean) : [];
   updateContent("warnings", warnings.map((text) => createElement("li", {}, text)));
-  renderSection("quality", overview?.time, isLive, () => describeQuality(overview, getSeries(overview.score_metric), overview.time));
-  renderSection("forgetting", overview?.time, isLive, () => describeForgetting(overview, formatCacheScore));
+  renderSection("quality", overview?.time, isLive, () => describeQuality(overview, getSeries(overview.score_metric), source.time));
+  renderSection("forgetting", overview?.time, isLive, () => describeForgetting(overview, source.time, formatCacheScore));
   renderSection("releases", releases && data.releases_time, isLive && source.isRecent(data.releases_time), () => describeReleases(releases, source.time));
   renderCharts(data, isLive);
   const servers = isCurrent ? data.servers : data.servers.map(({ address }) => ({ address, state: "unknown" }));
