@@ -1,3 +1,5 @@
+import os
+
 import pytest
 
 from cutlayer.commit.actions import WriteDelta, WriteSnapshot
@@ -45,3 +47,24 @@ def test_another_format_version_is_refused(tmp_path, monkeypatch):
         store.VersionStore(tmp_path).write(WriteSnapshot(FIRST, frozenset()))
     with pytest.raises(FormatVersionError, match="format version 3"):
         store.VersionStore(tmp_path).load()
+
+
+def test_a_new_delta_is_synced_whole_and_then_its_directory(tmp_path, monkeypatch):
+    versions, synced = store.VersionStore(tmp_path), []
+    monkeypatch.setattr(os, "fsync", lambda descriptor: synced.append(os.fstat(descriptor)))
+    versions.write(WriteDelta(create_candidate(1)))
+    (path,) = tmp_path.iterdir()
+    expected = [(each.stat().st_ino, each.stat().st_size) for each in (path, tmp_path)]
+    assert [(each.st_ino, each.st_size) for each in synced] == expected
+    assert path.stat().st_mode & 0o777 == 0o600
+
+
+def test_a_second_write_of_a_delta_replaces_its_file_atomically(tmp_path):
+    versions, candidate = store.VersionStore(tmp_path / "versions"), create_candidate(1)
+    versions.write(WriteDelta(candidate))
+    (path,) = (tmp_path / "versions").iterdir()
+    path.write_bytes(b"torn")
+    os.link(path, tmp_path / "previous")
+    versions.write(WriteDelta(candidate))
+    assert versions.load() == (None, [candidate])
+    assert (tmp_path / "previous").read_bytes() == b"torn"

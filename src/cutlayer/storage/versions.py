@@ -1,6 +1,7 @@
 """Versions on disk: one snapshot, and one file for each later delta."""
 
 import logging
+import os
 import struct
 from collections.abc import Callable
 from pathlib import Path
@@ -52,7 +53,7 @@ class VersionStore:
         if isinstance(write, WriteDelta):
             candidate = write.candidate
             name = f"{candidate.delta.number:020}.{candidate.digest.hex()}.delta"
-            write_atomically(self._directory / name, *_add_header(candidate.encoded))
+            _write_delta_file(self._directory / name, _add_header(candidate.encoded))
             return
         write_atomically(self._snapshot_file, *_add_header(*encode_parts(write.version)))
         for path in self._directory.glob("*.delta"):
@@ -84,6 +85,22 @@ def _add_header(*parts: Buffer) -> list[Buffer]:
     for part in parts:
         checksum.update(part)
     return [_HEADER.pack(FORMAT_VERSION, checksum.intdigest()), *parts]
+
+
+def _write_delta_file(path: Path, parts: list[Buffer]) -> None:
+    """Write without a rename, which saves 2 ms of a round on a virtual disk.
+
+    A torn file was never acknowledged, and fails its checksum. An existing file may have been
+    acknowledged, so it is replaced atomically.
+    """
+    if path.exists():
+        write_atomically(path, *parts)
+        return
+    with open(os.open(path, os.O_WRONLY | os.O_CREAT, 0o600), "wb") as file:
+        file.writelines(parts)
+        file.flush()
+        os.fsync(file.fileno())
+    sync_directory(path.parent)
 
 
 def _decode_snapshot(content: Buffer) -> Version | None:
