@@ -21,6 +21,7 @@ from cutlayer.clinic.scans.dataset import preprocess_pixels
 from cutlayer.model.graph import build_graph_module
 from cutlayer.protocol.task import load_task
 from tests.examples.test_released_example import run
+from tests.import_path import prepend_import_path
 from tests.pretrained.test_cutting import CNN_SIZES, VIT_SIZES
 from tests.scan_files import write_scans
 
@@ -131,7 +132,7 @@ def test_torchvision_that_fails_to_import_is_not_used(tmp_path):
     transformers.Dinov2Model(transformers.Dinov2Config(**VIT_SIZES)).save_pretrained(tmp_path)
     transformers.ViTImageProcessor().save_pretrained(tmp_path)
     arguments = ["split", tmp_path, tmp_path, "--layer", "layernorm", "--findings", "a"]
-    environment = os.environ | {"PYTHONPATH": str(tmp_path)}
+    environment = os.environ | {"PYTHONPATH": prepend_import_path(tmp_path)}
     subprocess.check_call([sys.executable, "-m", "cutlayer", *arguments], env=environment)
     assert load_task(tmp_path / "task.toml").clinic.pixel_std == 0.5
 

@@ -11,6 +11,7 @@ from cutlayer import Client, OutcomeUnknownError
 from cutlayer.bench.cluster.local import LocalCluster, wait_until
 from cutlayer.bench.cluster.processes import has_exited
 from cutlayer.replay.owned_files import get_owner_tag
+from tests.import_path import create_import_prefix
 from tests.server.process_roles import list_processes
 
 KEY_RETENTION_SECONDS = 5
@@ -26,7 +27,7 @@ cache_service.CONFIRMATION_INTERVAL_SECONDS = 0.5
 @pytest.fixture
 def fast_cluster(tmp_path):
     (tmp_path / "sitecustomize.py").write_text(SHORT_INTERVALS_SOURCE)
-    with LocalCluster(tmp_path, command_prefixes={0: ["env", f"PYTHONPATH={tmp_path}"]}) as cluster:
+    with LocalCluster(tmp_path, command_prefixes={0: create_import_prefix(tmp_path)}) as cluster:
         yield cluster
 
 

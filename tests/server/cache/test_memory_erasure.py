@@ -20,6 +20,7 @@ from cutlayer.protocol.task import REFERENCE_TASK_FILE
 from cutlayer.protocol.tensors import encode_batch
 from cutlayer.replay.owned_files import get_owner_tag
 from experiments import erasure
+from tests.import_path import create_import_prefix
 from tests.server.process_roles import get_process_roles, list_processes
 from tests.server.raw_http import open_connection, read_reply, send_request, start_upload
 
@@ -140,7 +141,7 @@ def test_no_activation_stays_in_memory_after_a_leave(tmp_path, make_batch, is_co
 @pytest.mark.parametrize("label", [0, 99], ids=["valid batch", "invalid batch"])
 def test_client_that_has_left_gets_no_file_and_its_late_batch_is_erased(tmp_path, label):
     (tmp_path / "sitecustomize.py").write_text(SHORT_INTERVALS_SOURCE)
-    with LocalCluster(tmp_path, command_prefixes={0: ["env", f"PYTHONPATH={tmp_path}"]}) as cluster:
+    with LocalCluster(tmp_path, command_prefixes={0: create_import_prefix(tmp_path)}) as cluster:
         (directory,) = cluster.join_clients(["leaves"])
         with Client(directory) as client:
             wait_for_replacement(cluster, [0], client.leave)
@@ -180,7 +181,7 @@ def wait_for_replacement(cluster, indices, trigger):
 
 def test_no_key_stays_in_memory_after_a_leave_or_without_a_majority(tmp_path, make_batch):
     (tmp_path / "sitecustomize.py").write_text(SHORT_INTERVALS_SOURCE)
-    prefixes = {0: ["env", f"PYTHONPATH={tmp_path}"]}
+    prefixes = {0: create_import_prefix(tmp_path)}
     with LocalCluster(tmp_path, 3, command_prefixes=prefixes) as cluster:
 
         def find_holders(secrets, index=0):

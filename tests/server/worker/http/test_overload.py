@@ -14,6 +14,7 @@ from cutlayer.bench.cluster.processes import has_exited
 from cutlayer.protocol import api
 from cutlayer.protocol.tensors import encode_batch
 from cutlayer.server.worker.http.flow_control import POOL_BYTES
+from tests.import_path import create_import_prefix
 from tests.server.process_roles import list_processes
 from tests.server.raw_http import open_connection, read_reply, start_upload
 from tests.server.worker.http.test_step_stream import RawStream
@@ -70,8 +71,7 @@ def create_cluster(directory, server_count=1):
     (directory / "task/task.toml").write_text(TASK_SOURCE)
     source = TAIL_SOURCE.format(delay_file=os.fspath(directory / "delay"))
     (directory / "task/delayed_tail.py").write_text(source)
-    python_path = os.pathsep.join(filter(None, [os.fspath(directory), os.getenv("PYTHONPATH")]))
-    prefixes = {0: ["env", f"PYTHONPATH={python_path}"]}
+    prefixes = {0: create_import_prefix(directory)}
     return LocalCluster(
         directory, server_count, directory / "task/task.toml", command_prefixes=prefixes
     )
@@ -200,7 +200,7 @@ def test_memory_grows_neither_with_connections_nor_with_unread_replies(tmp_path)
 @pytest.fixture
 def short_timeout_cluster(tmp_path):
     (tmp_path / "sitecustomize.py").write_text(SHORT_TIMEOUTS_SOURCE)
-    with LocalCluster(tmp_path, command_prefixes={0: ["env", f"PYTHONPATH={tmp_path}"]}) as cluster:
+    with LocalCluster(tmp_path, command_prefixes={0: create_import_prefix(tmp_path)}) as cluster:
         yield cluster
 
 
