@@ -1,5 +1,6 @@
 """What `cutlayer train` validates, prints and reports."""
 
+import shutil
 from types import SimpleNamespace
 
 import msgspec
@@ -65,3 +66,15 @@ def test_subset_has_whole_patients_whatever_their_order():
     groups = [sample.group for sample in select_patients(samples, 100)]
     assert len(groups) == 99 and len(set(groups)) == 33
     assert groups == [sample.group for sample in select_patients(samples[::-1], 100)]
+
+
+def test_copy_of_a_training_image_is_not_validated(state_directory, tmp_path):
+    images, labels = write_scans(tmp_path, 60)
+    with labels.open("a") as file:
+        for index in range(1, 60, 3):
+            shutil.copy(images / f"scan-{index:03}.png", images / f"copy-{index}.png")
+            file.write(f"copy-{index}.png,{index % 2},other-{index}\n")
+    dataset = ["--state", state_directory, "--images", images, "--labels", labels]
+    summary = run_json("train", *dataset, "--holdout", 0.4, "--epochs", 1)
+    image_count = run_json("evaluate", *dataset)["sample_count"]
+    assert summary["curve"][-1]["image_count"] == image_count < 80 - summary["trained_samples"]

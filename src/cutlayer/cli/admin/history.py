@@ -67,7 +67,7 @@ def format_series(series: dict[str, Series]) -> str:
     row_times = times[:: -math.ceil(len(times) / ROW_COUNT)][::-1]
     rows = [dict.fromkeys(series, "-") for _ in row_times]
     for at, metric, value in points:
-        text = f"{value:.0f}" if metric.startswith(("sample", "forgotten")) else f"{value:.3f}"
+        text = f"{value:.0f}" if metric.startswith(("sample", "forgotten")) else f"{value:z.3f}"
         rows[bisect.bisect_left(row_times, at)][metric] = text
     cells = [
         (time.strftime("%Y-%m-%d %H:%M:%S", time.localtime(at)), *row.values())

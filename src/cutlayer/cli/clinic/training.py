@@ -24,6 +24,7 @@ from cutlayer.clinic.scans.dataset import ScanDataset
 from cutlayer.clinic.scans.preview import render_preview
 from cutlayer.clinic.scans.samples import Sample
 from cutlayer.clinic.scans.training_record import TrainingRecord
+from cutlayer.clinic.schedule import compute_sample_ids
 from cutlayer.clinic.task_description import TaskDescription
 from cutlayer.clinic.task_download import fetch_description
 from cutlayer.clinic.trainer import Trainer
@@ -173,6 +174,10 @@ def train_command(
             cache.remove_deleted_files()
             samples, held_out = split_samples(state, inventory.samples, holdout, save=True)
             click.echo(f"{len(samples)} training images, {len(held_out)} held out", err=True)
+            sample_keys = [sample.key for sample in samples]
+            # A held-out patient can have a copy of a training image.
+            trained_ids = store.read_trained_ids().union(compute_sample_ids(sample_keys))
+            held_out = TrainingRecord(state).select_untrained(held_out, trained_ids)
             if validate and held_out and report_scores:
                 click.echo(_REPORT_NOTICE, err=True)
             validator = Validator(
@@ -187,7 +192,7 @@ def train_command(
                 ScanDataset(samples, cache, description.clinic, augment=augment),
                 epochs,
                 batch_size=batch_size,
-                sample_keys=[sample.key for sample in samples],
+                sample_keys=sample_keys,
                 between_epochs=validator.validate_epoch,
             )
             validator.validate_run(summary)
