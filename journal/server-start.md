@@ -67,6 +67,10 @@ imports alone had taken 38 s beside other jobs. Each is one run.
 One subprocess for each module was not built: each would import torch, and two modules hold two thirds of the time.
 Compiling at installation does not help where an image is built on another CPU.
 
+A review found two faults. Without a writable cache directory, the forks' code was lost and the server compiled it again, so
+it now forks only with a cache. A kernel's cache key had only its own file, although a dozen kernels include code of `bfloat16.py`;
+an upgrade that changed only that file would have run the old code. The process has one thread at the fork.
+
 ## First passes
 
 The first pass of each batch size takes 8 to 13 ms longer with the reference tail, which doubles it: oneDNN generates
