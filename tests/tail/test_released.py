@@ -8,12 +8,17 @@ from cutlayer.clinic.models import build_tail
 from cutlayer.clinic.task_description import TaskDescription
 from cutlayer.protocol.releases import FINDING_OFFSETS_KEY
 from cutlayer.tail.released import compute_release_gradient, compute_release_outputs
+from tests.tail.cpu.test_autograd_features import CheckpointedTail
 from tests.tail.harness import TASK_DIRECTORY, create_batch
 from tests.tail.test_grouping import create_harness
 
 TAILS = [
-    *(f"build_{name}" for name in ("plain", "in_place", "reused_layers", "spectral_norm")),
-    *(f"{name}Tail" for name in ("RandomProjection", "Irregular", "Constant")),
+    *(
+        f"sample_tails:build_{name}"
+        for name in ("plain", "in_place", "reused_layers", "spectral_norm")
+    ),
+    *(f"sample_tails:{name}Tail" for name in ("RandomProjection", "Irregular", "Constant")),
+    f"{CheckpointedTail.__module__}:CheckpointedTail",
 ]
 
 
@@ -25,7 +30,7 @@ def write_release(harness, path):
 @pytest.mark.parametrize("precision", ["float32", "auto"])
 @pytest.mark.parametrize("tail", TAILS)
 def test_release_keeps_its_results_and_leaves_the_replica_alone(tail, precision, tmp_path):
-    harness, control = (create_harness(f"sample_tails:{tail}", precision) for _ in range(2))
+    harness, control = (create_harness(tail, precision) for _ in range(2))
     batch, replica, counts = create_batch(), harness.replica, (1, 1, 1)
     path = write_release(harness, tmp_path / "release")
     expected_outputs = replica.predict(batch.activations)
@@ -34,7 +39,7 @@ def test_release_keeps_its_results_and_leaves_the_replica_alone(tail, precision,
         outputs = compute_release_outputs(replica, path, batch.activations)
         torch.testing.assert_close(outputs, expected_outputs)
         gradient, _ = compute_release_gradient(replica, path, harness.task.task, batch, counts)
-        if tail != "build_spectral_norm":  # In training mode it takes a power iteration.
+        if "spectral_norm" not in tail:  # In training mode it takes a power iteration.
             torch.testing.assert_close(gradient, expected_gradient)
         for each in (harness, control):
             each.run_round(create_batch(seed=seed))

@@ -1,9 +1,10 @@
 """Traces how a tail's matrix layers and layers with running statistics are connected."""
 
 import contextlib
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 from functools import partial
+from typing import Any
 
 import torch
 from torch import Tensor, nn
@@ -34,12 +35,21 @@ class LayerGraph:
     following_norms: dict[str, str] = field(default_factory=dict)
 
 
-def run_with_tensors(tail: nn.Module, tensors: Mapping[str, Tensor], inputs: Tensor) -> object:
-    """Run `tail` with `tensors` in place of its own of the same names."""
-    # Given both names of a layer that is used twice, PyTorch would not restore its tensors.
-    paths = dict(tail.named_modules())
-    tensors = {name: each for name, each in tensors.items() if name.rpartition(".")[0] in paths}
-    return torch.func.functional_call(tail, tensors, inputs, tie_weights=False)
+@contextlib.contextmanager
+def replace_tensors(tail: nn.Module, tensors: Mapping[str, Tensor]) -> Iterator[None]:
+    """Within the block, `tail` has `tensors` in place of its own of the same names.
+
+    `functional_call` does not restore a layer that is used twice, and ends before the backward
+    pass, in which a checkpointed layer runs again.
+    """
+    with contextlib.ExitStack() as stack:
+        for name, tensor in tensors.items():
+            path, _, attribute = name.rpartition(".")
+            owner = tail.get_submodule(path)
+            table: Any = owner._parameters if attribute in owner._parameters else owner._buffers
+            stack.callback(table.update, {attribute: table[attribute]})
+            table[attribute] = tensor
+        yield
 
 
 def run_with_hook(tail: nn.Module, inputs: Tensor, hook: LayerHook) -> list[Tensor]:
@@ -55,8 +65,8 @@ def run_with_hook(tail: nn.Module, inputs: Tensor, hook: LayerHook) -> list[Tens
             if isinstance(layer, MATRIX_LAYERS) or layer in norms:
                 stack.enter_context(layer.register_forward_hook(partial(call_hook, name)))
         buffers = tail.named_buffers(remove_duplicate=False)
-        tensors = {name: buffer.clone() for name, buffer in buffers}
-        outputs = run_with_tensors(tail.eval(), tensors, inputs)
+        with replace_tensors(tail, {name: buffer.clone() for name, buffer in buffers}):
+            outputs = tail.eval()(inputs)
     return [leaf for leaf in tree_leaves(outputs) if isinstance(leaf, Tensor)]
 
 

@@ -1,6 +1,6 @@
 """A tail whose tensors are views of one flat array."""
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Sequence
 from contextlib import AbstractContextManager, nullcontext, suppress
 from functools import partial
 from pathlib import Path
@@ -12,7 +12,7 @@ from torch.utils._pytree import tree_leaves, tree_map_only
 
 from cutlayer.model.graph import GraphModule
 from cutlayer.model.input_scaling import InputScaler
-from cutlayer.model.layer_graph import find_redundant_biases, run_with_tensors
+from cutlayer.model.layer_graph import find_redundant_biases
 from cutlayer.model.layout import MATRIX_LAYERS, FlatArray, Layout, build_tail, use_fixed_seed
 from cutlayer.model.normalization import find_running_statistics
 from cutlayer.protocol.task import Task, TaskSettings
@@ -95,6 +95,8 @@ class BoundModule:
             if self._layers.is_channels_last:
                 self._choose_memory_format(self._layers, task.task.activation_shape)
             self._guard_small_images(task.task.activation_shape)
+        elif isinstance(self._chains, Float32Layers):
+            self._chains.probe_tail(partial(self._can_differentiate, task.task.activation_shape))
 
     def load(self, weights: FlatArray) -> None:
         """Copy `weights` into the module."""
@@ -121,13 +123,20 @@ class BoundModule:
         """Like `forward`, on all `batches` in one pass. Return the outputs of each."""
         row_counts = [len(batch) for batch in batches]
         segments, chain = Segments(row_counts), None
-        self._prepare_layers(segments, training, in_float32)
+        if self._is_training != training:
+            self._is_training = training
+            self.module.train(training)
+            for module in self._frozen_modules:
+                module.training = False
         is_bfloat16 = self._uses_bfloat16 and not in_float32
         if is_bfloat16 and self._layers and self._needs_packing:
             self._layers.pack_weights()
             self._needs_packing = False
-        if self._chains and not in_float32:
-            chain = self._chains.find_leading_chain(batches)
+        if isinstance(self._chains, Float32Layers):
+            self._chains.is_enabled = not in_float32
+        if self._chains:
+            self._chains.segments = segments
+            chain = None if in_float32 else self._chains.find_leading_chain(batches)
         with torch.autocast(self.flat.device.type, torch.bfloat16, enabled=is_bfloat16):
             if chain and self._chains:
                 operations, layers = chain
@@ -147,15 +156,6 @@ class BoundModule:
             return [outputs], segments
         # A custom loss may change its argument in place.
         return [part.clone() for part in torch.split(outputs, row_counts)], segments
-
-    def forward_with_state(self, state: Mapping[str, Tensor], activations: Tensor) -> Tensor:
-        """Like `forward` in evaluation mode and float32, with `state` as the `state_dict`."""
-        self._prepare_layers(Segments(), training=False, in_float32=True)
-        state = {name: tensor.to(self.flat.device) for name, tensor in state.items()}
-        inputs = self._join_batches([activations], is_bfloat16=False)
-        with self.preserve_buffers():
-            outputs = run_with_tensors(self.module, state, inputs)
-        return _concatenate_outputs(outputs, len(activations))
 
     def differentiate(
         self, losses: Sequence[Tensor], inputs: Sequence[Tensor], segments: Segments | None = None
@@ -202,17 +202,6 @@ class BoundModule:
         """Undo the block's changes to buffers, also to those outside the `state_dict`."""
         return restore_buffers(self.module, self._buffer_names)
 
-    def _prepare_layers(self, segments: Segments, training: bool, in_float32: bool) -> None:
-        if self._is_training != training:
-            self._is_training = training
-            self.module.train(training)
-            for module in self._frozen_modules:
-                module.training = False
-        if isinstance(self._chains, Float32Layers):
-            self._chains.is_enabled = not in_float32
-        if self._chains:
-            self._chains.segments = segments
-
     def _join_batches(self, batches: Sequence[Tensor], is_bfloat16: bool) -> Tensor:
         dtype = self.input_dtype if is_bfloat16 else torch.float32
         memory_format = self._input_format if is_bfloat16 else torch.contiguous_format
@@ -228,16 +217,21 @@ class BoundModule:
             self._input_format = torch.channels_last
             if _starts_with_matrix_layer(self.module):
                 self.input_dtype = torch.bfloat16
+        if not self._can_differentiate(shape):
+            self.input_dtype, self._input_format = torch.float32, torch.contiguous_format
+            layers.disable_channels_last()
+
+    def _can_differentiate(self, shape: tuple[int, ...]) -> bool:
         activations = torch.zeros(2, *shape, requires_grad=True)
         try:
-            with self.preserve_buffers(), torch.random.fork_rng(devices=[]):
+            with self.preserve_buffers(), use_fixed_seed():
                 for training in (True, False):
                     leaves = tree_leaves(self.forward(activations, training=training))
                     sums = [leaf.sum() for leaf in leaves if isinstance(leaf, Tensor)]
                     self.differentiate(sums, [activations])
         except Exception:
-            self.input_dtype, self._input_format = torch.float32, torch.contiguous_format
-            layers.disable_channels_last()
+            return False
+        return True
 
     def _guard_small_images(self, shape: tuple[int, ...]) -> None:
         guard = SmallImageGuard()

@@ -3,6 +3,8 @@
 Each pass maps the release's file and borrows a replica's module, so no release stays in memory.
 """
 
+from collections.abc import Iterator
+from contextlib import contextmanager
 from pathlib import Path
 
 import safetensors
@@ -10,17 +12,21 @@ import torch
 from msgspec.structs import replace
 from torch import Tensor
 
+from cutlayer.model.layer_graph import replace_tensors
 from cutlayer.model.losses import LabelCounts, create_builtin_loss
 from cutlayer.protocol.errors import InvalidBatchError
 from cutlayer.protocol.releases import FINDING_OFFSETS_KEY
 from cutlayer.protocol.task import TaskSettings
 from cutlayer.protocol.tensors import Batch
+from cutlayer.tail.bound_module import BoundModule
 from cutlayer.tail.replica import Replica, check_finite, reject_batch_on_error
 
 
 @torch.no_grad()
 def compute_release_outputs(replica: Replica, path: Path, activations: Tensor) -> Tensor:
-    outputs = _run_release(replica, path, activations)[0].to("cpu", torch.float32, copy=True)
+    with _load_release(replica.committed, path), reject_batch_on_error():
+        outputs = replica.committed.forward(activations, training=False, in_float32=True)
+        outputs = outputs.to("cpu", torch.float32, copy=True)
     check_finite("the tail's output", outputs)
     return outputs
 
@@ -32,25 +38,26 @@ def compute_release_gradient(
     if settings.has_custom_loss:
         raise InvalidBatchError("the task has a custom loss, so a release has no gradients")
     assert batch.labels is not None
-    activations = batch.activations.detach().requires_grad_()
-    outputs, metadata = _run_release(replica, path, activations)
-    has_offsets = metadata[FINDING_OFFSETS_KEY] == str(True)
-    loss = create_builtin_loss(replace(settings, finding_offsets=has_offsets))
-    if len(label_counts) != (size := len(loss.count_labels(batch.labels))):
-        raise InvalidBatchError(f"there are {len(label_counts)} label counts; send {size}")
-    with reject_batch_on_error():
-        value = loss.compute(outputs.cpu(), batch.labels, torch.tensor(label_counts).float())
-        [gradient], _ = replica.committed.differentiate([value], [activations])
+    model, activations = replica.committed, batch.activations.detach().requires_grad_()
+    with _load_release(model, path) as metadata:
+        has_offsets = metadata[FINDING_OFFSETS_KEY] == str(True)
+        loss = create_builtin_loss(replace(settings, finding_offsets=has_offsets))
+        if len(label_counts) != (size := len(loss.count_labels(batch.labels))):
+            raise InvalidBatchError(f"there are {len(label_counts)} label counts; send {size}")
+        with reject_batch_on_error():
+            outputs = model.forward(activations, training=False, in_float32=True)
+            value = loss.compute(outputs.cpu(), batch.labels, torch.tensor(label_counts).float())
+            [gradient], _ = model.differentiate([value], [activations])
     check_finite("the loss", value.detach())
     check_finite("the activations' gradient", gradient)
     return gradient, value.item()
 
 
-def _run_release(
-    replica: Replica, path: Path, activations: Tensor
-) -> tuple[Tensor, dict[str, str]]:
+@contextmanager
+def _load_release(model: BoundModule, path: Path) -> Iterator[dict[str, str]]:
+    """Within the block, `model` has the release's tensors. Yields the file's metadata."""
     with safetensors.safe_open(path, "pt") as file:
         names, metadata = file.keys(), file.metadata()
-        state = {name: file.get_tensor(name) for name in names}
-    with reject_batch_on_error():
-        return replica.committed.forward_with_state(state, activations), metadata
+        state = {name: file.get_tensor(name).to(model.flat.device) for name in names}
+    with model.preserve_buffers(), replace_tensors(model.module, state):
+        yield metadata

@@ -5,11 +5,15 @@ from typing import Any
 
 import torch
 from torch import Tensor
-from torch.autograd.function import once_differentiable
 
 from cutlayer.protocol.bfloat16 import view_as_array, view_as_tensor
 from cutlayer.tail.cpu.convolution import Convolution
-from cutlayer.tail.cpu.operations import LayerOperation, view_channels_first, view_channels_last
+from cutlayer.tail.cpu.operations import (
+    LayerOperation,
+    reject_second_derivative,
+    view_channels_first,
+    view_channels_last,
+)
 
 
 class OperationChain(torch.autograd.Function):
@@ -36,8 +40,8 @@ class OperationChain(torch.autograd.Function):
         return outputs
 
     @staticmethod
-    @once_differentiable
     def backward(context: Any, output_gradient: Tensor) -> tuple[Tensor | None, ...]:
+        reject_second_derivative()
         operations, part_count = context.operations, context.part_count
         arrays = [each.numpy() for each in context.saved_tensors[: part_count + len(operations)]]
         gradient = view_channels_last(output_gradient)

@@ -145,19 +145,30 @@ class Float32Layers(ChainBuilder):
 
     def __init__(self, module: nn.Module) -> None:
         super().__init__(module)
-        self.is_enabled = True
+        self.is_enabled, self._is_probing = True, False
+        self._winograd_layers = set()
         for layer in self.standard_layers:
             if isinstance(layer, nn.Conv2d) and is_winograd_candidate(layer):
                 vars(layer)["forward"] = partial(self._run_convolution, layer)
+                self._winograd_layers.add(layer)
                 load_transforms(self.dtype)
+
+    def probe_tail(self, can_differentiate: Callable[[], bool]) -> None:
+        """Keep Winograd's algorithm, unless the tail fails on it, as a call of `vmap` does."""
+        self._is_probing = True
+        if self._winograd_layers and not can_differentiate():
+            self._winograd_layers.clear()
+        self._is_probing = False
 
     def _run_convolution(self, layer: nn.Conv2d, input: Tensor) -> Tensor:
         is_image = input.ndim == 4 and input.shape[1] == layer.weight.shape[1]
         is_float32 = input.dtype == self.dtype and not torch.is_autocast_enabled("cpu")
-        is_supported = self.is_enabled and is_image and is_float32
+        is_supported = (
+            self.is_enabled and layer in self._winograd_layers and is_image and is_float32
+        )
         # InputScaler calls the tail between passes, when `segments` are stale.
         segments = self.segments if torch.is_grad_enabled() else Segments()
-        if is_supported and is_winograd_faster(layer, input, self.dtype):
+        if is_supported and (self._is_probing or is_winograd_faster(layer, input, self.dtype)):
             # The tail may call `view`, which fails on a channels-last tensor.
             return apply_convolution(input, layer.weight, layer.bias, segments).contiguous()
         return segments.map_function(layer._conv_forward, input, layer.weight, layer.bias)

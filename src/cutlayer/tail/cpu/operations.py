@@ -145,6 +145,12 @@ class LinearMap(LayerOperation):
         return input_gradient, weight_gradients, bias_gradients
 
 
+def reject_second_derivative() -> None:
+    """Call this in `backward`. With `once_differentiable`, `autograd.grad` would omit a term."""
+    if torch.is_grad_enabled():
+        raise NotImplementedError("a compiled layer has no second derivative")
+
+
 def merge_positions(images: Array) -> Array:
     return images.reshape(len(images), -1, images.shape[3])
 

@@ -6,11 +6,10 @@ from typing import Any, NamedTuple
 import numpy as np
 import torch
 from torch import Tensor, nn
-from torch.autograd.function import once_differentiable
 
 from cutlayer.protocol.bfloat16 import Array, view_as_array, view_as_tensor
 from cutlayer.protocol.transposition import make_contiguous
-from cutlayer.tail.cpu.operations import sum_channels
+from cutlayer.tail.cpu.operations import reject_second_derivative, sum_channels
 from cutlayer.tail.cpu.winograd_kernels import Transform, compile_transform
 from cutlayer.tail.segments import Segments
 
@@ -69,8 +68,8 @@ class WinogradConvolution(torch.autograd.Function):
         return outputs if bias is None else outputs.add_(bias.to(inputs.dtype).view(-1, 1, 1))
 
     @staticmethod
-    @once_differentiable
     def backward(context: Any, gradient: Tensor) -> tuple[Tensor | None, ...]:
+        reject_second_derivative()
         inputs, weight_tiles = context.saved_tensors
         needs_input, needs_weight, needs_bias, _ = context.needs_input_grad
         weight_shape, bias_shape = context.shapes
