@@ -126,6 +126,14 @@ async def test_recipient_connected_only_to_the_origin_excludes_no_relay():
 
 
 @use_virtual_time
+async def test_request_of_one_recipient_excludes_no_relay():
+    network = RelayNetwork(lambda sender, recipient: (sender, recipient) == (3, 4))
+    for _ in range(2):
+        assert await network.broadcast(RECIPIENTS) > 1
+        assert network.sent_bytes[3] > 0
+
+
+@use_virtual_time
 async def test_repeated_pieces_deliver_one_frame():
     network = RelayNetwork()
     send = network.nodes[0]._send
