@@ -65,6 +65,12 @@ def test_new_patients_test_the_given_threshold():
     assert score.auroc and not score.sensitivity and "fitted" in score.withheld_reason
 
 
+def test_cross_validation_does_not_hide_a_threshold_that_no_longer_fits():
+    predictions = create_predictions([0.1] * 20 + [0.3] * 20, [0] * 20 + [1] * 20)
+    score = score_finding(predictions, 0.4)
+    assert (score.sensitivity.value, score.specificity.value) == (0, 1)
+
+
 def test_intervals_cover_the_truth():
     coverage, _ = measure_scores(15, 2.0, max_image_count=4, trial_count=80, seed=1)
     assert coverage.min() >= 0.9

@@ -3,6 +3,7 @@
 This module takes arrays, and knows no model and no file. See docs/scores.md for the methods.
 """
 
+import math
 import statistics
 from collections.abc import Sequence
 from dataclasses import dataclass
@@ -206,15 +207,19 @@ def _score_finding(
     if not decided_rows.has_enough_patients:
         return replace(score, withheld_reason=f"{reason}, besides those that fitted the threshold")
     direct_decisions = decisions if threshold is None else decided_rows.probabilities >= threshold
+    # Cross-validation fits new thresholds, so it would hide that `threshold` no longer fits.
+    better, worse = sorted(
+        (_estimate_rates(decided_rows, each) for each in (direct_decisions, decisions)),
+        key=lambda rates: math.hypot(*(1 - rate.value for rate in rates)),
+    )
+    sensitivity, specificity = (
+        Estimate(rate.value, min(rate.low, other.low), max(rate.high, other.high))
+        for rate, other in zip(worse, better, strict=True)
+    )
+    return replace(score, sensitivity=sensitivity, specificity=specificity)
 
-    def estimate_rate(label: bool) -> Estimate:
-        """The folds' thresholds differ from `threshold`, so the interval spans both results."""
-        is_member = decided_rows.is_positive == label
-        validated, direct = (
-            estimate_proportion(each[is_member] == label, decided_rows.patients[is_member])
-            for each in (decisions, direct_decisions)
-        )
-        low, high = min(validated.low, direct.low), max(validated.high, direct.high)
-        return Estimate(validated.value, low, high)
 
-    return replace(score, sensitivity=estimate_rate(True), specificity=estimate_rate(False))
+def _estimate_rates(rows: LabeledScores, decisions: Flags) -> list[Estimate]:
+    """Return the sensitivity and the specificity."""
+    is_correct, masks = decisions == rows.is_positive, (rows.is_positive, ~rows.is_positive)
+    return [estimate_proportion(is_correct[mask], rows.patients[mask]) for mask in masks]
