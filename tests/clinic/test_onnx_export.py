@@ -26,8 +26,20 @@ def test_resampling_is_that_of_the_commands(shape):
     np.testing.assert_allclose(rows @ image @ columns.T, resize_image(image, 8) / WHITE, atol=1e-5)
 
 
-def test_untrained_class_is_never_predicted():
-    session = onnxruntime.InferenceSession(onnx_export.encode_onnx(create_model()))
+@pytest.fixture(scope="module")
+def session():
+    return onnxruntime.InferenceSession(onnx_export.encode_onnx(create_model()))
+
+
+@pytest.mark.parametrize("value", [255, -1, np.nan])
+def test_pixel_that_is_no_brightness_is_refused(session, value):
+    images = np.zeros((2, 1, 8, 8), np.float32)
+    images[1, 0, 3, 3] = value
+    with pytest.raises(Exception, match="images must have values from 0 to 1"):
+        session.run(None, {"images": images})
+
+
+def test_untrained_class_is_never_predicted(session):
     probabilities, prediction = session.run(None, {"images": np.ones((1, 1, 8, 8), np.float32)})
     assert (probabilities[0, 1], prediction[0]) == (0, probabilities.argmax())
 

@@ -16,6 +16,8 @@ from cutlayer.protocol.errors import ConfigurationError
 
 FORMAT_KEY, FORMAT_VERSION = "cutlayer_format", "1"
 MAX_PROBABILITY_ERROR = 1e-3
+MAX_DISTANCE_FROM_GRAY = 0.75
+"""It admits a resampling filter's overshoot, and refuses pixels from 0 to 255."""
 
 
 class _WholeModel(nn.Module):
@@ -47,6 +49,9 @@ class _WholeModel(nn.Module):
 
     def _preprocess_images(self, images: Tensor) -> Tensor:
         settings = self._settings
+        # ONNX has no assertion. An index out of range makes the runtime raise an error.
+        is_invalid = (~((images - 0.5).abs() <= MAX_DISTANCE_FROM_GRAY)).flatten(1).any(1)
+        images = images * torch.ones(1).gather(0, is_invalid.long()).view(-1, 1, 1, 1)
         rows, columns = (
             _compute_resampling(each, settings.image_size) for each in images.shape[2:]
         )
@@ -83,6 +88,8 @@ def encode_onnx(model: OfflineModel) -> bytes:
     proto = program.model_proto
     for node in proto.graph.node:
         node.ClearField("metadata_props")  # They hold stack traces with this machine's paths.
+    range_check = next(node for node in proto.graph.node if node.op_type == "GatherElements")
+    range_check.name = "images must have values from 0 to 1"  # The runtime's error quotes it.
     metadata = {
         FORMAT_KEY: FORMAT_VERSION,
         "image_size": str(size),
