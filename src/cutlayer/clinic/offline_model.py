@@ -184,10 +184,11 @@ def fit_head(
     """`backpropagate` takes the activations and the labels, and returns their loss."""
     loader = _create_loader(description, dataset)
     optimizer = create_head_optimizer(head.train(), "adam")
+    frozen_update_count = update_count if description.clinic.freeze_head else 0
     for epoch in range(1, epochs + 1):
         loss_sum = 0.0
         for images, labels in tqdm(loader, f"epoch {epoch}/{epochs}", unit="batch", disable=None):
-            with discard_initial_statistics(head, update_count):
+            with discard_initial_statistics(head, update_count - frozen_update_count):
                 activations = run_head(head, images)
             batch_loss = backpropagate(activations, labels)
             if not math.isfinite(batch_loss):
