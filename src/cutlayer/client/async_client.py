@@ -243,14 +243,21 @@ class AsyncClient:
         batch = self.encode(activations, None, release)
         return await self.send_prediction(batch, release, timeout=timeout)
 
-    async def pin_release(self, name: str, *, timeout: float | None = None) -> PinnedRelease:
+    async def pin_release(
+        self, name: str, *, allow_later_steps: bool = False, timeout: float | None = None
+    ) -> PinnedRelease:
         """Return a release with this client's input gain and label counts as of the first call.
 
         Passing it to `predict` saves a round trip. An unknown `name` raises InvalidRequestError.
+        Without `allow_later_steps`, a first call raises ConfigurationError if the predictions
+        depend on those values and this client has trained since the release.
         """
         session = await self.get_session(timeout=timeout)
         release = find_release(session.releases, name)
-        return await asyncio.to_thread(PinStore(self.state.path).pin_release, session, release)
+        store = PinStore(self.state.path)
+        return await asyncio.to_thread(
+            store.pin_release, session, release, allow_later_steps=allow_later_steps
+        )
 
     async def report_quality(self, report: QualityReport, *, timeout: float | None = None) -> None:
         """Replace this client's held-out scores in the operator's status."""

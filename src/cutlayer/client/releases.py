@@ -13,9 +13,22 @@ from cutlayer.deployment.directories import ConfigFile, read_config, write_confi
 from cutlayer.model.input_scaling import scale_activations
 from cutlayer.model.losses import create_builtin_loss
 from cutlayer.protocol.api import SessionReply
+from cutlayer.protocol.errors import AuthenticationError, ConfigurationError
 from cutlayer.protocol.records import InputScaling
 from cutlayer.protocol.releases import MAX_RELEASE_COUNT, Release
 from cutlayer.protocol.task import TaskSettings
+
+
+def has_later_step(session: SessionReply, release: Release) -> bool:
+    return session.last_batch_index > release.batch_count
+
+
+def check_membership(session: SessionReply, release: Release) -> None:
+    if session.state == "left":
+        raise AuthenticationError(
+            f"client {session.name!r} has left, which erased the gain and the label counts that "
+            f"release {release.name!r} needs; use `finetune --tail-weights` without --release"
+        )
 
 
 class PinnedRelease(ConfigFile, frozen=True, kw_only=True):
@@ -26,6 +39,7 @@ class PinnedRelease(ConfigFile, frozen=True, kw_only=True):
 
     @classmethod
     def from_session(cls, session: SessionReply, release: Release) -> "PinnedRelease":
+        check_membership(session, release)
         return cls(
             release=release,
             task=replace(session.task, finding_offsets=release.finding_offsets),
@@ -51,11 +65,22 @@ class PinStore:
     def __init__(self, state_directory: Path) -> None:
         self.directory = state_directory / "releases"
 
-    def pin_release(self, session: SessionReply, release: Release) -> PinnedRelease:
+    def pin_release(
+        self, session: SessionReply, release: Release, *, allow_later_steps: bool
+    ) -> PinnedRelease:
         """Return what is stored for `release`. The first call stores the session's state."""
         if (path := self.directory / f"{release.digest}.json").exists():
             return read_config(path, PinnedRelease, "delete it to pin the current state")
-        self.save_pin(pinned := PinnedRelease.from_session(session, release), session)
+        pinned = PinnedRelease.from_session(session, release)
+        has_offsets = pinned.task.is_multilabel and release.finding_offsets
+        is_state_used = has_offsets or not pinned.input_scaling.is_identity
+        if is_state_used and has_later_step(session, release) and not allow_later_steps:
+            raise ConfigurationError(
+                f"this client has trained since release {release.name!r}, so its gain and label "
+                "counts are no longer those of that time; to use the current ones, first call "
+                f"pin_release({release.name!r}, allow_later_steps=True)"
+            )
+        self.save_pin(pinned, session)
         return pinned
 
     def save_pin(self, pinned: PinnedRelease, session: SessionReply) -> None:

@@ -11,8 +11,8 @@ from msgspec.structs import replace
 from torch import nn
 
 from cutlayer.client.client import Client
-from cutlayer.client.releases import PinnedRelease, PinStore
-from cutlayer.clinic.checkpoint import CheckpointStore
+from cutlayer.client.releases import PinnedRelease, PinStore, check_membership, has_later_step
+from cutlayer.clinic.checkpoint import Checkpoint, CheckpointStore
 from cutlayer.clinic.classifier import Classifier
 from cutlayer.clinic.models import build_head, list_layer_types, load_weights
 from cutlayer.clinic.offline_model import ModelHeader
@@ -37,6 +37,9 @@ class KeptHeader(msgspec.Struct, frozen=True):
         pinned = replace(self.pinned, label_counts=model.label_counts)
         return KeptHeader(model, pinned, self.update_count)
 
+    def replace_thresholds(self, thresholds: Thresholds | None) -> "KeptHeader":
+        return self.replace_model(replace(self.model, thresholds=thresholds))
+
 
 @dataclass(frozen=True)
 class KeptHeads:
@@ -46,12 +49,18 @@ class KeptHeads:
     session: SessionReply
     description: TaskDescription
 
-    def is_head_matching(self, release: Release) -> bool:
-        """Return whether the head has not changed since `release` was created."""
-        has_no_later_step = self.session.last_batch_index <= release.batch_count
-        return has_no_later_step or self.description.clinic.freeze_head
+    def is_head_matching(self, release: Release, checkpoint: Checkpoint) -> bool:
+        """Return whether the head has not changed since `release` was created.
 
-    def list_matching_releases(self, previous: SessionReply, start_version: int) -> list[Release]:
+        After `recover` the ledger can lack the head's last steps, and then proves nothing.
+        """
+        if checkpoint.step_id > self.session.last_step_id or self.session.state == "left":
+            return False
+        return self.description.clinic.freeze_head or not has_later_step(self.session, release)
+
+    def list_matching_releases(
+        self, checkpoint: Checkpoint, previous: SessionReply, start_version: int
+    ) -> list[Release]:
         """Also accept those created since the `previous` session of a run from `start_version`.
 
         The head is then ahead of them by less than an epoch.
@@ -59,15 +68,21 @@ class KeptHeads:
         return [
             release
             for release in self.session.releases
-            if self.is_head_matching(release)
+            if self.is_head_matching(release, checkpoint)
             or (release not in previous.releases and release.version >= start_version)
         ]
 
-    def keep_head(self, releases: Iterable[Release], head: nn.Module, update_count: int) -> None:
-        """Copy the trained `head` for each of `releases` that has none."""
+    def keep_head(
+        self, releases: Iterable[Release], head: nn.Module, checkpoint: Checkpoint
+    ) -> None:
+        """Copy the trained `head` and its thresholds for each of `releases` that has none."""
+        store = CheckpointStore(self.client.state_directory)
         for release in releases:
             if not self._get_path(release).exists():
-                self.save_head(self.create_header(release, head, update_count), head)
+                header = self.create_header(release, head, checkpoint.update_count)
+                if not has_later_step(self.session, release):
+                    header = header.replace_thresholds(store.read_thresholds(checkpoint.step_id))
+                self.save_head(header, head)
                 _logger.info("Kept a copy of the head for %s", release.tail_name)
 
     def create_header(self, release: Release, head: nn.Module, update_count: int) -> KeptHeader:
@@ -94,9 +109,9 @@ class KeptHeads:
         """Load the kept head, or keep the checkpoint's if it matches. Return None for neither."""
         if not (path := self._get_path(release)).exists():
             checkpoint = CheckpointStore(self.client.state_directory).load_head(head)
-            if not (checkpoint and self.is_head_matching(release)):
+            if not (checkpoint and self.is_head_matching(release, checkpoint)):
                 return None
-            self.keep_head([release], head, checkpoint.update_count)
+            self.keep_head([release], head, checkpoint)
         header, sections = read_tensor_file(path, KeptHeader)
         load_weights(head, sections.get("head", {}), "head", path)
         # The operator may have lowered the servers' limit since.
@@ -110,9 +125,10 @@ class KeptHeads:
         """Like `load_head`, but raise ConfigurationError if no head matches."""
         if header := self.load_head(release, head):
             return header
+        check_membership(self.session, release)
         raise ConfigurationError(
-            f"this clinic has no head for release {release.name!r}, because it has trained only "
-            "since then or kept no copy; fit one with `cutlayer finetune --release`"
+            f"this clinic has no head for release {release.name!r}: it kept no copy, and has no "
+            "trained head of that time; fit one with `cutlayer finetune --release`"
         )
 
     def save_head(self, header: KeptHeader, head: nn.Module) -> None:
@@ -121,7 +137,10 @@ class KeptHeads:
         write_tensor_file(path, header, {"head": head.state_dict()})
 
     def save_thresholds(self, header: KeptHeader, head: nn.Module, thresholds: Thresholds) -> None:
-        self.save_head(header.replace_model(replace(header.model, thresholds=thresholds)), head)
+        """Do nothing if `finetune` has replaced `head` since it was loaded."""
+        stored, _ = read_tensor_file(self._get_path(header.pinned.release), KeptHeader)
+        if stored.pinned == header.pinned and not stored.model.thresholds:
+            self.save_head(header.replace_thresholds(thresholds), head)
 
     def create_classifier(self, header: KeptHeader, head: nn.Module) -> Classifier:
         """Pair `head` with the release on the servers."""

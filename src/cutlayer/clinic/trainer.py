@@ -182,10 +182,10 @@ class Trainer:
         """Yield a new session for each epoch, once the head is kept for the releases it matches."""
         first = previous = session = self._client.get_session(timeout=math.inf)
         while True:
-            if update_count := self._checkpoint.update_count:
+            if (checkpoint := self._checkpoint).update_count:
                 heads = KeptHeads(self._client, session, self._description)
-                releases = heads.list_matching_releases(previous, first.version)
-                heads.keep_head(releases, self.head, update_count)
+                releases = heads.list_matching_releases(checkpoint, previous, first.version)
+                heads.keep_head(releases, self.head, checkpoint)
             yield session
             previous, session = session, self._client.get_session(timeout=math.inf)
 

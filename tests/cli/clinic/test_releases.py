@@ -7,13 +7,18 @@ import numpy as np
 import onnxruntime
 import pytest
 import torch
+from msgspec.structs import replace
 from PIL import Image
 from torch.utils.data import TensorDataset
 
 from cutlayer import Client, Trainer
 from cutlayer.bench.cluster.local import LocalCluster
+from cutlayer.clinic.checkpoint import CheckpointStore
+from cutlayer.clinic.kept_heads import KeptHeads
 from cutlayer.clinic.offline_model import OfflineModel
-from cutlayer.protocol.errors import ConfigurationError
+from cutlayer.clinic.task_download import fetch_description
+from cutlayer.clinic.thresholds import Thresholds
+from cutlayer.protocol.errors import AuthenticationError, ConfigurationError
 from tests.cli.clinic.test_training import run, run_json
 from tests.pretrained.plain_model import build_batch_norm_tail
 from tests.pretrained.test_one_function import write_reference_head
@@ -56,6 +61,11 @@ def predict(dataset, *options):
         return {row["image"]: row for row in csv.DictReader(file)}
 
 
+def read_threshold(client):
+    store = CheckpointStore(client.state_directory)
+    return store.read_thresholds(store.read_checkpoint().step_id).values[1]
+
+
 def get_probabilities(rows):
     return np.array([float(row["1"]) for row in rows.values()])
 
@@ -64,22 +74,24 @@ def test_predictions_stay_the_same_online_offline_and_in_onnx(cluster, dataset, 
     train = ["train", *dataset, "--holdout", 0.4, *write_reference_head(tmp_path, scale=5)]
     run(*train, "--epochs", 1)
     assert client.get_session().input_gain != 1
-    latest = predict(dataset)
+    latest, threshold = predict(dataset), read_threshold(client)
     run_admin(cluster, "release", "spring")
     labels = dataset[5].read_text()
     dataset[5].write_text(labels.replace("No Finding", "1", 40))
     assert "Kept a copy of the head for release spring" in run(*train, "--epochs", 2).stderr
     dataset[5].write_text(labels)
     run_admin(cluster, "configure", "task.finding_offsets=false", "--yes")
-    evaluation = run_json("evaluate", *dataset, "--release", "spring")
     released = predict(dataset, "--release", "spring")
+    assert all(row["prediction"] == latest[name]["prediction"] for name, row in released.items())
+    evaluation = run_json("evaluate", *dataset, "--release", "spring")
+    assert evaluation["findings"]["1"]["threshold"] == threshold
     np.testing.assert_allclose(get_probabilities(released), get_probabilities(latest), atol=1e-5)
     assert abs(get_probabilities(predict(dataset)) - get_probabilities(latest)).max() > 0.01
     assert {row["tail"] for row in released.values()} == {evaluation["tail"]}
     assert evaluation["tail"].startswith("release spring (")
 
     model, tail, onnx_file = tmp_path / "model", get_tail_option(cluster), tmp_path / "model.onnx"
-    finetune = ["finetune", *dataset, "--release", "spring", "--epochs", 0, "--holdout", 0.4]
+    finetune = ["finetune", *dataset, "--release", "spring", "--epochs", 0]
     finetune += [*tail, "--output", model]
     assert "allow_release_download" in run(*finetune, exit_code=1).stderr
     export = ["--tail-weights", tmp_path / "tail"]
@@ -143,9 +155,14 @@ def test_client_pins_its_gain_and_offsets(cluster, state_directory):
         expected, gain = client.predict(20 * activations), client.get_session().input_gain
         run_admin(cluster, "release", "pinned")
         torch.testing.assert_close(client.predict(20 * activations, release="pinned"), expected)
+        run_admin(cluster, "release", "missed")
         for index in range(4):
             client.train_step(activations / (100 + index), torch.ones_like(labels))
         assert client.get_session().input_gain != gain
+        with pytest.raises(ConfigurationError, match="allow_later_steps=True"):
+            client.predict(activations, release="missed")
+        pinned = client.pin_release("missed", allow_later_steps=True)
+        assert pinned == client.pin_release("missed")
     with Client(state_directory) as client:
         torch.testing.assert_close(client.predict(20 * activations, release="pinned"), expected)
 
@@ -167,3 +184,43 @@ def test_running_trainer_keeps_its_head_for_a_new_release(cluster, client):
     assert torch.equal(trainer.predict(images, release="during"), expected)
     with pytest.raises(ConfigurationError, match="no head for release 'before'"):
         trainer.predict(images, release="before")
+
+
+@pytest.fixture
+def trainer(client):
+    trainer = Trainer(client)
+    trainer.train(TensorDataset(torch.randn(8, 1, 64, 64), torch.rand(8, 10).round()), epochs=1)
+    return trainer
+
+
+def open_heads(client, **session_changes):
+    """Return the kept heads and the latest release."""
+    session = replace(client.get_session(), **session_changes)
+    return KeptHeads(client, session, fetch_description(client, session)), session.releases[-1]
+
+
+def test_head_whose_steps_the_ledger_has_lost_matches_no_release(cluster, client, trainer):
+    run_admin(cluster, "release", "recovered")
+    heads, release = open_heads(client, last_step_id=0, last_batch_index=0, label_counts=())
+    assert heads.load_head(release, trainer.head) is None
+
+
+def test_state_that_a_leave_erased_is_not_pinned(cluster, client, trainer):
+    run_admin(cluster, "release", "left")
+    client.leave()
+    heads, release = open_heads(client)
+    with pytest.raises(AuthenticationError, match="has left"):
+        heads.require_head(release, trainer.head)
+    with pytest.raises(AuthenticationError, match="has left"):
+        heads.create_header(release, trainer.head, 1)
+    assert not (client.state_directory / "releases").exists()
+
+
+def test_evaluation_does_not_undo_a_concurrent_finetune(cluster, client, trainer):
+    run_admin(cluster, "release", "concurrent")
+    heads, release = open_heads(client)
+    evaluated = heads.require_head(release, trainer.head)
+    finetuned = evaluated.replace_model(replace(evaluated.model, label_counts=(7,) * 20))
+    heads.save_head(finetuned, trainer.head)
+    heads.save_thresholds(evaluated, trainer.head, Thresholds((0.5,) * 10, frozenset(), ""))
+    assert heads.require_head(release, trainer.head) == finetuned

@@ -54,11 +54,12 @@ class _Finetuning:
         state, description = self.state, header.description
         with self.source.open(state, description) as (inventory, cache):
             self.source.require_samples(inventory, description)
-            samples, _ = split_samples(state, inventory.samples, self.holdout, save=True)
+            samples, _ = split_samples(state, inventory.samples, self.holdout, save=self.epochs > 0)
+            fitted_ids = compute_sample_ids(sample.key for sample in samples) if self.epochs else ()
             header = replace(
                 header,
                 label_counts=fit_head(ScanDataset(samples, cache, description.clinic)),
-                trained_ids=header.trained_ids.union(compute_sample_ids(s.key for s in samples)),
+                trained_ids=header.trained_ids.union(fitted_ids),
                 thresholds=None if self.epochs else header.thresholds,
             )
             # A low score reveals a tail that belongs to another network.
