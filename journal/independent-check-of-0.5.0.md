@@ -208,3 +208,47 @@ failed `hang-etcd`: a batch had trained twice. Its client was the tests' own cli
 `is_request_sent` without aborting the connection, so a request could leave after it was reported as not applied.
 Cancelling about 900 steps at random moments gave violations with that client, and none with the product's client or the
 corrected one. This is the probable cause of the first failure, but that is not proven.
+
+## Releases and scores
+
+A checker who wrote neither read [releases](releases.md), [scores](scores.md) and the heads' running statistics, and followed
+the manual on three local servers with real films. Each figure is from one run of a script that is not in the repository.
+
+### Faults
+
+Each has a test that fails without its fix. All were at the clinic.
+
+| Fault | Evidence | Change |
+|---|---|---|
+| A kept head lost the thresholds that `train` had fitted. | With ResNet-50, 13 of 16 predictions differed from those at the release's creation, and changed again at the first `evaluate`. | A head without a later step keeps its thresholds. |
+| `finetune --epochs 0`, the manual's way to a model file, marked patients as trained. | After `train --holdout 0.6`, the release's 106 held-out images fell to 24, and every score was withheld. | It marks nothing. |
+| After `recover`, a head that was trained only after the release matched it. | The clinic predicted without label counts, also for findings that it had never labelled. | A head that is ahead of the ledger matches no release. |
+| After a leave, every head matched every release. | The erased gain and counts were pinned, and reached a model file. | The command fails. |
+| `finetune` with a release's export, but without `--release`, ignored the kept head. | The model had the release's name and the current head, and its probabilities were up to 0.22 off. | It starts from the kept head, also offline. |
+| A `Client` that had trained on pinned its later gain and counts. | No error. | It needs `allow_later_steps` if they affect predictions. |
+| Cross-validation hid a stored threshold that no longer fitted. | A threshold that found nothing had a reported sensitivity of 1. | The worse result is reported. Coverage stays at 95 to 100%, and the mean error within 0.01. |
+| The first `evaluate` overwrote the head of a concurrent `finetune`. | Found by reading. | It first checks the stored head. No lock is taken. |
+| ONNX clamped pixels from 0 to 255 to white. | It predicted two findings from such an input. | An index out of range makes onnxruntime's CPU provider raise an error. NaN would have read as no finding. |
+| `finetune` counted a frozen head's steps as updates of its statistics. | After one batch with the mean 5, the running mean was 0.5. | Those steps do not count. |
+
+### What held
+
+| Check | Result |
+|---|---|
+| One operator creates 55 releases and deletes the older ones, while all servers are killed six times and three disks are wiped | No request failed. The 9 remaining releases were intact on every server, no other file was left, and predictions were unchanged. |
+| ResNet-50 with finding offsets, on 12-bit DICOM copies of films with a window, half of them inverted | The release's probabilities equalled those of `predict`. ONNX was within 1e-6, with the same findings. |
+| AUROC of two findings against scikit-learn, from the prediction file | Equal |
+| A cluster and a clinic of 0.4.0, upgraded | The release's probabilities equalled those of 0.4.0. Restoring its backup kept the release. |
+| `status`, `backup`, `restore`, `export`, `configure`, `train`, `evaluate` and `finetune` of 0.4.0 against new servers | They work. Its `recover` refuses the new backup by its format version. |
+| Names with quotes, slashes, a leading `=` or `-`, a newline or a lone surrogate | They work or are refused. Paths and headers hold only digests. |
+| A departed clinic's download, outputs and gradient, and a download after the permission is withdrawn | All are refused. |
+| The file is deleted on two servers | `export --release` fails over. |
+| A frozen ResNet-18 head, and a clinic that never trained, run `finetune` on the servers | Both get a head. |
+| The four tests that changed with scores and releases | They are as strict. The minority test fails when one copy confirms a release. |
+| The heads' momentum, a GPU worker's slot count and the `timm` extra, by reading | Momentum and hooks are restored after errors too. No GPU was available. |
+
+### What remains
+
+A clinic that is training keeps a head that is up to one epoch ahead of the release, and none if it is stopped in that epoch.
+The cost in accuracy was not measured. A head from an old copy of the state directory still matches, since a crash also leaves
+the checkpoint behind the ledger.

@@ -29,7 +29,8 @@ instead. It is deterministic, and one function serves all four statistics.
 
 The first version took the interval of the cross-validated decisions alone. That was a wrong guess: the
 folds' thresholds differ from the one that is deployed, and with many negatives that difference exceeds the binomial
-error. The interval now spans both the cross-validated and the direct result; the value stays cross-validated.
+error. The interval now spans both the cross-validated and the direct result; the value is the
+[worse of the two](independent-check-of-0.5.0.md#releases-and-scores).
 
 Coverage in 400 trials with 200 negative patients (`python -m experiments.score_intervals`):
 

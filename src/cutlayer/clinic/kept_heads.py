@@ -99,11 +99,10 @@ class KeptHeads:
 
     def build_head(self, release: Release, own_function: str | None) -> nn.Module:
         """Build a head that can take the weights of `load_head`."""
-        if not (path := self._get_path(release)).exists():
-            store = CheckpointStore(self.client.state_directory)
-            return store.build_head(self.description, own_function)
-        model = read_tensor_file(path, KeptHeader)[0].model
-        return build_head(model.description, own_function, model.layer_types)
+        state = self.client.state_directory
+        if kept := read_kept_head(state, release.digest, own_function):
+            return kept[1]
+        return CheckpointStore(state).build_head(self.description, own_function)
 
     def load_head(self, release: Release, head: nn.Module) -> KeptHeader | None:
         """Load the kept head, or keep the checkpoint's if it matches. Return None for neither."""
@@ -151,4 +150,20 @@ class KeptHeads:
         )
 
     def _get_path(self, release: Release) -> Path:
-        return PinStore(self.client.state_directory).directory / f"{release.digest}.safetensors"
+        return _get_head_path(self.client.state_directory, release.digest)
+
+
+def read_kept_head(
+    state_directory: Path, digest: str, own_function: str | None
+) -> tuple[KeptHeader, nn.Module] | None:
+    """Return the kept head of the release with `digest`, if there is one. It needs no server."""
+    if not (path := _get_head_path(state_directory, digest)).exists():
+        return None
+    header, sections = read_tensor_file(path, KeptHeader)
+    head = build_head(header.model.description, own_function, header.model.layer_types)
+    load_weights(head, sections.get("head", {}), "head", path)
+    return header, head
+
+
+def _get_head_path(state_directory: Path, digest: str) -> Path:
+    return PinStore(state_directory).directory / f"{digest}.safetensors"

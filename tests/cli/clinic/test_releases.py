@@ -98,7 +98,10 @@ def test_predictions_stay_the_same_online_offline_and_in_onnx(cluster, dataset, 
     run_admin(cluster, "export", export[1])
     assert "is not release spring" in run(*finetune, *export, exit_code=1).stderr
     run_admin(cluster, "export", export[1], "--release", "spring")
-    run(*finetune, *export)
+    for command in (finetune, [each for each in finetune if each not in ("--release", "spring")]):
+        run(*command, *export)
+        offline = get_probabilities(predict(dataset, "--model", model, *tail))
+        np.testing.assert_allclose(offline, get_probabilities(released), atol=1e-5)
     run_admin(
         cluster,
         "configure",

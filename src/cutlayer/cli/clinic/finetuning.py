@@ -21,7 +21,7 @@ from cutlayer.client.client import Client
 from cutlayer.clinic import offline_model
 from cutlayer.clinic.checkpoint import Checkpoint, CheckpointStore
 from cutlayer.clinic.classifier import Classifier
-from cutlayer.clinic.kept_heads import KeptHeader, KeptHeads
+from cutlayer.clinic.kept_heads import KeptHeader, KeptHeads, read_kept_head
 from cutlayer.clinic.models import build_tail, list_layer_types
 from cutlayer.clinic.offline_model import ModelHeader, OfflineModel
 from cutlayer.clinic.scans.dataset import ScanDataset
@@ -31,6 +31,7 @@ from cutlayer.clinic.schedule import compute_sample_ids
 from cutlayer.clinic.task_download import fetch_description, load_public_weights, load_release
 from cutlayer.model.normalization import find_running_statistics
 from cutlayer.protocol.errors import CutlayerError
+from cutlayer.protocol.public_files import compute_file_digest
 from cutlayer.protocol.records import InputScaling
 from cutlayer.protocol.releases import Release, find_release
 
@@ -201,11 +202,14 @@ def _fit_to_export(
     proxy: str | None,
 ) -> OfflineModel:
     description, store = load_description(run.state, proxy), CheckpointStore(run.state)
-    head, tail = (
-        store.build_head(description, head_function),
-        build_tail(description, tail_function),
-    )
+    tail = build_tail(description, tail_function)
     is_unscaled_export = offline_model.load_export(tail, tail_weights, description)
+    export_digest = compute_file_digest(tail_weights.read_bytes())
+    if found := read_kept_head(run.state, export_digest, head_function):
+        kept, head = found
+        model = OfflineModel(kept.model, head.to(device), tail)
+        return run.fit_offline_model(model, kept.update_count, kept.pinned.input_scaling)
+    head = store.build_head(description, head_function)
     description, tail_name = offline_model.describe_export(tail_weights, description)
     checkpoint = store.load_head(head) or Checkpoint(description, 0, 0)
     run.require_trained_head(checkpoint.update_count)
