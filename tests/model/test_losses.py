@@ -132,4 +132,4 @@ def test_replay_does_not_hold_the_logit_of_a_class_that_the_owner_lacks(name, co
     replay = ReplayBatch(None, torch.zeros(2, 3), targets, torch.tensor([counts] * 2).float(), None)
     compute_replay_losses(create_offset_loss(name), outputs, replay).sum().backward()
     lacked, held = outputs.grad.diagonal()
-    assert 0 < lacked < 0.15 * held
+    assert 0 < lacked < 0.001 * held

@@ -30,7 +30,7 @@ def test_findings_are_decided_at_the_clients_own_prevalence(has_offsets):
 def test_logit_offsets_apply_and_sensitivity_leaves_out_the_most_frequent_class():
     targets = functional.one_hot(torch.tensor([0, 0, 0, 1]), 3).float()
     rows = LabeledRows(CrossEntropyLoss(3, balance_labels=True), targets, (900, 100, 0))
-    absent_class = torch.tensor([0.0, 0, 5])
+    absent_class = torch.tensor([0.0, 0, 12])
 
     assert rows.count_changes(3 * targets + absent_class, targets + absent_class) == {
         "accuracy": PairedCounts(4, 4, 1, 0),

@@ -1,5 +1,6 @@
 """The losses of a task: on live batches, and per row on replayed ones."""
 
+import math
 from abc import ABC, abstractmethod
 from collections.abc import Callable, Sequence
 from pathlib import Path
@@ -15,7 +16,7 @@ LabelCounts = tuple[int, ...]
 TEMPERATURE = 2.0
 MAX_POSITIVE_WEIGHT = 20.0
 OFFSET_PSEUDOCOUNT = 1e-6
-"""It is small, so that no logit of the tail outweighs the offset of a finding without positives."""
+"""It is small, so that no logit of the tail outweighs the offset of a label with a count of 0."""
 
 
 class Loss(ABC):
@@ -78,7 +79,9 @@ class CrossEntropyLoss(BuiltinLoss):
         return torch.bincount(labels, minlength=self._class_count).tolist()
 
     def compute(self, outputs: Tensor, labels: Tensor, label_counts: Tensor) -> Tensor:
-        logits, weights = self.add_offset(outputs, label_counts), self.class_weights.to(outputs)
+        # A client's first batches lack classes that it holds, so they stay in the softmax here.
+        logits = self.add_offset(outputs, label_counts, zero_pseudocount=1.0)
+        weights = self.class_weights.to(outputs)
         # The default reduction divides by the weights, which cancels them in a batch of one class.
         return functional.cross_entropy(logits, labels, weights, reduction="sum") / len(labels)
 
@@ -93,10 +96,14 @@ class CrossEntropyLoss(BuiltinLoss):
         logits, weights = self.add_offset(outputs, label_counts), self.class_weights.to(outputs)
         return functional.cross_entropy(logits, targets, weights, reduction="none")
 
-    def add_offset(self, outputs: Tensor, label_counts: Tensor) -> Tensor:
+    def add_offset(
+        self, outputs: Tensor, label_counts: Tensor, zero_pseudocount: float = OFFSET_PSEUDOCOUNT
+    ) -> Tensor:
+        """By default a class with a count of 0 is masked, as in the client's predictions."""
         if not self._balance_labels:
             return outputs
-        return outputs + label_counts.log1p().log_softmax(dim=-1)
+        log_counts = label_counts.log1p().masked_fill(label_counts == 0, math.log(zero_pseudocount))
+        return outputs + log_counts.log_softmax(dim=-1)
 
 
 class MultilabelLoss(BuiltinLoss):
