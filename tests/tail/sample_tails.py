@@ -30,6 +30,10 @@ def build_batch_norm():
     )
 
 
+def build_final_batch_norm():
+    return nn.Sequential(nn.Flatten(), nn.Linear(144, CLASS_COUNT), nn.BatchNorm1d(CLASS_COUNT))
+
+
 def build_instance_norm():
     return nn.Sequential(nn.InstanceNorm2d(4, track_running_stats=True), *build_lazy())
 

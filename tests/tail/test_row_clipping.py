@@ -38,6 +38,18 @@ def test_extreme_row_leaves_the_gradient_of_the_other_rows(tail, scale):
     assert gradient @ expected / (expected @ expected) > 0.9
 
 
+@pytest.mark.parametrize(
+    ("tail", "scale", "scaled_count"),
+    [("build_batch_norm", 30, 1), ("build_batch_norm", 30, 5), ("build_final_batch_norm", 1e4, 6)],
+)
+def test_large_rows_of_a_small_pass_leave_the_gradient_of_the_others(tail, scale, scaled_count):
+    replay = create_replay_batch(8, weight=1.0)
+    expected = compute_replay_gradient(tail, replay.select_rows(torch.arange(8) >= scaled_count))
+    replay.activations[:scaled_count] *= scale
+    gradient = compute_replay_gradient(tail, replay)
+    assert gradient @ expected / (expected @ expected) > 0.8
+
+
 def test_row_with_an_overflowing_loss_is_dropped_alone():
     replay = create_replay_batch(32, weight=0.01)
     expected = compute_replay_gradient("build_plain", replay.select_rows(IS_OTHER_ROW))

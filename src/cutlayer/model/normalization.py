@@ -42,9 +42,12 @@ def compute_row_rms(rows: Tensor) -> Tensor:
 
 
 def find_extreme_rows(rows: Tensor) -> Tensor:
-    """Return a mask of the rows whose RMS is far above both 1 and the median."""
+    """Return a mask of the rows whose RMS is far above both 1 and the lower quartile.
+
+    The median would not do: in a small network, one client often owns most rows of a pass.
+    """
     rms = compute_row_rms(rows)
-    return rms > EXTREME_ROW_FACTOR * rms.median().clamp(min=1)
+    return rms > EXTREME_ROW_FACTOR * rms.kthvalue(math.ceil(len(rms) / 4)).values.clamp(min=1)
 
 
 def scale_rows(rows: Tensor, factors: Tensor) -> Tensor:

@@ -12,7 +12,6 @@ import torch
 from torch import Tensor
 from torch.nn import functional
 
-from cutlayer.model.batch_size import REFERENCE_BATCH_SIZE
 from cutlayer.model.input_scaling import scale_activations
 from cutlayer.model.layout import FlatArray
 from cutlayer.model.losses import LabelCounts, create_loss
@@ -30,7 +29,7 @@ from cutlayer.tail.grouping import GroupLimits, find_group_limits
 from cutlayer.tail.local_step import create_local_optimizer
 from cutlayer.tail.merge import MAX_GRADIENT, schedule
 from cutlayer.tail.replay_loss import ReplayBatch, compute_replay_losses
-from cutlayer.tail.row_clipping import clip_row_gradients
+from cutlayer.tail.row_clipping import clip_row_gradients, compute_row_limits
 
 # A round divides its sum by the root of its weight, so no feasible round of such gradients
 # reaches MAX_GRADIENT, which would void it.
@@ -289,9 +288,10 @@ class Replica:
             if replay:
                 activations, weights = self._prepare_replay(replay)
                 batches.insert(0, activations)
-                limit = self._task.merge.max_gradient_norm * math.sqrt(REFERENCE_BATCH_SIZE)
-                row_count = sum(map(len, batches))
-                hooks.enter_context(clip_row_gradients(model.module, weights * limit, row_count))
+                limits = self._task.merge.max_gradient_norm * compute_row_limits(weights)
+                hooks.enter_context(
+                    clip_row_gradients(model.module, limits, sum(map(len, batches)))
+                )
             # Replay alone runs in evaluation mode, as the teacher's pass did.
             outputs, segments = model.forward_group(
                 batches, training=bool(steps), in_float32=in_float32

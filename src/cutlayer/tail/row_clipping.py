@@ -9,6 +9,7 @@ from functools import partial
 from torch import Tensor, nn
 from torch.nn import functional
 
+from cutlayer.model.batch_size import REFERENCE_BATCH_SIZE
 from cutlayer.model.layout import MATRIX_LAYERS
 from cutlayer.model.normalization import compute_row_rms, scale_rows
 
@@ -45,6 +46,15 @@ class RowClipper:
 
     def _has_rows(self, value: object) -> bool:
         return isinstance(value, Tensor) and value.shape[:1] == (self.row_count,)
+
+
+def compute_row_limits(weights: Tensor) -> Tensor:
+    """Return the limit of each row of a replay pass, in units of `max_gradient_norm`.
+
+    It is that of a live batch of one row, but at most half of the pass's limit, which a row of a
+    small pass could otherwise use up.
+    """
+    return (weights * math.sqrt(REFERENCE_BATCH_SIZE)).minimum(weights.sum().sqrt() / 2)
 
 
 @contextmanager
