@@ -46,6 +46,14 @@ def test_replay_grows_to_its_minimum_as_the_clients_of_a_new_network_earn_their_
         assert tracker.plan.live_weight == 1
 
 
+def test_many_joiners_do_not_lower_the_minimum_of_a_trained_network():
+    sample_counts = dict.fromkeys("abcdefgh", 100_000)
+    tracker = ShareTracker({})
+    for joiner_count in range(0, 257, 32):
+        tracker.update_plan(sample_counts | dict.fromkeys(map(str, range(600)), joiner_count))
+        assert tracker.plan.weight > 0.85
+
+
 def test_absent_third_gets_most_of_a_small_weight():
     plan = ShareModel(600).train(range(400), 20_000, 200)
     assert plan.weight == MIN_WEIGHT
@@ -69,7 +77,11 @@ def test_few_remaining_clients_of_a_large_network_get_full_replay_within_64_batc
 def test_absent_client_with_one_batch_does_not_restrain_the_others():
     network = ShareModel(1)
     network.train(range(1, 9), 4, 1)
-    assert network.train([0], 200).weight <= MIN_WEIGHT
+    plan = network.train([0], 200)
+    full_count, small_count = network.sample_counts["0"], 4 * 32
+    assert sorted(network.sample_counts.values())[-2] == 32
+    min_weight = (full_count + small_count * 32 / 1024) / (full_count + small_count)
+    assert plan.weight == pytest.approx(min_weight)
 
 
 def test_clients_that_have_left_or_are_suspended_have_no_share():

@@ -63,7 +63,9 @@ class ShareTracker:
         self._sample_counts = sample_counts
         counts = {name: min(sample_counts[name], FULL_SHARE_SAMPLE_COUNT) for name in row_counts}
         fair_shares = _normalize_counts(counts)
-        mean_count = sum(count**2 for count in counts.values()) / max(1, sum(counts.values()))
+        # Weighted by all samples, so that many joiners do not make a trained network look new.
+        weighted_sum = sum(sample_counts[name] * count for name, count in counts.items())
+        mean_count = weighted_sum / max(1, sum(sample_counts[name] for name in counts))
         if any(row_counts.values()):
             self._add_rows(row_counts, fair_shares)
         self.plan = ReplayPlan(
