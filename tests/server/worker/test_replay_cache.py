@@ -72,9 +72,12 @@ async def test_passes_of_512_live_rows(
     assert await list_replay_passes(cache, monkeypatch, client, 16) == expected_passes
 
 
-async def test_replay_follows_the_weight_of_a_large_batch(tmp_path, monkeypatch):
-    cache = create_cache(tmp_path, "auto", 2)
-    assert await list_replay_passes(cache, monkeypatch, "a", 1, batch_size=512) == [(16, 256)]
+@pytest.mark.parametrize(("ratio", "expected_pass"), [("auto", (16, 256)), (0.0625, (32, 128))])
+async def test_replay_follows_the_weight_of_a_large_batch(
+    tmp_path, monkeypatch, ratio, expected_pass
+):
+    cache = create_cache(tmp_path, ratio, 2)
+    assert await list_replay_passes(cache, monkeypatch, "a", 1, batch_size=512) == [expected_pass]
 
 
 async def test_rounded_row_counts_keep_the_total_weight(tmp_path, monkeypatch):

@@ -112,9 +112,10 @@ class WorkerCache:
         """Count the rows of a live batch, and queue a replay pass if one is due."""
         if not self._ratio:
             return
+        # A large batch weighs less than its rows, as in `schedule.get_batch_weight`.
+        live_weight = min(live_row_count, math.sqrt(live_row_count * REFERENCE_BATCH_SIZE))
         if self._ratio == "auto":
-            # A large batch weighs less than its rows, as in `schedule.get_batch_weight`.
-            live_row_count = min(live_row_count, math.sqrt(live_row_count * REFERENCE_BATCH_SIZE))
+            live_row_count = live_weight
             weight = self._plan.get_weight(client)
             ratio, live_rows_per_pass = shares.compute_ratio(weight), _PASS_WEIGHT / weight
         else:
@@ -123,7 +124,7 @@ class WorkerCache:
             weight = self._plan.weight * min(1.0, _PASS_WEIGHT / live_rows_per_pass)
         self._queue.max_live_row_count = live_rows_per_pass
         self._pending_replay_row_count += ratio * live_row_count
-        self._pending_replay_weight += weight * live_row_count
+        self._pending_replay_weight += weight * live_weight
         if self._pending_replay_row_count >= max(_ROW_COUNT_MULTIPLE, ratio * live_rows_per_pass):
             row_weight = self._pending_replay_weight / self._pending_replay_row_count
             row_count = int(self._pending_replay_row_count)
