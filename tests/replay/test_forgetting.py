@@ -14,9 +14,9 @@ def draw_counts(drops, seed, churn=0.02):
     ]
 
 
-def create_evaluation(client, lost_count=0, version=1, skill=0.8):
+def create_evaluation(client, lost_count=0, version=1, skill=0.8, sample_count=9000):
     counts = {"accuracy": PairedCounts(32, 30, lost_count, 0)}
-    return CacheEvaluation(client, version, 100.0 + version, counts, skill, 0.05)
+    return CacheEvaluation(client, version, 100.0 + version, counts, skill, 0.05, sample_count)
 
 
 @pytest.mark.parametrize("seed", range(5))
@@ -51,19 +51,19 @@ def test_the_latest_evaluation_counts_and_a_client_that_left_has_none():
         ),
         ScoreReport({"a": create_evaluation("a", 0, version=1)}),
     ]
-    assessments = assess_clients(reports, {"a": 100})
+    assessments = assess_clients(reports, ["a"])
     assert list(assessments) == ["a"]
     assert (assessments["a"].forgotten, assessments["a"].scored_at) == (True, 102)
 
 
 def test_blame_goes_to_those_who_trained_during_the_loss_and_most_to_unfit_labels():
-    counts = {"absent": 9000, "honest": 0, "shuffled": 0, "later": 0}
+    counts = {"absent": 9000, "honest": 5000, "shuffled": 5000, "later": 0}
     tracker = ScoreTracker(counts)
     tracker.add_evaluation(create_evaluation("absent"))
     tracker.add_evaluation(create_evaluation("honest"))
     tracker.add_evaluation(create_evaluation("shuffled", skill=0.0))
     tracker.add_evaluation(create_evaluation("absent", 20))
-    tracker.assign_blame(counts := counts | {"honest": 5000, "shuffled": 5000}, 1.0)
+    tracker.assign_blame(counts := counts | {"absent": 9500, "honest": 9000, "shuffled": 9000}, 1.0)
     tracker.assign_blame(counts := counts | {"later": 90000}, 1.0)
 
     assessments = assess_clients([tracker.report], counts)
@@ -79,9 +79,9 @@ def test_blame_goes_to_those_who_trained_during_the_loss_and_most_to_unfit_label
 def test_labels_are_not_suspect_while_the_head_or_the_tail_is_new(typical_skill, sample_count):
     evaluations = {
         "a": create_evaluation("a", skill=typical_skill),
-        "b": create_evaluation("b", skill=-0.5),
+        "b": create_evaluation("b", skill=-0.5, sample_count=sample_count),
     }
-    assessments = assess_clients([ScoreReport(evaluations)], {"a": 9000, "b": sample_count})
+    assessments = assess_clients([ScoreReport(evaluations)], ["a", "b"])
     assert not assessments["b"].labels_suspect
 
 
@@ -95,5 +95,5 @@ def test_a_recovery_clears_the_blame():
 
 @pytest.mark.parametrize(("skill", "expected"), [(0.05, False), (None, False), (0.6, True)])
 def test_a_new_client_is_forgotten_only_if_it_had_learned(skill, expected):
-    report = ScoreReport({"new": create_evaluation("new", 20, skill=skill)})
-    assert assess_clients([report], {"new": 160})["new"].forgotten == expected
+    report = ScoreReport({"new": create_evaluation("new", 20, skill=skill, sample_count=160)})
+    assert assess_clients([report], ["new"])["new"].forgotten == expected

@@ -16,7 +16,7 @@ class CacheEvaluation(msgspec.Struct, frozen=True):
     """One client's held-out rows under the tail of `version`. `counts` are by metric.
 
     `label_skill` is the Brier skill score against the client's label frequencies, or None if its
-    rows have too few minority labels.
+    rows have too few minority labels. The node sets `sample_count`, the client's total by then.
     """
 
     client: str
@@ -25,6 +25,7 @@ class CacheEvaluation(msgspec.Struct, frozen=True):
     counts: dict[str, PairedCounts]
     label_skill: float | None = None
     label_skill_error: float = 0.0
+    sample_count: int = 0
 
 
 class CacheScore(msgspec.Struct, frozen=True):

@@ -3,9 +3,10 @@
 import math
 import statistics
 from collections import Counter, defaultdict
-from collections.abc import Container, Mapping
+from collections.abc import Container, Iterable, Mapping
 
 import msgspec
+from msgspec.structs import replace
 
 from cutlayer.protocol.scores import CacheEvaluation, CacheScore
 from cutlayer.replay.drop_estimates import estimate_drops
@@ -51,7 +52,8 @@ class ScoreTracker:
     def add_evaluation(self, evaluation: CacheEvaluation) -> None:
         if previous := self.report.evaluations.get(evaluation.client):
             self._unassigned_loss += _count_lost_labels(evaluation) - _count_lost_labels(previous)
-        self.report.evaluations[evaluation.client] = evaluation
+        sample_count = self._sample_counts.get(evaluation.client, 0)
+        self.report.evaluations[evaluation.client] = replace(evaluation, sample_count=sample_count)
 
     def assign_blame(self, sample_counts: Mapping[str, int], elapsed_seconds: float) -> None:
         """Count the rows merged since the last call. `sample_counts` are the ledger's totals."""
@@ -76,14 +78,14 @@ class ScoreTracker:
 
 
 def assess_clients(
-    reports: list[ScoreReport], sample_counts: Mapping[str, int]
+    reports: list[ScoreReport], active_clients: Iterable[str]
 ) -> dict[str, Assessment]:
-    """Combine the servers' reports on the clients in `sample_counts`."""
-    assessments = {client: Assessment() for client in sample_counts}
+    """Combine the servers' reports on `active_clients`."""
+    assessments = {client: Assessment() for client in active_clients}
     reported = [each for report in reports for each in report.evaluations.values()]
     reported.sort(key=lambda each: each.version)
     latest = {each.client: each for each in reported if each.client in assessments}
-    judged = [e for e in latest.values() if sample_counts[e.client] >= MIN_JUDGED_SAMPLE_COUNT]
+    judged = [e for e in latest.values() if e.sample_count >= MIN_JUDGED_SAMPLE_COUNT]
     for client in _find_suspect_labels(judged):
         assessments[client].labels_suspect = True
     clients_by_metric = defaultdict(list)
@@ -97,7 +99,7 @@ def assess_clients(
         for client, estimate in zip(clients, estimates, strict=True):
             assessment = assessments[client]
             assessment.cache_scores[metric] = estimate.score
-            if estimate.is_forgotten and _has_learned(assessment, sample_counts[client]):
+            if estimate.is_forgotten and _has_learned(assessment, latest[client].sample_count):
                 assessment.forgotten = True
     if any(each.forgotten for each in assessments.values()):
         _set_harm_shares(assessments, reports)
@@ -130,6 +132,7 @@ def _set_harm_shares(assessments: dict[str, Assessment], reports: list[ScoreRepo
     harms = {
         client: blame[client] * min(1.0, max(MIN_MISFIT, 1 - (each.label_skill or 0.0)))
         for client, each in assessments.items()
+        if not each.forgotten
     }
     total = sum(harms.values()) or math.inf
     for client, harm in harms.items():
