@@ -3,6 +3,7 @@
 import enum
 import math
 import struct
+from collections.abc import Sequence
 from typing import Annotated
 
 import msgspec
@@ -226,6 +227,14 @@ class ClientStatus(msgspec.Struct, frozen=True):
     labels_suspect: bool = False
     quality: ClientQuality | None = None
     erasure: ErasureReport | None = None  # Of a client that has left.
+
+
+def list_likely_causes(clients: Sequence[ClientStatus]) -> list[str]:
+    """Return the clients that are blamed for forgetting, the largest `harm_share` first."""
+    shares = {client.name: client.harm_share for client in clients}
+    threshold = max(shares.values(), default=0) / 4
+    names = [name for name in shares if shares[name] > threshold]
+    return sorted(names, key=shares.__getitem__, reverse=True)
 
 
 class StatusReply(msgspec.Struct, frozen=True):

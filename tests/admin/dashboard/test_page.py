@@ -160,6 +160,7 @@ def test_page_answers_the_three_questions_and_keeps_text_as_text(admin, page):
             MARKUP, cache_scores=scores, scored_at=now - 400, forgotten=True, quality=quality
         ),
         create_client("__proto__", harm_share=0.8, labels_suspect=True),
+        create_client("innocent", harm_share=0.1),
     ]
     summary = {"accuracy": ScoreSummary(0.9, 0.9, 0.85, 2)}
     network = NetworkQuality(2, 200, now, now, summary, {})
@@ -173,10 +174,11 @@ def test_page_answers_the_three_questions_and_keeps_text_as_text(admin, page):
     admin.open_page(page)
     expect(page.locator("#quality .answer")).to_have_text("Accuracy 90.0%, up 30.0 points")
     expect(page.locator("#forgetting td")).to_have_text(
-        [MARKUP, "30.0%", "-59.0", "__proto__", "80%", "__proto__"]
+        [MARKUP, "sensitivity", "30.0%", "-59.0", "__proto__", "80%", "__proto__"]
     )
     expect(page.locator("#forgetting")).to_contain_text(re.compile("oldest score [67] min ago"))
     expect(get_cells(page, "#clients", 0)).to_contain_text([MARKUP, "90.0%", "3 d ago", "30.0%"])
+    expect(page.locator("#quality")).to_contain_text("Some clinics are being forgotten")
     expect(page.locator("#releases td")).to_have_text([MARKUP, "2 h ago", "5", "2 of 3"])
     expect(page.locator("#warnings li")).to_have_text([MARKUP])
     expect(page.locator("#clients").get_by_label(re.compile("From 0.89 .* to 0.3"))).to_be_visible()

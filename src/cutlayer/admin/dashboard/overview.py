@@ -3,7 +3,7 @@
 import msgspec
 
 from cutlayer.admin.dashboard.tables import ClientRow, create_client_row, sort_rows
-from cutlayer.protocol.api import StatusReply
+from cutlayer.protocol.api import StatusReply, list_likely_causes
 from cutlayer.protocol.quality import NetworkQuality
 
 MAX_LISTED_CLIENT_COUNT = 4
@@ -35,7 +35,8 @@ class Overview(msgspec.Struct, frozen=True):
 def summarize_status(status: StatusReply, time: float) -> tuple[Overview, list[ClientRow]]:
     scores = status.quality.scores if status.quality else {}
     metric = next((each for each in ("accuracy", "mean_auroc") if each in scores), None)
-    rows = [create_client_row(client, metric) for client in status.clients]
+    causes = set(list_likely_causes(status.clients))
+    rows = [create_client_row(client, metric, client.name in causes) for client in status.clients]
     pairs = list(zip(status.clients, rows, strict=True))
     score_times = [client.scored_at for client in status.clients if client.cache_scores]
     overview = Overview(
@@ -48,7 +49,7 @@ def summarize_status(status: StatusReply, time: float) -> tuple[Overview, list[C
         scored_client_count=len(score_times),
         oldest_scored_at=min(score_times, default=None),
         forgotten=_create_group([row for each, row in pairs if each.forgotten], "cache_change"),
-        causes=_create_group([row for row in rows if row.harm_share], "harm_share", True),
+        causes=_create_group([row for row in rows if row.name in causes], "harm_share", True),
         suspects=_create_group([row for each, row in pairs if each.labels_suspect], "name"),
     )
     return overview, rows

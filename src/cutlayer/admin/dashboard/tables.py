@@ -95,12 +95,15 @@ def _create_server_row(server: ServerStatus, status: StatusReply) -> ServerRow:
     )
 
 
-def create_client_row(client: ClientStatus, score_metric: str | None) -> ClientRow:
+def create_client_row(
+    client: ClientStatus, score_metric: str | None, is_cause: bool = False
+) -> ClientRow:
     step_count = client.last_step_id
     if client.state == "left":
         return ClientRow(client.name, "left", _describe_erasure(client.erasure), step_count)
     flags = {
         "forgotten": client.forgotten,
+        "likely cause": is_cause,
         "suspect labels": client.labels_suspect,
         "cache lost": client.lost_samples > 0,
     }

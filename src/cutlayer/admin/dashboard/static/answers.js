@@ -2,14 +2,14 @@
 
 import { createChart } from "./charts.js";
 import { createElement, createParagraph, createTable } from "./elements.js";
-import { formatAge, formatChange, formatCount, formatInteger, formatPercent, formatTime } from "./elements.js";
+import { formatAge, formatChange, formatCount, formatInteger, formatShare, formatTime } from "./elements.js";
 
 const MAX_LISTED_RELEASE_COUNT = 5;
 export const METRIC_TITLES = { accuracy: "Accuracy", mean_auroc: "Mean AUROC" };
 export const formatScore = (value, metric) => (metric === "mean_auroc" ? value.toFixed(3) : `${(100 * value).toFixed(1)}%`);
 
 // `series` is the history of the mean score, and is empty if that is unknown.
-export function describeQuality({ quality, score_metric: metric, time: statusTime }, series, now) {
+export function describeQuality({ quality, forgotten, score_metric: metric, time: statusTime }, series, now) {
   if (!metric) {
     return [
       createParagraph("answer", "No held-out scores yet"),
@@ -32,6 +32,7 @@ export function describeQuality({ quality, score_metric: metric, time: statusTim
       `Mean of ${formatCount(clientCount, "clinic")} on held-out patients; lowest ${formatScore(min, metric)}. `,
       `Newest report ${formatAge(now - quality.newest_reported_at)}, oldest ${formatAge(now - quality.oldest_reported_at)}.`,
     ),
+    forgotten.count > 0 && createParagraph("bad", "Some clinics are being forgotten, which their last reports may not show."),
     createChart("Held-out score", [points.map(([time, value]) => [time, scale * value])], statusTime, false),
   ];
 }
@@ -56,11 +57,12 @@ export function describeForgetting(overview, now, formatCacheScore) {
     createParagraph("muted", `Of ${scope}.`),
     listClients(forgotten, [
       ["Forgotten", "name"],
+      ["Metric", "cache_metric"],
       ["Score", "cache_score", formatCacheScore],
       ["Points", "cache_change", (change) => formatChange(100 * change)],
     ]),
     causes.count > 0
-      ? listClients(causes, [["Likely cause", "name"], ["Share of the harm", "harm_share", formatPercent]])
+      ? listClients(causes, [["Likely cause", "name"], ["Share of the harm", "harm_share", formatShare]])
       : createParagraph("muted", "The cause is unknown."),
     suspectList,
   ];

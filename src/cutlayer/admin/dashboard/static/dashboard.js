@@ -3,7 +3,7 @@
 import { METRIC_TITLES, describeForgetting, describeQuality, describeReleases, formatScore } from "./answers.js";
 import { createChart, createTrend } from "./charts.js";
 import { createElement, createParagraph, createTable, updateContent } from "./elements.js";
-import { formatAge, formatChange, formatCount, formatInteger, formatNumber, formatPercent, formatTime } from "./elements.js";
+import { formatAge, formatChange, formatCount, formatInteger, formatNumber, formatPercent, formatShare, formatTime } from "./elements.js";
 import { Source } from "./source.js";
 
 const RENDER_MILLISECONDS = 1000;
@@ -55,7 +55,7 @@ function listClientColumns(metric) {
     ["Reported", "reported_at", (time) => formatAge(source.time - time)],
     ["Cached score", "cache_score", formatCacheScore],
     ["Change", "cache_change", (change) => formatChange(100 * change)],
-    ["Harm", "harm_share", formatPercent],
+    ["Harm", "harm_share", formatShare],
     ["Loss", "loss", (loss, row) => createValueWithTrend(loss.toFixed(3), loss, "loss", row)],
     ["Last step", "seen_at", (time) => formatAge(source.time - time)],
     ["Steps", "step_count", formatInteger],

@@ -3,6 +3,7 @@
 export const formatInteger = new Intl.NumberFormat("en", { maximumFractionDigits: 0 }).format;
 export const formatNumber = new Intl.NumberFormat("en", { maximumSignificantDigits: 3 }).format;
 export const formatPercent = (value) => `${formatNumber(100 * value)}%`;
+export const formatShare = (value) => `${formatInteger(100 * value)}%`;
 export const formatCount = (count, noun) => `${formatInteger(count)} ${noun}${count === 1 ? "" : "s"}`;
 export const formatChange = new Intl.NumberFormat("en", { minimumFractionDigits: 1, maximumFractionDigits: 1, signDisplay: "exceptZero" }).format;
 

@@ -9,7 +9,7 @@ from collections.abc import Iterator, Sequence
 
 import msgspec
 
-from cutlayer.protocol.api import ClientStatus
+from cutlayer.protocol.api import ClientStatus, list_likely_causes
 from cutlayer.replay.forgetting import Assessment, ScoreReport, ScoreTracker, assess_clients
 from cutlayer.server.ipc.worker_messages import ScoringShard
 from cutlayer.server.node.control.cache_status import format_clients
@@ -65,10 +65,7 @@ def list_score_warnings(clients: Sequence[ClientStatus]) -> Iterator[str]:
     if drops:
         names = sorted(drops, key=drops.__getitem__, reverse=True)
         drop, metric = drops[names[0]]
-        shares = {client.name: client.harm_share for client in clients}
-        threshold = max(shares.values()) / 4
-        harmful = [name for name in shares if shares[name] > threshold]
-        harmful.sort(key=shares.__getitem__, reverse=True)
+        harmful = list_likely_causes(clients)
         cause = f"; the likeliest cause is the steps of {format_clients(harmful)}" * bool(harmful)
         yield (
             f"the tail is forgetting {format_clients(names)}: the first has lost about "
