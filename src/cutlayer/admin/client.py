@@ -95,7 +95,7 @@ class AsyncAdmin(Channel):
         if status.servers_revision > self.directory.config.servers_revision:
             self._store_addresses(status)
         warnings = list_expiry_warnings("the admin", self.directory.read_expiry_time())
-        return replace(status, warnings=(*status.warnings, *warnings))
+        return replace(status, warnings=(*warnings, *status.warnings))
 
     async def get_history(
         self,

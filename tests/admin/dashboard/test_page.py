@@ -96,8 +96,10 @@ def expect_outdated_page(page):
 def test_page_updates_while_text_is_selected_and_keeps_the_selection(admin, page):
     admin.open_page(page)
     get_cells(page, "#clients", 3).first.select_text()
-    admin.status = create_status(admin.status.clients, can_commit=False, problem="no majority")
+    warnings = {"warnings": ("of a server", "of a client"), "client_warning_count": 1}
+    admin.status = create_status(can_commit=False, problem="no majority", **warnings)
     expect(page.get_by_role("status")).to_contain_text("batches are refused")
+    expect(page.locator("#warnings li")).to_have_text(["Cannot commit: no majority", "of a server"])
     assert page.evaluate("getSelection().toString()") == "Clinic 3"
 
 

@@ -96,6 +96,8 @@ class Dashboard:
         except msgspec.ValidationError as error:
             raise web.HTTPBadRequest(text=str(error)) from error
         status = self._status
+        # Without a majority, warnings about clients rest on a part of the scores.
+        omitted_count = 0 if status.can_commit else status.client_warning_count
         return _create_json_response(
             {
                 "time": time.time(),
@@ -103,7 +105,7 @@ class Dashboard:
                 "max_age_seconds": MAX_AGE_SECONDS,
                 "can_commit": status.can_commit,
                 "problem": status.problem,
-                "warnings": status.warnings,
+                "warnings": status.warnings[: len(status.warnings) - omitted_count],
                 "servers": list_server_rows(status),
                 "points": list(self._series.points),
                 "overview": self._overview,

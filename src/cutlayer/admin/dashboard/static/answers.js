@@ -33,7 +33,7 @@ export function describeQuality({ quality, forgotten, score_metric: metric, time
       `Newest report ${formatAge(now - quality.newest_reported_at)}, oldest ${formatAge(now - quality.oldest_reported_at)}.`,
     ),
     forgotten.count > 0 && createParagraph("bad", "Some clinics are being forgotten, which their last reports may not show."),
-    createChart("Held-out score", [points.map(([time, value]) => [time, scale * value])], statusTime, false),
+    hasTrend && createChart("Held-out score", [points.map(([time, value]) => [time, scale * value])], statusTime, false),
   ];
 }
 
