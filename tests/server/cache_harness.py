@@ -48,6 +48,7 @@ class FakeNode:
         self.rows = RowFile(create_memory_file())
         self.version = cluster.version
         self.is_connected = self.answers_peers = True
+        self.has_discarded_rows = False
         self.start()
 
     @property
@@ -107,6 +108,8 @@ class FakeNode:
             self.worker_view |= instruction.clients
         elif isinstance(instruction, PlanUpdate):
             self.draw_weights = instruction.plan.draw_weights
+        else:
+            self.has_discarded_rows = True
 
     def add_block(self, client, step_id=1, row_count=4):
         size = row_count * ROW_SIZE

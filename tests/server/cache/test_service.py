@@ -143,7 +143,9 @@ async def test_server_without_a_majority_drops_its_keys(tmp_path):
     node.is_connected = False
     node.add_block("b")
     assert node.gauges["cache_keys"] == 1
+    assert not node.has_discarded_rows
     await asyncio.sleep(cache_service.KEY_RETENTION_SECONDS + 1)
+    assert node.has_discarded_rows
     assert node.gauges["cache_keys"] == node.gauges["cache_queued_bytes"] == 0
     assert node.count_readable_blocks("a") == 0
     await asyncio.sleep(2 * cache_service.KEY_RETENTION_SECONDS)
