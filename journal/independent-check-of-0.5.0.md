@@ -252,3 +252,50 @@ Each has a test that fails without its fix. All were at the clinic.
 A clinic that is training keeps a head that is up to one epoch ahead of the release, and none if it is stopped in that epoch.
 The cost in accuracy was not measured. A head from an old copy of the state directory still matches, since a crash also leaves
 the checkpoint behind the ledger.
+
+## The commit path and the rewritten tests
+
+A reader who wrote none of it went through the changes since ae0e9e8 in `commit/`, `etcd/`, `server/ipc/`, `server/cache/`, the replication
+and the trainer. No wrong answer or loss was found. [What a round waits for](round-overlap.md) has the measurements that followed.
+
+### Faults
+
+Tests with a `sitecustomize.py` replaced `PYTHONPATH`, so their server ran the installed package instead of the checkout. They now use
+`tests/import_path.py`, and pass.
+
+### What held
+
+| Check | Result |
+|---|---|
+| 1,500 simulated schedules, and 1,500 with `--relay` | None failed. |
+| The revert in `commit/coordinator.py` | The file differs from ae0e9e8 only in names. |
+| `DiskTracker` | It has the same writes, lock, comparisons and order as before it was split off. |
+| The shared calls | Errors, timeouts and cancellation are unchanged, and a commit's return still follows its update. |
+| `StallMeter` on 3 servers for 30 s each: saturated, with a tail of 8 million parameters, and all stopped alike for 60 ms of every 300 | It named no server, and the role never moved. The largest fractions were 0.018, 0.006 and 0.195. |
+| `StallMeter` in the traces of eight runs on 9 to 33 VMs | It named the stalled coordinator, and otherwise only servers of one cluster that had lost or just regained its majority. |
+
+### The rewritten tests
+
+Each planted bug ran against the old and the new test. None that an old test caught passes the new one.
+
+| Test | Planted bugs | Verdict |
+|---|---|---|
+| `test_relay.py` | 12, in progress checks, exclusions, groups and repeated pieces | Stricter: 9 fail both, and 2 only the new tests |
+| `test_server_without_a_majority_drops_its_keys` | Keys kept, queue kept, keys not restored, workers not told | As strict, and it now checks the deadline: 3 fail both |
+| `test_swaps_are_not_resent_once_all_are_slow` | Always resent, never resent | As strict |
+| `test_a_failed_rebase_is_repeated` | The base is kept | As strict |
+| `test_slot_with_a_partial_step_is_never_submitted` | The slot is submitted | As strict |
+| `test_new_tail_takes_separate_steps` | Always grouped, never grouped | As strict |
+| `test_response_that_opens_after_an_abort_is_closed` | Not closed | As strict |
+| `test_expiry_ends_the_backoff_of_a_renewal_once` | Never ended, always ended | As strict |
+| `test_batch_reply.py` | A backoff that stays, one that was not requested, a rate 11% too high | As strict |
+| The cache simulation | Its own | The clock only moved, and each bug still fails |
+
+Two bugs passed both versions: one recipient's request excluded a relay, and the workers were not told to discard their rows without a
+majority. Each now fails a test.
+
+### What remains
+
+Where 5 servers and other programs oversubscribed the same cores, the role itself made a coordinator wait for a CPU, and it moved once
+for no gain. The first second of slowness no longer postpones the backoff's reset, so a role that makes every coordinator slow for just
+over half of the time could move about once a minute. That was not observed.

@@ -79,7 +79,32 @@ and no absent clients. These are the second and third phases of 7 s.
 The first phase had a p99 of 386 to 983 ms with either. So the rise from 170 to 194 ms is probably mostly that of measuring a
 new cluster first, and no regression of the p99 is established. But in two groups the median commit wait rose by about 16 ms.
 0.4.0's replication was 1 to 6 ms shorter, and it had the `FlushRequest` and the write without a rename, which
-[were removed](scale-out.md) for lack of a gain in clients' latencies. Restoring each, judged by the commit wait, is untried.
+[were removed](scale-out.md) for lack of a gain in clients' latencies.
+
+**The write without a rename is restored, and the `FlushRequest` is not.** The same traces split the difference. Each
+cell has the medians of 0.4.0 and ae0e9e8, in ms.
+
+| Group | A follower's write | Merge | Swap, and the wait for the next merge | Flush to commit, less one round | Commit wait |
+|---|---|---|---|---|---|
+| 1 | 5.5, 8.4 | 9.8, 11.5 | 16.4, 11.6 | 16, 31 | 90, 105 |
+| 2 | 4.3, 6.4 | 9.4, 11.8 | 14.1, 10.4 | 13, 25 | 80, 97 |
+| 3 | 5.9, 7.9 | 10.9, 11.7 | 17.7, 11.2 | 20, 29 | 104, 102 |
+
+The rename costs 2 to 3 ms in every group, and a step waits for two writes. The `FlushRequest` flushes 9 to 15 ms
+closer to the commit, but lengthens each round by 4 to 7 ms, and a step waits for 1.5 rounds more. With the write and the merge
+made equal, it gains about 6, 6 and -3 ms. The merge is 1 to 2 ms longer than 0.4.0's, for an unknown reason.
+
+Both were then restored behind a switch that changed every 1.5 s, on 3 servers of one busy machine at 900 samples/s. Control
+messages were delayed by 2 ms, proposals and contributions by 10, and swaps by 5. Each variant had 10 or 11 phases.
+
+| Median, ms (range of the phases) | Neither | `FlushRequest` | No rename | Both |
+|---|---|---|---|---|
+| Write | 7.2 (5.4-10.0) | 7.6 | 6.1 (4.8-8.3) | 5.7 |
+| Round | 55 | 59 | 52 | 54 |
+| Commit wait | 111 (86-133) | 123 (104-139) | 103 (86-138) | 108 (93-123) |
+
+These ranges overlap, as did those of a noisier run on 5 servers (180, 189, 180 and 169 ms). So the evidence for the write is the VMs'
+stage time, whose ranges do not. The expected gain is about 5 ms of the commit wait, and was not confirmed on VMs.
 
 ## A slow coordinator
 
@@ -110,6 +135,14 @@ removed options. The rate held, and no reply was wrong. The slowest steps took 1
 2 s is still missed at times. In the third pause the new coordinator committed after 0.94 s. But a bare majority waits for its
 slowest member in the fsync and again in the swap, while eleven VMs of 4 cores took over half of the clients. Rounds took 110 to
 480 ms for the next 2 s, and 28 steps took over 2 s.
+
+With the VMs' clock offsets removed, the traces show one slow VM behind these rounds. Its writes took up to 136 ms, against at most 28
+elsewhere, and its event loop stalled six times for 40 to 55 ms. Its partner in the relay group waited for its pieces, and finished up to
+41 ms after it. The other eight followers had the proposal after about 25 ms. So sends to paused peers were not the cause, and no schedule
+can commit without that VM. One swap of 287 ms is unexplained.
+
+In a pause without the coordinator, the first two rounds took about 250 ms each. Paused peers relay until they have been silent
+for 0.3 s, and a lost piece is requested after 0.2 s. That pause met the bound, so this is unchanged.
 
 ## The relay in the simulation
 

@@ -101,7 +101,8 @@ longest wait, but needs about 90% of the coordinator's event loop.
 ## Decisions
 
 **The `FlushRequest` is removed**, and so is **the write without a rename**. The rename adds 1.3 to
-1.6 ms to a follower's write, which no step latency showed.
+1.6 ms to a follower's write, which no step latency showed. The commit wait did, so that write
+[was restored](round-overlap.md#against-release-040).
 
 **The `FlushNotice` stays.** ResNet-18 ran on 15 small servers at 6,000 samples/s, in alternating phases
 of 14 s. The p99 from a step's arrival at its node to the commit was 2.8, 2.6 and 2.5 s with the notice,
