@@ -51,7 +51,7 @@ def test_the_latest_evaluation_counts_and_a_client_that_left_has_none():
         ),
         ScoreReport({"a": create_evaluation("a", 0, version=1)}),
     ]
-    assessments = assess_clients(reports, ["a"])
+    assessments = assess_clients(reports, {"a": 9000})
     assert list(assessments) == ["a"]
     assert (assessments["a"].forgotten, assessments["a"].scored_at) == (True, 102)
 
@@ -81,7 +81,7 @@ def test_labels_are_not_suspect_while_the_head_or_the_tail_is_new(typical_skill,
         "a": create_evaluation("a", skill=typical_skill),
         "b": create_evaluation("b", skill=-0.5, sample_count=sample_count),
     }
-    assessments = assess_clients([ScoreReport(evaluations)], ["a", "b"])
+    assessments = assess_clients([ScoreReport(evaluations)], {"a": 9000, "b": 9000})
     assert not assessments["b"].labels_suspect
 
 
@@ -93,7 +93,12 @@ def test_a_recovery_clears_the_blame():
         assert tracker.report.blame == pytest.approx({"joiner": lost_count})
 
 
-@pytest.mark.parametrize(("skill", "expected"), [(0.05, False), (None, False), (0.6, True)])
-def test_a_new_client_is_forgotten_only_if_it_had_learned(skill, expected):
+@pytest.mark.parametrize(
+    ("skill", "sample_count", "expected"),
+    [(0.05, 160, False), (None, 160, False), (0.6, 192, False), (0.6, 160, True)],
+)
+def test_a_new_client_is_forgotten_only_if_it_had_learned_and_stopped(
+    skill, sample_count, expected
+):
     report = ScoreReport({"new": create_evaluation("new", 20, skill=skill, sample_count=160)})
-    assert assess_clients([report], ["new"])["new"].forgotten == expected
+    assert assess_clients([report], {"new": sample_count})["new"].forgotten == expected

@@ -3,7 +3,7 @@
 import math
 import statistics
 from collections import Counter, defaultdict
-from collections.abc import Container, Iterable, Mapping
+from collections.abc import Container, Mapping
 
 import msgspec
 from msgspec.structs import replace
@@ -78,10 +78,10 @@ class ScoreTracker:
 
 
 def assess_clients(
-    reports: list[ScoreReport], active_clients: Iterable[str]
+    reports: list[ScoreReport], sample_counts: Mapping[str, int]
 ) -> dict[str, Assessment]:
-    """Combine the servers' reports on `active_clients`."""
-    assessments = {client: Assessment() for client in active_clients}
+    """Combine the servers' reports on the clients in `sample_counts`."""
+    assessments = {client: Assessment() for client in sample_counts}
     reported = [each for report in reports for each in report.evaluations.values()]
     reported.sort(key=lambda each: each.version)
     latest = {each.client: each for each in reported if each.client in assessments}
@@ -99,18 +99,18 @@ def assess_clients(
         for client, estimate in zip(clients, estimates, strict=True):
             assessment = assessments[client]
             assessment.cache_scores[metric] = estimate.score
-            if estimate.is_forgotten and _has_learned(assessment, latest[client].sample_count):
-                assessment.forgotten = True
+            if estimate.is_forgotten and not assessment.labels_suspect:
+                assessment.forgotten = _has_stable_baseline(latest[client], sample_counts[client])
     if any(each.forgotten for each in assessments.values()):
         _set_harm_shares(assessments, reports)
     return assessments
 
 
-def _has_learned(assessment: Assessment, sample_count: int) -> bool:
-    """Otherwise the client's predictions are guesses, which change with every version."""
-    if sample_count >= MIN_JUDGED_SAMPLE_COUNT:
-        return not assessment.labels_suspect
-    return (assessment.label_skill or 0.0) >= MIN_TYPICAL_SKILL
+def _has_stable_baseline(evaluation: CacheEvaluation, sample_count: int) -> bool:
+    """A new client's rows may hold guesses, or come from a head that has since changed much."""
+    has_stopped = evaluation.sample_count == sample_count
+    has_learned = (evaluation.label_skill or 0.0) >= MIN_TYPICAL_SKILL
+    return evaluation.sample_count >= MIN_JUDGED_SAMPLE_COUNT or (has_stopped and has_learned)
 
 
 def _find_suspect_labels(evaluations: list[CacheEvaluation]) -> list[str]:
