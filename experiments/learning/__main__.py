@@ -4,6 +4,7 @@ import click
 
 from experiments.learning import (
     concurrency,
+    detection_power,
     film_forgetting,
     film_sets,
     fine_tuning,
@@ -18,6 +19,7 @@ from experiments.learning import (
 if __name__ == "__main__":
     modules = (
         concurrency,
+        detection_power,
         film_forgetting,
         film_sets,
         fine_tuning,
