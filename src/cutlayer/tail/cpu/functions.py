@@ -59,7 +59,7 @@ class OperationChain(torch.autograd.Function):
                 input_rms = clipper.measure_inputs(view_as_tensor(parts[0]))
                 gradient = view_as_array(clipper.clip_gradient(input_rms, view_as_tensor(gradient)))
             needs = (*needs_parts, *is_needed[start:stop])
-            if isinstance(operation, Convolution):
+            if is_first and isinstance(operation, Convolution):
                 gradients = operation.compute_part_gradients(parts, gradient, needs)
             else:
                 gradients = operation.compute_gradients(parts[0], outputs, gradient, needs)
