@@ -299,3 +299,55 @@ majority. Each now fails a test.
 Where 5 servers and other programs oversubscribed the same cores, the role itself made a coordinator wait for a CPU, and it moved once
 for no gain. The first second of slowness no longer postpones the backoff's reset, so a role that makes every coordinator slow for just
 over half of the time could move about once a minute. That was not observed.
+
+## Chains, Winograd in float32, and the stacked merge
+
+A checker who wrote none of them read the changes of [the sample's budget](sample-budget.md) and
+[a pretrained tail's](large-tail-budget.md), and compared them with plain PyTorch and with the code before them (ae0e9e8).
+The CPU had AVX-512 with bfloat16. The scripts are not in the repository.
+
+### Faults
+
+Each is fixed and has a test. None affects the reference task or the ResNet-18 example.
+
+| Fault | Evidence | Change |
+|---|---|---|
+| A shared pass detached a computed bias, such as a pruned one. Winograd's path brought this to float32. | Its parameter got a gradient of zero, without an error. | `Segments` refuses a tensor that is no leaf, so the tail gets separate passes. |
+| PyTorch 2.13's own bfloat16 convolution is wrong for some images that are smaller than the kernel or the padding. Tails reach it with `padding="same"`, groups, `Conv1d` or a call of `view`. | A 7x7 kernel on 2x2 images had an error of 90% or NaN in its weight gradient. Of 2,000 random small shapes 40 were wrong, and other runs crashed. | Those calls run in float32. Then 10,000 shapes were right. Only a tail that makes such a call pays for the check. |
+| The compiled layers omitted second derivatives. `once_differentiable` raises in `backward`, but `autograd.grad` prunes its error node. | A tail that takes a gradient in `forward` had an error of 92%. | They raise, and the probe at the start then selects PyTorch's layers. |
+| Winograd's float32 path failed under `vmap`. | Batches large enough for the algorithm were rejected. | The same probe now runs in float32, with the algorithm forced. |
+| A release's module and a clinic's were built without the replicas' fixed seed. | Found by reading: a random buffer outside the `state_dict` differed (P15). | A clinic uses the seed. A release borrows the replica's module, since seeding in another thread would race with dropout. |
+| A release failed on a tuple or dict of outputs. | Found by reading. | It joins them as a prediction does. |
+| `functional_call` does not restore a layer that is used twice. | After a new client's scaling was probed, such a BatchNorm was no longer bound to the flat weights. | `replace_tensors` restores in reverse order. |
+
+The first fix for releases ended before the backward pass, in which a checkpointed layer would have run again on the
+committed weights. Its tensors now stay in place until then.
+
+### What held
+
+- About 1,300 random tails, in both precisions, in groups of 1 to 4 batches of 1 to 512 rows in four memory layouts. They had odd sizes, strides,
+  dilation, groups, padding modes, frozen and tied weights, reused layers, hooks, residuals and in-place operations. Apart from the faults above,
+  3 float32 gradients missed a tolerance of 2e-4 because they cancel to zero. One more, and 8 in bfloat16, passed with a smooth function for the ReLU.
+- A NaN, infinite or huge batch changed no other batch, in its pass or the next. No product reads beyond its operands, in 840 shapes surrounded by NaN.
+- Eleven tails, with an LSTM and masked attention among them, ran through groups with replay, predictions, releases and rebases. In float32 their slots
+  and gradients equal the earlier code's to 1e-5, except for a checkpointed tail, which now shares passes and equals PyTorch to 1e-6.
+  A returned gradient never changed later, and all five wire formats encode it alike in either memory layout.
+- The stacked merge is repeatable, and the earlier code's updates give the same state, byte for byte. Adam's updates are the same bytes, and
+  Muon's int4 steps differ by under 1%. The fixtures of stored optimizer state pass.
+- With torch 2.11.0, the private oneDNN product is right on those 840 shapes, and the tail's tests pass.
+- A workspace does hold its last rows. It belongs to a worker, and workers are replaced after a leave (P7). That was read, not scanned again.
+
+### What remains
+
+- A tail that stores channels-last weights and then changes a ReLU's flattened output in place fails with PyTorch's error, because `flatten` no longer copies.
+- Nothing ran on a GPU or with AMX, where oneDNN selects other kernels.
+
+### Three servers in float32
+
+`cutlayer bench --servers 3 --workers 1 --clients 12 --processes 1 --warmup 10 --duration 25` ran the ResNet-18 example in float32, with oneDNN and PyTorch
+limited to AVX2, alternately on 5 vCPUs of a busy machine. The cache was filling. No run had a violation. The setting that had lost, with 24 vCPUs, was not repeated.
+
+| | Samples/s | The servers' CPU ms for a sample |
+|---|---|---|
+| Release 0.4.0 | 117, 110, 101 | 37.4, 38.9, 38.3 |
+| Now | 194, 229, 188 | 20.2, 19.0, 21.4 |

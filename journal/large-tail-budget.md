@@ -62,7 +62,7 @@ changes to the layers, and lacks the pooling.
 875 and 855, with 3 servers on 24 idle vCPUs and 130 clients. The cache was filling throughout, and the loss was not traced.
 With the final code in float32 and AVX2, the runs of one worker above took 11.0, 12.1 and 11.3 ms a sample, against 21.4, 17.9 and 18.7.
 On 16 idle vCPUs without bfloat16, one server of 16 workers with 40 clients gave 1,244, 1,263 and 1,369 samples/s, alternating with 0.4.0's
-804, 759 and 700. Those runs lasted 8 s after a warm-up of 6, with a filling cache. The run on 3 servers was not repeated.
+804, 759 and 700. Those runs lasted 8 s after a warm-up of 6, with a filling cache. A smaller [run on 3 servers](independent-check-of-0.5.0.md#three-servers-in-float32) gained too.
 
 ## What failed
 

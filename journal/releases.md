@@ -44,7 +44,7 @@ the clinic, but uploads each batch twice. The request carries labels and label c
 ## Serving
 
 A cache of loaded releases would thrash when clinics alternate between them, and each load would block training. A worker
-instead has one module without weights, and maps the file for each batch: 1 ms for 100 MB, with pages that all workers share.
+instead borrows its replica's module ([why](independent-check-of-0.5.0.md#chains-winograd-in-float32-and-the-stacked-merge)), and maps the file for each batch: 1 ms for 100 MB, with pages that all workers share.
 
 `python -m experiments.release_load`, a 100 MB tail on three servers, one run on 11 cores that other jobs saturated, so the
 times show only that nothing stalls:
