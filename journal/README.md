@@ -72,6 +72,7 @@ is of the code at that time; [the manual](../README.md#documentation) describes 
 - [pretrained-heads](pretrained-heads.md): Public initial weights, and frozen heads.
 - [small-networks](small-networks.md): Forgetting with five clients.
 - [synthetic-images](synthetic-images.md): The generated images of the demo and the experiments.
+- [forgetting-detection](forgetting-detection.md): Scores on held-out cached rows, their statistics, and the alerts.
 - [replay-shares](replay-shares.md): How much to replay, and whose rows.
 - [threshold-oscillation](threshold-oscillation.md): Why sensitivity still fell, and the local rate of split tasks.
 - [finding-offsets](finding-offsets.md): Keeping a clinic's labelling habits out of the tail.
