@@ -26,6 +26,7 @@ _COMMANDS_BY_MODULE = {
     "clinic.finetuning": ("finetune",),
     "clinic.prediction": ("evaluate", "predict"),
     "clinic.onnx_export": ("export-onnx",),
+    "clinic.leakage": ("leakage",),
     "clinic.doctor": ("doctor",),
     "erasure": ("leave", "remove", "audit"),
     "bench.demo": ("demo",),

@@ -1,0 +1,1 @@
+"""What a head's activations reveal of the images, measured at the clinic. See docs/leakage.md."""
