@@ -254,7 +254,7 @@ class Replica:
             clip_factor = self._get_clip_factor("the tail's gradient", norm, limit)
             batch_weight = schedule.get_batch_weight(settings, row_count)
             factors.append(batch_weight * clip_factor)
-            slot_suffix[-1] += batch_weight * self._merge_weight
+            slot_suffix[-1] += schedule.get_round_weight(settings, row_count, self._merge_weight)
             outputs[index] = replace(outputs[index], clipped=clip_factor < 1)
 
         weights = np.array(factors, np.float32) * schedule.get_group_factor(settings, row_counts)

@@ -82,6 +82,14 @@ def test_heavy_replay_lowers_the_merge_rate_down_to_a_limit(settings, sample_cou
     )
 
 
+@pytest.mark.parametrize(("row_count", "expected"), [(8, 0.0625), (128, 1), (512, 4), (2048, 8)])
+def test_heavy_replay_does_not_discount_a_large_batch_twice(row_count, expected):
+    harness = Harness(create_task(rule="muon"))
+    harness.replica.live_weight = 0.5
+    harness.replica.rebase(harness.rule.get_weights(harness.state), [], 0)
+    assert harness.train(create_batch(row_count))[1][harness.layout.slot_size - 1] == expected
+
+
 @pytest.mark.parametrize(
     ("settings", "batch_weight", "expected"),
     [

@@ -129,6 +129,15 @@ def get_merge_weight(
     return max(live_weight, min_factor) ** 2
 
 
+def get_round_weight(settings: MergeSettings, row_count: int, merge_weight: float) -> float:
+    """Return a batch's weight in its round, for the result of `get_merge_weight`.
+
+    The rows of a large batch already weigh less each, so only the lower of both weights applies.
+    """
+    batch_weight = get_batch_weight(settings, row_count)
+    return min(batch_weight, merge_weight * max(batch_weight, row_count / REFERENCE_BATCH_SIZE))
+
+
 def get_gradient_limit(settings: MergeSettings, row_count: int) -> float:
     """Return the norm to which a batch's mean gradient is clipped.
 
