@@ -79,6 +79,7 @@ is of the code at that time; [the manual](../README.md#documentation) describes 
 - [head-optimizer](head-optimizer.md): Whitened Muon for new heads, and the time to accuracy.
 - [releases](releases.md): Immutable tails, and the clinic's state that is pinned with them.
 - [scores](scores.md): Thresholds for findings, and confidence intervals.
+- [dashboard](dashboard.md): Old data, the p99, 10,000 clinics and the token.
 - [quality-history](quality-history.md): Validation during training, reported scores, and a year of history.
 - [input-gain](input-gain.md): One input gain, stored with each clinic's model.
 - [pixel-normalization](pixel-normalization.md): A pretrained model's own normalization against one for each image.
