@@ -156,7 +156,7 @@ class WorkerCache:
             targets=torch.from_numpy(rows.targets),
             owner_label_counts=torch.tensor([owner.label_counts for owner in owners]).float(),
             weights=torch.full((len(owners),), row_weight / REFERENCE_BATCH_SIZE),
-            is_teacher_stale=torch.tensor(list(map(self._is_rolled_back, rows.teacher_versions))),
+            is_teacher_stale=torch.tensor(list(map(self.is_rolled_back, rows.teacher_versions))),
         )
 
     def select_rows(self, client: str, batch: Batch, entry: LedgerEntry) -> Selection | None:
@@ -214,14 +214,14 @@ class WorkerCache:
         )
         return Demand(row_limit, missing_count, cache.block_count, is_accepting)
 
-    def _is_rolled_back(self, version_number: int) -> bool:
+    def is_rolled_back(self, version_number: int) -> bool:
         return any(each.has_rolled_back(version_number) for each in self._link.version.restores)
 
     def _update_stale_blocks(self, client: str) -> None:
         self._stale_blocks.pop(client, None)
         if self._restores and (cache := self._clients[client]):
             for readable in cache.readable_blocks:
-                if self._is_rolled_back(readable.block.teacher_version):
+                if self.is_rolled_back(readable.block.teacher_version):
                     self._stale_blocks.setdefault(client, []).append(readable)
 
     async def _reseal_stale_block(self) -> None:

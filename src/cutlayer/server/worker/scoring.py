@@ -91,7 +91,9 @@ class ClientScorer:
         if rows and cache.label_counts:
             batches = torch.split(view_as_tensor(rows.activations), REFERENCE_BATCH_SIZE)
             outputs = torch.cat([replica.predict(batch, is_teacher=True) for batch in batches])
-            baseline = torch.from_numpy(rows.teacher_outputs)
+            # What a restore rolled back is no loss. Those rows are about to be sealed again.
+            is_stale = torch.tensor(list(map(self._cache.is_rolled_back, rows.teacher_versions)))
+            baseline = outputs.where(is_stale[:, None], torch.from_numpy(rows.teacher_outputs))
             loss = create_builtin_loss(self.settings)
             labeled = LabeledRows(loss, torch.from_numpy(rows.targets), cache.label_counts)
             evaluation = CacheEvaluation(
