@@ -3,7 +3,7 @@
 import math
 import statistics
 from collections import Counter, defaultdict
-from collections.abc import Container, Mapping
+from collections.abc import Container, Iterable, Mapping
 
 import msgspec
 from msgspec.structs import replace
@@ -71,6 +71,14 @@ class ScoreTracker:
             for client, row_count in self._recent_row_counts.items()
         }
         self._sample_counts, self._unassigned_loss = sample_counts, 0
+
+    def discard_superseded(self, reports: Iterable[ScoreReport]) -> None:
+        """An old evaluation would count again when the server with the newer one restarts."""
+        own = self.report.evaluations
+        for report in reports:
+            for client, evaluation in report.evaluations.items():
+                if client in own and own[client].version < evaluation.version:
+                    del own[client]
 
     def retain_evaluations(self, clients: Container[str]) -> None:
         evaluations = self.report.evaluations

@@ -1,11 +1,18 @@
 """A joiner with contrary labels overwrites what absent clients taught, since replay is too weak."""
 
+import asyncio
+from unittest.mock import AsyncMock, Mock
+
+import pytest
 import torch
 from torch.nn import functional
 
 from cutlayer import Client
 from cutlayer.bench.cluster.local import LocalCluster, wait_until
 from cutlayer.protocol.metrics import format_metrics
+from cutlayer.replay.forgetting import Assessment, ScoreReport
+from cutlayer.server.node.control import forgetting
+from tests.replay.test_forgetting import create_evaluation
 
 TASK = """
 task = {tail = "linear:build_tail", loss = "cross_entropy", activation_shape = [4], class_count = 4}
@@ -72,3 +79,23 @@ def test_the_warning_names_absent_clients_and_the_cause_until_they_leave(tmp_pat
         assert "'first'" in status.warnings[-1]
         assert "second" not in status.warnings[-1]
         assert 'client="second"' not in format_metrics(status)
+
+
+async def test_old_loss_does_not_return_when_the_new_scoring_server_restarts(monkeypatch):
+    node = Mock(index=0, get_routing_weights=lambda: [1, 1], pool=Mock(responsive={}))
+    node.driver.version = Mock(
+        ledger={"a": Mock(sample_count=9000)},
+        clients={"a": Mock(state="active")},
+        cache={"a": Mock()},
+    )
+    node.driver.get_status.return_value.connected_peers = [1]
+    recovered = ScoreReport({"a": create_evaluation("a", lost_count=0, version=2)})
+    node.peers.collect_replies = AsyncMock(return_value={1: recovered})
+    monitor = forgetting.ForgettingMonitor(node)
+    node.on_evaluation(create_evaluation("a", lost_count=20, version=1))
+    with monkeypatch.context() as patch, pytest.raises(InterruptedError):
+        patch.setattr(asyncio, "sleep", AsyncMock(side_effect=[None, InterruptedError]))
+        await monitor.run()
+
+    node.peers.collect_replies.return_value = {1: ScoreReport()}
+    assert await monitor.assess_clients(timeout=1) == {"a": Assessment()}

@@ -5,6 +5,7 @@ Nothing is stored: each baseline is in the cached rows, so any server can score 
 
 import asyncio
 import hashlib
+import itertools
 from collections.abc import Iterator, Sequence
 
 import msgspec
@@ -17,6 +18,7 @@ from cutlayer.server.node.node import Node
 from cutlayer.state.version import Version
 
 UPDATE_SECONDS = 1.0
+UPDATES_PER_COMPARISON = 5
 
 
 class ForgettingMonitor:
@@ -27,30 +29,38 @@ class ForgettingMonitor:
         node.peers.register("scores", self._answer_scores)
 
     async def run(self) -> None:
-        while True:
+        for update_index in itertools.count():
             await asyncio.sleep(UPDATE_SECONDS)
             version = self._node.driver.version
             self._tracker.assign_blame(_get_sample_counts(version), UPDATE_SECONDS)
             cached = _list_cached_clients(version)
             self._tracker.retain_evaluations(set(cached))
-            self._send_shards(cached)
+            moved_clients = self._tracker.report.evaluations.keys() - self._send_shards(cached)
+            if moved_clients and update_index % UPDATES_PER_COMPARISON == 0:
+                self._tracker.discard_superseded(await self._collect_reports(UPDATE_SECONDS))
 
     async def assess_clients(self, timeout: float) -> dict[str, Assessment]:
         """Return the assessments of the clients that have trained and have not left."""
-        node = self._node
-        peers = node.driver.get_status().connected_peers
-        replies = await node.peers.collect_replies(peers, "scores", ScoreReport, timeout)
+        reports = await self._collect_reports(timeout)
         own = ScoreReport(dict(self._tracker.report.evaluations), self._tracker.report.blame)
-        sample_counts = _get_sample_counts(node.driver.version)
-        return await asyncio.to_thread(assess_clients, [own, *replies.values()], sample_counts)
+        sample_counts = _get_sample_counts(self._node.driver.version)
+        return await asyncio.to_thread(assess_clients, [own, *reports], sample_counts)
 
-    def _send_shards(self, clients: list[str]) -> None:
-        node = self._node
+    async def _collect_reports(self, timeout: float) -> list[ScoreReport]:
+        peers = self._node.driver.get_status().connected_peers
+        replies = await self._node.peers.collect_replies(peers, "scores", ScoreReport, timeout)
+        return list(replies.values())
+
+    def _send_shards(self, clients: list[str]) -> list[str]:
+        """Return those of `clients` that this server's workers score."""
+        node, own_clients = self._node, []
         worker_counts = list(map(int, node.get_routing_weights()))
         first_index, total = sum(worker_counts[: node.index]), sum(worker_counts)
         for index, (_, worker) in enumerate(sorted(node.pool.responsive.items()), first_index):
             shard = clients[index::total] if worker_counts[node.index] else []
             worker.channel.send(ScoringShard(shard))
+            own_clients += shard
+        return own_clients
 
     async def _answer_scores(self, sender: int, payload: bytes) -> bytes:
         return msgspec.msgpack.encode(self._tracker.report)
