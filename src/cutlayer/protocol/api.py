@@ -180,6 +180,7 @@ class ServerReport(msgspec.Struct, frozen=True):
     cache: CacheHealth = CacheHealth()
     task_warnings: tuple[str, ...] = ()
     latency_histogram: dict[int, int] = {}
+    history_problem: str = ""
 
 
 class ServerStatus(msgspec.Struct, frozen=True):

@@ -8,12 +8,14 @@ import itertools
 import json
 import operator
 import sqlite3
+import zlib
 from collections.abc import Iterable, Sequence
 from pathlib import Path
 from typing import Literal, NamedTuple
 
 import msgspec
 import numpy as np
+from msgspec.structs import astuple
 
 from cutlayer.protocol.checked_format import check_format_version
 from cutlayer.protocol.quality import SCORE_METRICS, Series
@@ -53,15 +55,14 @@ PRAGMA synchronous = NORMAL;
 PRAGMA secure_delete = ON;
 CREATE TABLE IF NOT EXISTS points (
     id INTEGER PRIMARY KEY AUTOINCREMENT, kind TEXT, client TEXT, bucket INTEGER, time REAL,
-    content TEXT, UNIQUE (kind, client, bucket)
+    content TEXT, checksum INTEGER, UNIQUE (kind, client, bucket)
 );
 PRAGMA user_version = {FORMAT_VERSION};
 """
 _INSERT = """
-REPLACE INTO points (kind, client, bucket, time, content) SELECT :kind, :client, :bucket, :time,
-:content WHERE NOT EXISTS (
-    SELECT 1 FROM points WHERE kind = :kind AND client = :client AND bucket = :bucket
-    AND time >= :time
+REPLACE INTO points (kind, client, time, content, bucket, checksum) SELECT ?1, ?2, ?3, ?4, ?5, ?6
+WHERE NOT EXISTS (
+    SELECT 1 FROM points WHERE kind = ?1 AND client = ?2 AND bucket = ?5 AND time >= ?3
 )"""
 _HAS_CLIENT = "client IN (SELECT value FROM json_each(:clients))"
 _EXPIRE = f"DELETE FROM points WHERE kind = :kind AND {_HAS_CLIENT} AND time < :start"
@@ -87,7 +88,7 @@ SELECT CASE {_INTERVAL_CASES} ELSE CAST(time / 10 AS INTEGER) * 10 END, max(time
 FROM (
     SELECT time, {_SCORE_COLUMNS} FROM (
         SELECT time, content, lag(content) OVER (PARTITION BY client ORDER BY bucket) AS previous
-        FROM points WHERE kind = 'scores' AND {_HAS_CLIENT}
+        FROM points WHERE kind = 'scores' AND {_HAS_CLIENT} AND json_valid(content)
     )
 ) GROUP BY 1"""
 
@@ -103,6 +104,15 @@ class HistoryPoint(msgspec.Struct, frozen=True, array_like=True, gc=False):
     time: float
     content: str
 
+    def compute_checksum(self) -> int:
+        return zlib.crc32(f"{self.kind} {self.client} {self.time:.6f} {self.content}".encode())
+
+
+class DamagedPointError(sqlite3.DatabaseError):
+    """SQLite has no checksums, and a damaged point must not reach the other servers."""
+
+    sqlite_errorcode = sqlite3.SQLITE_CORRUPT
+
 
 class HistoryStore:
     """Only one thread may use it at a time. Methods raise sqlite3.Error if the disk fails."""
@@ -114,6 +124,7 @@ class HistoryStore:
         with contextlib.ExitStack() as stack:
             self._database = database = sqlite3.connect(path, check_same_thread=False)
             stack.callback(database.close)
+            database.text_factory = lambda text: text.decode(errors="replace")
             [(format_version,)] = database.execute("PRAGMA user_version")
             check_format_version(path, format_version or FORMAT_VERSION, 1, FORMAT_VERSION)
             database.executescript(_SCHEMA)
@@ -124,7 +135,7 @@ class HistoryStore:
 
     def add_points(self, points: Iterable[HistoryPoint]) -> None:
         rows = (
-            msgspec.structs.asdict(each) | {"bucket": each.time // _TIERS[each.kind][0].interval}
+            (*astuple(each), each.time // _TIERS[each.kind][0].interval, each.compute_checksum())
             for each in points
             if each.client not in self.erased_clients
         )
@@ -133,26 +144,19 @@ class HistoryStore:
 
     def list_changes(self, last_id: int, max_count: int) -> tuple[int, list[HistoryPoint]]:
         """Return the points that were added after `last_id`, and the ID of the last of them."""
-        rows = self._database.execute(
-            "SELECT id, kind, client, time, content FROM points WHERE id > ? ORDER BY id LIMIT ?",
-            (last_id, max_count),
-        ).fetchall()
-        return rows[-1][0] if rows else last_id, [HistoryPoint(*row[1:]) for row in rows]
+        points = self._select_points("id > ? ORDER BY id LIMIT ?", last_id, max_count)
+        return max(points, default=last_id), list(points.values())
 
     def list_reports(self) -> list[HistoryPoint]:
-        query = "SELECT kind, client, time, content FROM points WHERE kind = 'report'"
-        return list(itertools.starmap(HistoryPoint, self._database.execute(query)))
+        return list(self._select_points("kind = 'report'").values())
 
     def read_series(self, client: str) -> dict[str, Series]:
         """Return the values of `client` or of NETWORK, by metric."""
         series: dict[str, Series] = {}
-        for time, content in self._database.execute(
-            "SELECT time, content FROM points WHERE kind IN ('totals', 'loss', 'status', 'scores') "
-            "AND client = ? ORDER BY time",
-            (client,),
-        ):
-            for metric, value in msgspec.json.decode(content, type=dict[str, float]).items():
-                series.setdefault(metric, []).append((time, value))
+        condition = "kind IN ('totals', 'loss', 'status', 'scores') AND client = ? ORDER BY time"
+        for point in self._select_points(condition, client).values():
+            for metric, value in msgspec.json.decode(point.content, type=dict[str, float]).items():
+                series.setdefault(metric, []).append((point.time, value))
         return series
 
     def list_score_changes(self, clients: Sequence[str], now: float) -> list[ScoreChange]:
@@ -184,6 +188,16 @@ class HistoryStore:
 
     def sync_file(self) -> None:
         self._database.execute("PRAGMA wal_checkpoint(TRUNCATE)")
+
+    def _select_points(self, condition: str, *parameters: object) -> dict[int, HistoryPoint]:
+        """Return the points by their IDs."""
+        query = f"SELECT id, checksum, kind, client, time, content FROM points WHERE {condition}"
+        points = {}
+        for point_id, checksum, *fields in self._database.execute(query, parameters).fetchall():
+            point = points[point_id] = HistoryPoint(*fields)
+            if not isinstance(point.time, float) or point.compute_checksum() != checksum:
+                raise DamagedPointError(f"point {point_id} does not match its checksum")
+        return points
 
 
 def compute_mean_scores(changes: Iterable[ScoreChange]) -> dict[str, Series]:

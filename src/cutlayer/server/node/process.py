@@ -98,7 +98,7 @@ async def _serve_node(
     cache = CacheSupervisor(node)
     forgetting = ForgettingMonitor(node)
     history_replica = HistoryReplica(node)
-    inspection = Inspection(node, lambda: cache.health, forgetting)
+    inspection = Inspection(node, lambda: cache.health, forgetting, history_replica)
     inspection.status_extensions.append(QualityApi(node, history_replica).add_quality)
     history = HistoryApi(node, history_replica, inspection.get_status)
     ErasureApi(node.api, cache)

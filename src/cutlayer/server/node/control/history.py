@@ -48,22 +48,23 @@ class HistoryApi:
             followers = {index, *status.connected_peers} - {status.coordinator}
             if index == max(followers, default=index) and not status.unavailable_reason:
                 with contextlib.suppress(CutlayerError):
-                    await self._sample_network()
+                    now = await self._replica.fetch_time()
+                    await self._sample_network(now)
                     if time.monotonic() >= self._sample_clients_at:
-                        await self._sample_clients()
+                        await self._sample_clients(now)
 
-    async def _sample_network(self) -> None:
-        version, now = self._node.driver.version, time.time()
+    async def _sample_network(self, now: float) -> None:
+        version = self._node.driver.version
         points = [_create_point("totals", NETWORK, now, {"sample_count": version.sample_count})]
         start = now - NETWORK_SAMPLE_SECONDS
         if losses := [entry.loss for entry in version.ledger.values() if entry.seen_at > start]:
             points.append(_create_point("loss", NETWORK, now, {"loss": statistics.fmean(losses)}))
         await self._replica.publish_points(points)
 
-    async def _sample_clients(self) -> None:
+    async def _sample_clients(self, now: float) -> None:
         """Add a point for each client whose values have changed."""
         self._sample_clients_at = time.monotonic() + CLIENT_SAMPLE_SECONDS
-        status, now = await self._get_status(), time.time()
+        status = await self._get_status()
         if not status.can_commit:
             return
         clients = [each for each in status.clients if each.sample_count and each.state != "left"]
@@ -92,9 +93,10 @@ class HistoryApi:
         await self._replica.pull_points()
         network = {}
         if request.includes_network:
-            await self._sample_network()
-            await self._sample_clients()
-            network = await self._read_network(active_clients)
+            now = await self._replica.fetch_time()
+            await self._sample_network(now)
+            await self._sample_clients(now)
+            network = await self._read_network(active_clients, now)
         clients = await self._replica.call_store(
             lambda store: {
                 name: _select_series(store.read_series(name), request) for name in request.clients
@@ -102,7 +104,7 @@ class HistoryApi:
         )
         return HistoryReply(_select_series(network, request), clients)
 
-    async def _read_network(self, active_clients: list[str]) -> dict[str, Series]:
+    async def _read_network(self, active_clients: list[str], now: float) -> dict[str, Series]:
         async with self._mean_score_lock:
             started_at = time.monotonic()
             if (
@@ -110,7 +112,7 @@ class HistoryApi:
                 or active_clients != self._mean_score_clients
             ):
                 parts = await self._replica.map_clients(
-                    HistoryStore.list_score_changes, active_clients
+                    HistoryStore.list_score_changes, active_clients, now
                 )
                 self._mean_scores = await asyncio.to_thread(
                     compute_mean_scores, itertools.chain(*parts)

@@ -21,6 +21,7 @@ from cutlayer.server.node.control.erasure import build_report
 from cutlayer.server.node.control.export import encode_tail
 from cutlayer.server.node.control.forgetting import ForgettingMonitor, list_score_warnings
 from cutlayer.server.node.node import Node
+from cutlayer.server.node.replication.history import HistoryReplica
 from cutlayer.server.node.steps.queue_balancer import estimate_required_servers
 from cutlayer.state.ledger import EMPTY_ENTRY
 from cutlayer.state.version import Version
@@ -31,8 +32,13 @@ _MAX_LISTED_NAMES = 5
 
 class Inspection:
     def __init__(
-        self, node: Node, get_cache_health: Callable[[], CacheHealth], forgetting: ForgettingMonitor
+        self,
+        node: Node,
+        get_cache_health: Callable[[], CacheHealth],
+        forgetting: ForgettingMonitor,
+        history: HistoryReplica,
     ) -> None:
+        self._history = history
         self._forgetting = forgetting
         self._get_cache_health = get_cache_health
         self.status_extensions: list[Callable[[api.StatusReply], api.StatusReply]] = []
@@ -127,6 +133,7 @@ class Inspection:
             drift=statistics.drift,
             cache=self._get_cache_health(),
             task_warnings=self._node.task_warnings,
+            history_problem=self._history.problem,
         )
 
     async def _answer_report(self, sender: int, payload: bytes) -> bytes:
@@ -191,6 +198,8 @@ def _list_server_warnings(servers: Sequence[api.ServerStatus]) -> Iterator[str]:
             yield f"{name} is stopping or has no worker" if report else f"{name} is unreachable"
         if report:
             yield from (f"{name}: {warning}" for warning in report.task_warnings)
+            if report.history_problem:
+                yield f"{name} keeps no history and erases no scores: {report.history_problem}"
             yield from list_expiry_warnings(name, report.certificate_expires_at)
 
 

@@ -53,9 +53,9 @@ class QualityApi:
         self._count_report(name)
         require_active_client(await self._node.driver.read(), identity)
         _check_report(report, self._node.task.task)
-        # The previous report may have the time of a server whose clock is ahead.
-        previous = self._replica.reports.get(name)
-        now = max(time.time(), previous.reported_at + 0.001 if previous else 0)
+        now = await self._replica.fetch_time()
+        if previous := self._replica.reports.get(name):
+            now = max(now, previous.reported_at + 0.001)  # The clocks may have been set back.
         quality = ClientQuality(**asdict(report), reported_at=now)
         await self._replica.publish_points(
             [

@@ -8,6 +8,7 @@ import contextlib
 import logging
 import secrets
 import sqlite3
+import statistics
 import time
 from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
@@ -42,10 +43,14 @@ class _PullPosition(msgspec.Struct, frozen=True):
 
 
 class HistoryReplica:
-    """`reports` has each client's latest report. It is replaced, never modified."""
+    """`reports` has each client's latest report. It is replaced, never modified.
+
+    `problem` says why the file cannot be used, and is empty if it can.
+    """
 
     def __init__(self, node: Node) -> None:
         self.reports: dict[str, ClientQuality] = {}
+        self.problem = ""
         self._node = node
         self._executor = ThreadPoolExecutor(1, "history")
         self._store: HistoryStore | None = None
@@ -56,6 +61,7 @@ class HistoryReplica:
         self._pull_lock = asyncio.Lock()
         node.peers.register("history_push", self._answer_push)
         node.peers.register("history_pull", self._answer_pull)
+        node.peers.register("history_time", _answer_time)
 
     async def run(self) -> None:
         """A failure of the history leaves training alone."""
@@ -65,13 +71,17 @@ class HistoryReplica:
             with contextlib.suppress(UnavailableError):
                 await self.call_store(lambda store: None)  # It erases the clients that have left.
                 await self.pull_points()
-                if now >= downsample_at:
+                if now >= downsample_at and await self._downsample_points():
                     downsample_at = now + DOWNSAMPLE_SECONDS
-                    await self._downsample_points()
                 if now >= sync_at:
                     sync_at = now + SYNC_SECONDS
                     await self.call_store(HistoryStore.sync_file)
+                self.problem = ""
             await asyncio.sleep(POLL_SECONDS)
+
+    async def fetch_time(self) -> float:
+        """Return the median of the servers' clocks, so that a wrong one dates no point."""
+        return statistics.median_low(await self._collect_times())
 
     async def call_store(self, function: Callable[[HistoryStore], _Result]) -> _Result:
         """Run `function` in the store's thread, after any erasure. Raises UnavailableError."""
@@ -87,9 +97,9 @@ class HistoryReplica:
         self,
         method: Callable[[HistoryStore, Sequence[str], float], _Result],
         clients: Sequence[str],
+        now: float,
     ) -> list[_Result]:
-        """Call `method` with the time on slices of `clients`, so that no report waits for all."""
-        now = time.time()
+        """Call `method` on slices of `clients`, so that no report waits for all."""
 
         async def call_on_slice(start: int) -> _Result:
             names = clients[start : start + SLICE_CLIENT_COUNT]
@@ -157,10 +167,23 @@ class HistoryReplica:
 
         await self.call_store(add_points)
 
-    async def _downsample_points(self) -> None:
+    async def _collect_times(self) -> list[float]:
+        peers = self._node.driver.get_status().connected_peers
+        replies = await self._node.peers.collect_replies(
+            peers, "history_time", float, PUSH_TIMEOUT_SECONDS
+        )
+        return [time.time(), *replies.values()]
+
+    async def _downsample_points(self) -> bool:
+        """Return False without the clocks of a majority: one that is ahead would delete points."""
+        times = await self._collect_times()
+        if 2 * len(times) <= len(self._node.servers):
+            return False
         clients = [NETWORK, *self._node.driver.version.clients]
-        await self.map_clients(HistoryStore.downsample_points, clients)
+        now = statistics.median_low(times)
+        await self.map_clients(HistoryStore.downsample_points, clients, now)
         await self.call_store(self._load_reports)
+        return True
 
     def _load_reports(self, store: HistoryStore) -> None:
         self.reports = _decode_reports(store.list_reports())
@@ -175,12 +198,14 @@ class HistoryReplica:
                 self.reports = {k: v for k, v in self.reports.items() if k not in clients}
                 self._store.erase_clients(clients)
             return function(self._store)
-        except (sqlite3.Error, OSError, msgspec.DecodeError) as error:
-            logger.error("cannot use %s: %s", FILE_NAME, error)
-            code = getattr(error, "sqlite_errorcode", 0) & 0xFF
-            if code in _DAMAGE_CODES or isinstance(error, msgspec.DecodeError):
+        except Exception as error:  # A damaged file can raise any type, and must not stop the node.
+            problem = f"cannot use {FILE_NAME}: {error}"
+            if problem != self.problem:
+                logger.error("%s", problem)
+            self.problem = problem
+            if getattr(error, "sqlite_errorcode", 0) & 0xFF in _DAMAGE_CODES:
                 self._delete_store()
-            raise UnavailableError(f"not applied: cannot use {FILE_NAME}: {error}") from None
+            raise UnavailableError(f"not applied: {problem}") from None
 
     def _delete_store(self) -> None:
         logger.warning("deleting the damaged %s; the peers' copies replace it", FILE_NAME)
@@ -190,6 +215,10 @@ class HistoryReplica:
                 store.close()
             for path in self._node.data_directory.glob(f"{FILE_NAME}*"):
                 path.unlink()
+
+
+async def _answer_time(sender: int, payload: bytes) -> bytes:
+    return msgspec.msgpack.encode(time.time())
 
 
 def _decode_reports(points: Sequence[HistoryPoint]) -> dict[str, ClientQuality]:

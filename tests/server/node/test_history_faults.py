@@ -1,0 +1,84 @@
+"""One server's damaged history file or wrong clock harms neither the other servers nor training."""
+
+import contextlib
+import sqlite3
+import time
+from pathlib import Path
+
+import pytest
+
+from cutlayer import Admin, Client
+from cutlayer.bench.cluster.local import LocalCluster, wait_until
+from cutlayer.storage.history import FILE_NAME, HistoryPoint, HistoryStore
+from tests.server.node.test_history import read_history_files, report_accuracy
+
+DAY = 86400
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    with LocalCluster(tmp_path_factory.mktemp("history_faults"), 3) as local_cluster:
+        yield local_cluster
+
+
+@contextlib.contextmanager
+def edit_history_file(cluster, index):
+    cluster.kill(index)
+    with contextlib.closing(sqlite3.connect(cluster.get_data_directory(index) / FILE_NAME)) as file:
+        yield file
+        file.commit()
+    cluster.start(index)
+    cluster.wait_until_healthy(60)
+
+
+def read_history(cluster, index, name):
+    with Admin(cluster.admin_directory) as admin:
+        router = admin.async_admin.router
+        router.routes = [router.routes[index]]
+        return admin.get_history(name)
+
+
+def test_damaged_points_are_replaced_and_not_copied(cluster, client):
+    report_accuracy(client, 0.625)
+    wait_until(lambda: b"0.625" in read_history_files(cluster, 2))
+    with edit_history_file(cluster, 2) as file:
+        file.execute("UPDATE points SET kind = 'repost' WHERE kind = 'report'")
+        file.execute("UPDATE points SET time = time + 0.01, content = '{\"accuracy\":0.125}'")
+    wait_until(lambda: b"0.125" not in read_history_files(cluster, 2))
+    for index in range(3):
+        series = read_history(cluster, index, client.name).clients[client.name]
+        assert [value for _, value in series["accuracy"]] == [0.625]
+
+
+def test_unusable_file_is_a_warning(cluster, client, make_batch):
+    def list_warnings():
+        return [each for each in cluster.admin.get_status().warnings if FILE_NAME in each]
+
+    with edit_history_file(cluster, 2) as file:
+        file.execute("PRAGMA user_version = 99")
+    wait_until(list_warnings)
+    assert "format version 99" in list_warnings()[0]
+    client.train_step(*make_batch())
+    for path in cluster.get_data_directory(2).glob(f"{FILE_NAME}*"):
+        path.unlink()
+    wait_until(lambda: not list_warnings())
+
+
+def test_wrong_clock_neither_dates_nor_expires_points(cluster, state_directory, client_name):
+    cluster.kill(2)
+    with contextlib.closing(HistoryStore(cluster.get_data_directory(2))) as store:
+        old_point = HistoryPoint("scores", client_name, time.time() - 365 * DAY, '{"accuracy":0.5}')
+        store.add_points([old_point])
+    library = next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"))
+    cluster.command_prefixes[2] = [
+        *("env", f"LD_PRELOAD={library}", "FAKETIME=+10d"),
+        *("FAKETIME_DONT_FAKE_MONOTONIC=1", "FAKETIME_FORCE_MONOTONIC_FIX=0"),
+    ]
+    cluster.start(2)
+    cluster.wait_until_healthy()
+    with Client(state_directory, addresses=[cluster.addresses[2]] * 3) as client:
+        report_accuracy(client, 0.75)
+    history = read_history(cluster, 2, client_name)
+    series = history.clients[client_name]["accuracy"]
+    assert [value for _, value in series] == [0.5, 0.75]
+    assert max(series[-1][0], history.network["sample_count"][-1][0]) < time.time()
