@@ -84,7 +84,10 @@ class Classifier:
 
     def predict_dataset(self, dataset: Dataset[Any]) -> tuple[Tensor, Tensor]:
         """Return the probabilities and the labels of a dataset of (image, label) pairs."""
-        loader = DataLoader(dataset, batch_size=self.description.default_batch_size)
+        # With the default generator, a validation would change the random numbers of training.
+        loader = DataLoader(
+            dataset, batch_size=self.description.default_batch_size, generator=torch.Generator()
+        )
         batches = tqdm(loader, "predicting", unit="batch", disable=None, delay=1)
         results = [(self.predict(images), labels) for images, labels in batches]
         if not results:

@@ -1,15 +1,22 @@
 """What `cutlayer train` validates, prints and reports."""
 
 import shutil
+import copy
 from types import SimpleNamespace
 
 import msgspec
 import numpy as np
+import torch
+from torch import nn
+from torch.utils.data import TensorDataset
 
 from cutlayer import Client
 from cutlayer.clinic.scoring import Predictions
+from cutlayer.clinic.trainer import Trainer
 from cutlayer.clinic.validation import create_report, select_patients
 from cutlayer.protocol.errors import UnavailableError
+from cutlayer.reference.images import SyntheticClinic
+from cutlayer.reference.model import build_head
 from tests.admin.harness import get_client_status
 from tests.cli.clinic.test_training import run, run_json
 from tests.scan_files import write_scans
@@ -78,3 +85,19 @@ def test_copy_of_a_training_image_is_not_validated(state_directory, tmp_path):
     summary = run_json("train", *dataset, "--holdout", 0.4, "--epochs", 1)
     image_count = run_json("evaluate", *dataset)["sample_count"]
     assert summary["curve"][-1]["image_count"] == image_count < 80 - summary["trained_samples"]
+
+
+def test_validation_changes_no_training_state(client):
+    images, labels = SyntheticClinic(seed=1).generate_samples(range(16))
+    dataset = TensorDataset(images, labels)
+    trainer, states = Trainer(client, nn.Sequential(nn.BatchNorm2d(1), build_head())), []
+
+    def validate_epoch(summary):
+        states.append(copy.deepcopy((torch.get_rng_state(), trainer.head.state_dict())))
+        trainer.evaluate(dataset)
+        states.append(copy.deepcopy((torch.get_rng_state(), trainer.head.state_dict())))
+
+    summary = trainer.train(dataset, 2, batch_size=8, between_epochs=validate_epoch)
+    torch.testing.assert_close(*states, rtol=0, atol=0)
+    assert summary.trained_samples == client.get_session().sample_count == 32
+    assert trainer.head[0].num_batches_tracked == 4
