@@ -1,7 +1,7 @@
 """What `cutlayer train` validates, prints and reports."""
 
-import shutil
 import copy
+import shutil
 from types import SimpleNamespace
 
 import msgspec
