@@ -38,7 +38,7 @@ _HEAD_DESCRIPTIONS = {
     "trained": "this clinic's trained head",
     "file": "the head from --head-weights",
     "public": "the task's public initial head",
-    "random": "a new head with random weights, like the one that `train` will start from",
+    "random": "a new random head (training starts from another one)",
 }
 
 
@@ -101,6 +101,11 @@ def leakage_command(
         f"Measured with {_HEAD_DESCRIPTIONS[head_kind]} and the wire format {wire_format}, on "
         f"{len(activations)} images. No image or activation left this machine."
     )
+    if len(activations) < len(originals):
+        setup += (
+            f" This head is large, so it ran on fewer images; --count {len(originals)} takes "
+            "longer and usually reveals more."
+        )
     assumptions = report.list_assumptions(scores, is_head_public)
     write_atomically(output, report.render_page(measurement, setup, assumptions))
     if as_json:

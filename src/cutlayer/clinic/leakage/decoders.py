@@ -14,7 +14,7 @@ STEP_COUNT = 300
 _BATCH_SIZE = 16
 _WIDTH = 96
 _MAX_GRID_SIZE = 16
-_LEARNING_RATE = 4e-3
+_LEARNING_RATE = 1e-2
 _RIDGE_PENALTIES = torch.logspace(-4, 2, 13).tolist()
 
 
@@ -90,12 +90,12 @@ def fit_convolutional_decoder(activations: Tensor, images: Tensor) -> Decoder:
     with torch.random.fork_rng(devices=[]), torch.enable_grad():
         torch.default_generator.manual_seed(0)
         network = _DecoderNetwork(arrange_as_grid(activations).shape[1:], images.shape[-1])
-        optimizer = torch.optim.AdamW(network.parameters(), fused=True)
+        optimizer = torch.optim.AdamW(network.parameters(), betas=(0.9, 0.95), fused=True)
         scheduler = torch.optim.lr_scheduler.OneCycleLR(optimizer, _LEARNING_RATE, STEP_COUNT)
         for rows in torch.randint(len(images), (STEP_COUNT, _BATCH_SIZE)):
             outputs = network(arrange_as_grid(standardize(activations[rows])))
             optimizer.zero_grad()
-            torch.autograd.backward(functional.mse_loss(outputs, images[rows] - mean_image))
+            torch.autograd.backward(functional.l1_loss(outputs, images[rows] - mean_image))
             optimizer.step()
             scheduler.step()
     network.requires_grad_(False)
@@ -105,6 +105,6 @@ def fit_convolutional_decoder(activations: Tensor, images: Tensor) -> Decoder:
 def _fit_standardization(activations: Tensor) -> Callable[[Tensor], Tensor]:
     """Center each value and scale it, so that no offset or gain of a head hides an image."""
     deviation, mean = torch.std_mean(activations, 0)
-    # The median term keeps a value that is rarely nonzero from dominating.
+    # The floor and the clipping keep rare values and a transformer's outliers from dominating.
     floor = deviation[deviation > 0].median().nan_to_num(1.0)
-    return lambda batch: (batch - mean) / (deviation + floor)
+    return lambda batch: ((batch - mean) / (deviation + floor)).clamp(-2, 2)
