@@ -64,7 +64,12 @@ async def measure_training(cluster, link, name, variant):
     count, rate = map(int, re.search(r"on (\d+) samples, (\d+) samples/s", result.stderr).groups())
     status = await asyncio.to_thread(cluster.admin.get_status)
     assert [client.sample_count for client in status.clients if client.name == name] == [count]
-    return {"samples_per_second": rate, "uploaded_bytes_per_sample": link.uploaded_bytes // count}
+    validation = re.search(r"held-out patients, in ([\d.]+) s", result.stderr)
+    return {
+        "samples_per_second": rate,
+        "samples_per_second_with_validation": round(count / (count / rate + float(validation[1]))),
+        "uploaded_bytes_per_sample": link.uploaded_bytes // count,
+    }
 
 
 async def measure_latency(cluster, link, name, variant):

@@ -235,12 +235,16 @@ class AsyncClient:
         activations: torch.Tensor,
         *,
         release: str | PinnedRelease | None = None,
+        approximate: bool = False,
         timeout: float | None = None,
     ) -> torch.Tensor:
-        """Return the outputs of the latest tail or of `release`. Nothing is trained or cached."""
+        """Return the outputs of the latest tail or of `release`. Nothing is trained or cached.
+
+        With `approximate`, "int4" is as lossy as for a step, so each row depends on the others.
+        """
         if isinstance(release, str):
             release = await self.pin_release(release, timeout=timeout)
-        batch = self.encode(activations, None, release)
+        batch = self.encode(activations, None, release, approximate=approximate)
         return await self.send_prediction(batch, release, timeout=timeout)
 
     async def pin_release(
@@ -272,13 +276,15 @@ class AsyncClient:
         activations: torch.Tensor,
         labels: torch.Tensor | None,
         release: PinnedRelease | None = None,
+        *,
+        approximate: bool = False,
     ) -> EncodedBatch:
         if release:
             activations = release.scale_activations(activations)
         wire_format, session = self.wire_format, self._session.reply
         if session and self.uses_task_wire_format and not self._has_explicit_wire_format:
             wire_format = session.clinic.wire_format
-        body = encode_batch(activations, labels, wire_format)
+        body = encode_batch(activations, labels, wire_format, approximate=approximate)
         return EncodedBatch(body, activations.shape, activations.device)
 
     def encode_step(self, activations: torch.Tensor, labels: torch.Tensor | None) -> EncodedBatch:

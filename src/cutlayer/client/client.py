@@ -162,13 +162,14 @@ class Client(BlockingWrapper[AsyncClient]):
         activations: torch.Tensor,
         *,
         release: str | PinnedRelease | None = None,
+        approximate: bool = False,
         timeout: float | None = None,
     ) -> torch.Tensor:
-        """Return the outputs of the latest tail or of `release`. Nothing is trained or cached."""
+        """Return the outputs of the latest tail or of `release`. See AsyncClient.predict."""
         if isinstance(release, str):
             release = self.pin_release(release, timeout=timeout)
         client = self._get_instance()
-        batch = client.encode(activations, None, release)
+        batch = client.encode(activations, None, release, approximate=approximate)
         return run_blocking(client.send_prediction(batch, release, timeout=timeout))
 
     def backpropagate_release(

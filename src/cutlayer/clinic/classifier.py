@@ -24,14 +24,15 @@ from cutlayer.protocol.formats.masking import is_relu_output
 
 
 class LatestTail:
-    """The servers' tail, which may change between two batches."""
+    """The servers' tail, which may change between two batches. See Client.predict."""
 
-    def __init__(self, client: Client) -> None:
+    def __init__(self, client: Client, *, approximate: bool = False) -> None:
+        self._approximate = approximate
         self._client = client
         self._first_version: int | None = None
 
     def __call__(self, activations: Tensor) -> Tensor:
-        outputs = self._client.predict(activations)
+        outputs = self._client.predict(activations, approximate=self._approximate)
         self._last_version = self._client.version
         if self._first_version is None:
             self._first_version = self._last_version

@@ -1,6 +1,7 @@
 """Scores the held-out patients during `cutlayer train`, and reports the aggregate scores."""
 
 import collections
+import dataclasses
 import logging
 import time
 from collections.abc import Sequence
@@ -9,6 +10,7 @@ import msgspec
 
 from cutlayer.client.client import Client
 from cutlayer.clinic.checkpoint import CheckpointStore
+from cutlayer.clinic.classifier import LatestTail
 from cutlayer.clinic.scans.image_cache import ImageCache
 from cutlayer.clinic.scans.predicted_samples import PredictedSamples
 from cutlayer.clinic.scans.samples import Sample
@@ -92,8 +94,13 @@ class Validator:
         if not samples:
             return
         started_at, store = time.monotonic(), CheckpointStore(self._client.state_directory)
+        # A lossless image would take several times the bytes of a trained one.
+        tail = LatestTail(self._client, approximate=True)
         try:
-            predicted = PredictedSamples(self._trainer.create_classifier(), samples, self._cache)
+            classifier = dataclasses.replace(
+                self._trainer.create_classifier(), run_tail=tail, get_tail_name=tail.get_name
+            )
+            predicted = PredictedSamples(classifier, samples, self._cache)
             thresholds = predicted.fit_thresholds()
             evaluation = predicted.score(thresholds)
         except CutlayerError as error:

@@ -83,18 +83,22 @@ def encode_batch(
     wire_format: WireFormat,
     *,
     is_rectified: bool = False,
+    approximate: bool = False,
 ) -> bytes:
     """Return a snapshot of a batch, from any device and with any strides.
 
     The compact formats request no gradient at the zeros of a ReLU, which they find in the autograd
     graph of `activations`. `is_rectified` asserts that ReLU for activations without a graph.
+    With `approximate`, a batch without labels is encoded as a step would be.
     Raises InvalidBatchError for a batch that no task accepts.
     """
     check_argument("activations", activations, (torch.float32,))
     values = activations.detach().cpu().resolve_neg()
     encoding, tensors = next(
         (encoding, dict(encoded))
-        for encoding in _list_encodings(wire_format, values, is_step=labels is not None)
+        for encoding in _list_encodings(
+            wire_format, values, is_step=approximate or labels is not None
+        )
         if (encoded := _load_codec(encoding).encode_activations(values))
     )
     if encoding in _COMPACT_NAMES:

@@ -15,6 +15,7 @@ from cutlayer.clinic.scoring import Predictions
 from cutlayer.clinic.trainer import Trainer
 from cutlayer.clinic.validation import create_report, select_patients
 from cutlayer.protocol.errors import UnavailableError
+from cutlayer.protocol.tensors import encode_batch
 from cutlayer.reference.images import SyntheticClinic
 from cutlayer.reference.model import build_head
 from tests.admin.harness import get_client_status
@@ -50,6 +51,25 @@ def test_train_validates_within_its_share_and_reports_unless_declined(
         monkeypatch.setattr(Client, method, raise_unavailable)
         result = run(*train, epochs)
         assert "no majority" in result.stderr and f"Epoch {epochs} is complete" in result.stdout
+
+
+def test_validated_image_takes_no_more_bytes_than_a_trained_one(
+    state_directory, tmp_path, monkeypatch
+):
+    row_sizes = {True: [], False: []}
+
+    def record_size(activations, labels, *arguments, **options):
+        body = encode_batch(activations, labels, *arguments, **options)
+        row_sizes[labels is None].append(len(body) / len(activations))
+        return body
+
+    monkeypatch.setattr("cutlayer.client.async_client.encode_batch", record_size)
+    images, labels = write_scans(tmp_path, 200)
+    dataset = ["--state", state_directory, "--images", images, "--labels", labels]
+    summary = run_json("train", *dataset, "--holdout", 0.3, "--epochs", 2)
+    assert 0 < max(row_sizes[True]) < 1.2 * max(row_sizes[False])
+    accuracy = summary["curve"][-1]["scores"]["accuracy"]["value"]
+    assert abs(accuracy - run_json("evaluate", *dataset)["accuracy"]) < 0.05
 
 
 def test_report_has_nothing_of_few_patients():

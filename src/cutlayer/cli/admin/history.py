@@ -60,7 +60,7 @@ def history_command(
 
 def format_series(series: dict[str, Series]) -> str:
     """Divide the points into at most ROW_COUNT rows, each with its last value of each metric."""
-    points = sorted((at, metric, value) for metric, each in series.items() for at, value in each)
+    points = [(int(at), metric, value) for metric, each in series.items() for at, value in each]
     if not points:
         return "No points."
     times = sorted({at for at, _, _ in points})
