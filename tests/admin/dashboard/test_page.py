@@ -170,7 +170,7 @@ def test_page_answers_the_three_questions_and_keeps_text_as_text(admin, page):
     release = Release(MARKUP, "0" * 64, 1, 5, 1, 1, now - 7200, False, "")
     admin.releases = ReleasesReply(1, (release,), {MARKUP: [0, 2]}, 3)
     admin.history = HistoryReply(
-        {"accuracy": [(now - 9000, 0.6), (now - 5000, 0.95)]},
+        {"accuracy": [(now - 9000, 0.6), (now - 5000, 0.95)], "loss": [(now - 10, 0.4)]},
         {MARKUP: {"cache_sensitivity": [(now - 600, 0.89)]}},
     )
     admin.open_page(page)
@@ -184,9 +184,29 @@ def test_page_answers_the_three_questions_and_keeps_text_as_text(admin, page):
     expect(page.locator("#releases td")).to_have_text([MARKUP, "2 h ago", "5", "2 of 3"])
     expect(page.locator("#warnings li")).to_have_text([MARKUP])
     expect(page.locator("#clients").get_by_label(re.compile("From 0.89 .* to 0.3"))).to_be_visible()
+    loss_path = page.get_by_role("img", name="Training loss").locator("path")
+    expect(loss_path).to_have_attribute("d", re.compile("M"))
     page.get_by_label("Period").select_option(label="Last hour")
     expect(page.locator("#quality .answer")).to_have_text("Accuracy 90.0%, down 5.0 points")
     assert (page.locator("img").count(), page.title()) == (0, "cutlayer")
+
+
+def test_trend_loses_the_scores_of_a_clinic_that_leaves(admin, page):
+    def set_scores(client_count, first_mean):
+        admin.history = HistoryReply({"accuracy": [(now - 60, first_mean)]}, {})
+        summary = {"accuracy": ScoreSummary(0.9, 0.9, 0.9, client_count)}
+        admin.status = create_status(
+            quality=NetworkQuality(client_count, 50, now, now, summary, {})
+        )
+
+    now = time.time()
+    set_scores(2, 0.6)
+    admin.open_page(page)
+    expect(page.locator("#quality .answer")).to_contain_text("up 30.0 points")
+    set_scores(1, 0.8)
+    expect(page.locator("#quality")).to_contain_text("Mean of 1 clinic ")
+    assert "up 30.0 points" not in page.locator("#quality").inner_text()
+    expect(page.locator("#quality .answer")).to_contain_text("up 10.0 points")
 
 
 def test_page_gets_50_of_10000_clinics_and_searches_and_sorts_all(admin, page):

@@ -6,6 +6,8 @@ const HISTORY_REFRESH_MILLISECONDS = 30_000;
 const HISTORY_METRICS = ["accuracy", "mean_auroc", "loss", "cache_accuracy", "cache_sensitivity", "cache_specificity"];
 const NETWORK = Symbol("network");
 
+const countScoredClients = (data) => data?.overview?.quality?.client_count ?? 0;
+
 async function requestJson(url, timeout, body) {
   const response = await fetch(url, {
     method: body ? "POST" : "GET",
@@ -55,13 +57,17 @@ export class Source {
     if (requestNumber !== this.#requestCount) return;
     this.#timer = setTimeout(() => this.refresh(), REFRESH_MILLISECONDS);
     this.error = result instanceof Error ? result.message : null;
-    if (this.error === null) [this.data, this.#requestedAt] = [result, requestedAt];
+    if (this.error === null) {
+      // The network's past means hold the scores of a clinic that has left.
+      if (countScoredClients(result) < countScoredClients(this.data)) this.#histories = new Map();
+      [this.data, this.#requestedAt] = [result, requestedAt];
+    }
     this.onChange();
     if (this.error === null && this.data.can_commit && !document.hidden) await this.#refreshHistory();
   }
 
   async #refreshHistory() {
-    const requestedAt = Date.now();
+    const [requestedAt, histories] = [Date.now(), this.#histories];
     const isDue = (key) => Math.abs(requestedAt - (this.#histories.get(key)?.requestedAt ?? 0)) > HISTORY_REFRESH_MILLISECONDS;
     const rows = [...this.data.clients.rows, ...this.data.overview.forgotten.rows];
     const clients = [...new Set(rows.map((row) => row.name))].filter(isDue);
@@ -71,7 +77,7 @@ export class Source {
     const body = { clients, metrics: HISTORY_METRICS, includes_network: includesNetwork };
     const history = await requestJson("history", HISTORY_REFRESH_MILLISECONDS, body).catch(() => null);
     this.#isLoadingHistory = false;
-    if (!history) return;
+    if (!history || histories !== this.#histories) return;
     if (includesNetwork) this.#histories.set(NETWORK, { requestedAt, series: history.network });
     const seriesByClient = new Map(Object.entries(history.clients));
     for (const name of clients) this.#histories.set(name, { requestedAt, series: seriesByClient.get(name) ?? {} });
