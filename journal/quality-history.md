@@ -47,8 +47,8 @@ A query of all clinics took 1.7 to 2.9 s and a report 24 to 44 ms, and a leaver'
 
 ## Validation at the clinic
 
-The bound is in images and not in seconds, so that the same epochs are validated in every run. An image is cheaper to
-validate than to train in both compute and bytes. Three clinics trained microsoft/resnet-18 at 96 pixels on radiography films, for five
+The bound is in images and not in seconds, so that the same epochs are validated in every run. An image was thought cheaper to
+validate than to train in both compute and bytes, which [was wrong](independent-check-of-0.5.0.md#validation-the-history-and-the-dashboard) until it used `int4`. Three clinics trained microsoft/resnet-18 at 96 pixels on radiography films, for five
 epochs on three servers, of which one was killed and restarted:
 
 | Training images | Validated between epochs, and at the end | Validation time | Share of the run |
