@@ -351,3 +351,53 @@ limited to AVX2, alternately on 5 vCPUs of a busy machine. The cache was filling
 |---|---|---|
 | Release 0.4.0 | 117, 110, 101 | 37.4, 38.9, 38.3 |
 | Now | 194, 229, 188 | 20.2, 19.0, 21.4 |
+
+## Validation, the history and the dashboard
+
+Another checker, who wrote none of it, read the code of [held-out scores and their history](quality-history.md) and of the dashboard. They then
+ran three servers, three clinics with 1,000 radiography films each, a ResNet-18 and Chromium. The machine had a load of 60 to 120 on 32 cores.
+
+### Faults
+
+Each is fixed, and has a test that fails without the fix.
+
+| Fault | Evidence | Change |
+|---|---|---|
+| One damaged row in one history file stopped the cluster. | Both other nodes pulled it, failed to decode it, and exited. A changed digit would have been copied instead. | Each point has a checksum, and a mismatch replaces the file with a peer's copy. |
+| A history file with an unknown format version stopped its server. | It exited at its start. | Any failure of the file is a warning in `status`, which had shown none, although a failure also prevents erasure. |
+| One wrong clock dated points. | At 10 days ahead, a report and the network's totals were in the future. Later reports inherit that time, so they would look new for 10 days. | The median of the servers' clocks dates and expires points. Expiry waits for a majority's clocks. |
+| Validation cost several times what the manual said. | A prediction is lossless: 27 KB an image, against 4 to 5 KB for a step. | It uses the step's encoding. See the table below. |
+| Validation drew from torch's global generator. | Its state changed, so a seeded run's dropout and augmentation would depend on it. | The loader has its own generator. |
+| The dashboard kept a leaver's scores in its trend. | It said "up 0.028" from that clinic's first report, beside "Mean of 1 clinic". That lasted 30 s, or 90 s in an outage. | The page drops its trends when the count of reporting clinics falls. |
+
+`python -m experiments.train_link train --images 5000 --repeats 1`, at 5 Mbit/s and 80 ms, with both versions running at once:
+
+| | Samples/s of the epoch | With the final validation | Uploaded bytes a trained sample |
+|---|---|---|---|
+| Lossless validation | 92 | 59 | 7,492 |
+| `int4` | 92 | 81 | 4,906 |
+
+On the films, `train` then reported a mean AUROC of 0.988 and a sensitivity of 0.943, and `evaluate` 0.9884 and 0.93.
+
+### What held
+
+- A clinic that declined sent no score, also in a later run without the option. `finetune` and `Trainer` have no code that reports.
+- Validation changes no weight and no BatchNorm statistic, Muon's input samplers ignore it, and the ledger's count equals the trained samples.
+- A leave while one server was paused removed the clinic's name from all three files, logs included, once that server resumed. A `restore` of an
+  earlier backup brought no score back. With no reporting clinic left, the network had no score series.
+- Reports with NaN, infinity, unknown findings, a large body or a high rate are refused. Names such as `../b <img src=x>` stay inside the
+  TensorBoard directory, and stay text on the page.
+- The page, with all text selected: it showed one paused server after 3 s, an outage 2 s after the second, and a paused dashboard after 9 s.
+  The survivor was "up, refusing batches", unknown values were dashes and sorted last, the banner stayed in view, and a leaver's row named the pending
+  server. "sao joao" and "clinic hill" matched. Data, history and metrics needed the token.
+- `test_thresholds.py` is as strict as before: it still checks that training drops thresholds, now with `--no-validate`. The dashboard's new tests had
+  lost one assertion of the old file, that the loss is plotted, which is back.
+
+### What remains
+
+- Reported scores and recorded outputs together determine held-out labels. For 24 simulated patients, 11.6 million labelings were possible, and
+  three to five AUROCs of three decimals left one. Servers record no outputs, and already see these images' activations. Noise as large as one patient's
+  influence would be 0.1 at 10 positives and 0.01 at 100, which hides the trends that the reports exist for. The manual now states the limit.
+- If a majority's clocks are ahead and then set back, a clinic's later reports keep the future time until it passes.
+- A cluster of one server loses its whole history to one damaged point. A full disk was read, not tried, and so was `recover`.
+- The page's p99 was not compared with a load generator's again.
