@@ -179,11 +179,58 @@ is resent. At 600 to 1,000 samples/s, its 12 s hold only each joiner's first ste
 Their own first 4 s ran at 650 to 1,220 samples/s, against 1,600 to 2,180 afterwards. A joiner's first step is
 replayed at a ratio of 0.5, which protects the absent clients, and all of its rows are cached. Of the worker's time,
 teacher passes took 8%, drawing replay rows 7%, selecting rows 5% and progress frames 3%. The smallest batches go
-first, so the mean had 23 rows against 30. Small batches now share a pass of up to 32 rows from the first sample; any
-gain was within the noise. Replay was not reduced, since protection comes before throughput.
+first, so the mean had 23 rows against 30. Letting small batches share a pass of up to 32 rows from the first sample (06149b5)
+gained nothing beyond the noise, and [a new tail learns less from shared passes](grouped-passes.md), so it was removed. Replay was not reduced, since protection comes before throughput.
 
 Short runs of the large tails are joiners' runs too. A ResNet-50 worker spent 74% on passes, 6% on compressing rows
 for the cache, which 0.4.0 did not do, and 6% on teacher passes.
+
+## The review
+
+**The limit on passes costs the main job nothing.** `cutlayer bench` draws each batch's size anew, so its clients' means
+are alike. With 11 clients on 2 workers, the limit ended 4% of the passes of the first 10 s, and at most 0.1% afterwards. These are three
+pairs of unpaced runs, side by side on a quiet VM, with 22 clients on 4 workers and no absent clients:
+
+| Samples/s and p99 in ms | 1 | 2 | 3 |
+|---|---|---|---|
+| With the limit | 3,563, 434 | 3,961, 377 | 5,265, 293 |
+| Without | 3,682, 393 | 3,929, 430 | 5,258, 302 |
+
+It stays, since the simulated worst share is 0.24 without it. But one client that sent one row every 0.3 s, such as a clinic that
+predicts, cut the simulated passes of eight others from 125 rows to 71, and gained nothing. Now a client counts only while its
+pause is under twice its wait. The simulation's worst share over pauses of up to 1 s fell from 0.64 to 0.60.
+
+**Memory.** I suspected the window and the huge pages for ViT-Base's 2,476 MiB. It was neither. A replica alone peaks at 1,507 MiB
+with 32 rows and 2,545 with 64, and at 2,533 without huge pages, each with 173 MiB of shared libraries. The manual's formula lacked
+these intermediate values. Splitting a large batch into several passes would bound them, and was not built. In float32, a ResNet-18
+worker takes 700 to 870 MiB even with two clients, against 420 in 0.4.0; I did not find out why.
+
+**400 joiners.** The cause is replay and caching, and it ends with the joiners' first steps. Samples/s of 40 and then 400 clients:
+
+| | Busy machine | Quiet VM |
+|---|---|---|
+| Seconds 4 to 16 | 1,347, about 1,080 | 1,186, 945 |
+| The same with `replay.ratio = 0` | 1,261, 1,271 | 1,247, 1,423 and 1,445, 1,701 |
+| Seconds 16 to 28 | 1,347, about 1,270 | 1,205, 1,355 |
+
+The other five runs on the VM exceeded my timeout of 80 or 90 s. On the busy machine, intervals of 4 s had 765, 885, 966 and then 1,383.
+The 40 clients replay almost nothing, and 400 joiners half a row for each live row, which alone allows about two thirds of the rate.
+
+**Large tails miss 90% of their best rate**, with 80% and 73% on a VM without bfloat16. There a whole run computes 30 rows
+for each client of ResNet-50 and 10 of ViT-Base, so it holds only joiners' first steps, the smallest first.
+
+The manual's table before this one had single runs on five busy cores with bfloat16, on 3 servers (the reference model on one):
+
+| Model | Release | Samples/s | Worst client's fair share | Repeated uploads | Largest worker, MiB |
+|---|---|---|---|---|---|
+| Reference | 0.5.0 | 1,178; 1,774; 2,771 | 0.44; 0.54; 0.94 | 0 | 396 |
+| | 0.4.0 | 1,176; 1,926; 1,590 | 0.47; 0.29; 0.27 | 0 | 405 |
+| ResNet-18 | 0.5.0 | 430; 620; 556 | 0.38; 0.54; 0.84 | 0 | 781 |
+| | 0.4.0 | none; 449; 413 | none; 0.21; 0.24 | 0 | 668 |
+| ResNet-50 | 0.5.0 | 98; 125; 82 and 110 | 0.40; 0.85; 0.81 | 0 | 1,679 |
+| | 0.4.0 | 53; 69; 33 | 0.23; 0.34; 0.00 | 3,388 | 2,144 |
+| ViT-Base | 0.5.0 | 24; 16; 20 | 0.36; 0.60; 0.69 | 0 | 2,476 |
+| | 0.4.0 | 21; 24; 19 | 0.49; 0.25; 0.00 | 3,408 | 2,908 |
 
 ## The first measurements
 
