@@ -155,7 +155,7 @@ def test_recovery_after_a_majority_of_the_disks_is_lost(cluster, tmp_path):
         step_ids = [call.step_id for call in new_calls if call.client == name]
         assert step_ids == list(range(saved_step_id + 1, step_ids[-1] + 1))
         assert counts[row].sum() == step_ids[-1] == get_client_status(cluster, name).last_step_id
-    assert not any(call.problem or call.duplicate for call in new_calls)
+    assert not any(call.error_text or call.duplicate for call in new_calls)
     assert "invited" not in run_command(cluster, "invitations")
     with pytest.raises(AuthenticationError, match="has left"), Client(removed_directory) as client:
         client.train_step(*batch)
