@@ -401,3 +401,82 @@ On the films, `train` then reported a mean AUROC of 0.988 and a sensitivity of 0
 - If a majority's clocks are ahead and then set back, a clinic's later reports keep the future time until it passes.
 - A cluster of one server loses its whole history to one damaged point. A full disk was read, not tried, and so was `recover`.
 - The page's p99 was not compared with a load generator's again.
+
+## The whole release, with scores, releases and the history
+
+A checker who wrote none of the code ran this on 32 vCPUs with a load average of 60 to 90, so it says nothing about speed.
+
+### The promises, and what checked each
+
+| Promise | Record |
+|---|---|
+| P1 to P4, P8, P9: at most once, durable, the right gradient, no older version, refusal, one set of weights | `cutlayer bench --faults`, with the counting tail |
+| P1 to P4 and P15 with convolutions | `python -m experiments.faults.features_under_faults --frozen`: every gradient against plain PyTorch, versions, and exact label counts |
+| P6, P7, P10 | The same script: joins and leaves during faults, a leaver's scores and history, and no lost cached row. It does not scan for a leaver's activations. |
+| A release never changes and survives lost disks | The same script: digests, lists, predictions against the downloaded file, and each server's files at the end |
+| Reported scores and the history | The same script: each score in `status` is one that its client sent, and the last one survives |
+| P5, P11 to P14 | Not checked again, apart from the review below |
+
+### Histories under faults
+
+`cutlayer bench --faults --workers 1 --processes 2` ran for 330 s, with `--servers 5 --clients 48` and `--servers 3 --clients 12 --rate 600` side by side.
+
+| Source | Servers | Server faults (kinds) | Acknowledged | Duplicates | Violations |
+|---|---|---|---|---|---|
+| f8b9a01 | 5 | 24 (23) | 63,235 | 3,058 | 0 |
+| f8b9a01 | 3 | 26 (23) | 5,321 | 221 | 0 |
+
+Each minority fault delayed some step by at most 1.3 s in the paced run, and by up to 3.5 s in the saturated one.
+Four planted bugs gave 54 to 4,043 violations each (`skip-ledger-check`, `acknowledge-before-commit`, `reversed-gradient-rows` and
+`slot-keeps-last-step`), and the control gave none.
+
+`features_under_faults` kills, pauses and wipes servers under the reference tail. Its one load process reaches only about 400 to 1,100 samples/s.
+
+| Source | Servers, clients | Mode | Faults | Steps | Releases, predictions | Reports | Leaves | A row's gradient error: median, maximum | Violations |
+|---|---|---|---|---|---|---|---|---|---|
+| f8b9a01 | 3, 16 | Frozen, float32 | 14 | 2,695 | 52, 293 | 262 | 11 | 2e-6, 0.04 | 0 |
+| f8b9a01 | 5, 16 | Learning, float32 | 17 | 5,209 | 71, 537 | 344 | 15 | | 0 |
+| c345ee5 | 3, 16 | Frozen, bfloat16 | 11 | 4,969 | 61, 512 | 227 | 10 | 0.06, 0.46 | 0 |
+| 038f0e7 | 3, 48 | Frozen, float32 | 10 | 2,196 | 26, 225 | 535 | 9 | 1e-6, 0.05 | 0 |
+| 038f0e7 | 3, 48 | Frozen, bfloat16 | 10 | 2,159 | 25, 216 | 530 | 9 | 0.06, 0.53 | 0 |
+| 038f0e7 | 5, 48 | Learning, bfloat16 | 10 | 3,462 | 30, 345 | 586 | 10 | | 0 |
+
+No status had a forgetting or label warning. The errors are those of rounding: PyTorch's own autocast gives 0.06 and 0.40, and noise of 3e-8 on
+float32 weights flips enough ReLUs for 3e-6 and 0.18. With the rows of every shared pass reversed, 609 of 1,486 gradients failed, so
+about 40% of the steps of 48 clients share a pass. With releases served from the latest tail, all 151 predictions failed.
+The first of those runs also showed that the script expected scores of a client with one cached row, which has no held-out row. It now needs four.
+
+### The upgrade
+
+Three servers of 0.4.0 trained three clinics on real films, with a full cache. One clinic had finished, one was paused in
+mid-epoch and stayed on 0.4.0, and one was killed in mid-epoch and upgraded.
+
+- The export, the ledger, 128 cached rows of each clinic and the old clinic's predictions were identical afterwards. The feature level rose to 2.
+- Both clinics finished with exact counts: 6 times 902 samples and 4 times 908.
+- The backup of 0.4.0 restored the same weights and predictions, and a release made before that stayed. The old clinic could leave.
+- No warning appeared, and the rows of 0.4.0 were scored.
+
+### Faults
+
+Both were false alarms of the forgetting warning, found by reading. Each has a test that fails on the earlier code.
+
+1. After a `restore`, rows were compared with the outputs of the tail that it had rolled back, until they were sealed again.
+   The difference was a loss, and was blamed on whoever was training. Such a row's baseline is now the current tail (c4f3f0b).
+2. A server kept a client's evaluation after the client had moved to another server's shard, as a join can cause. When that
+   server restarted, the old evaluation counted again, however old. A server now discards what a peer has superseded (c345ee5).
+
+### What held
+
+- Scoring changes no gradient. On a 147 MB BatchNorm tail with one instance and rates of 1e-9, one batch's gradient drifted by 0.003 in 12 steps,
+  and no faster with scoring between them. Steps took 0.62 to 0.89 s after a pause of 1 s, and 0.75 to 1.33 s while the idle worker scored.
+- By reading: replay never reads a held-out row, as itself or as a partner. A node drops a leaver's evaluation and blame within a second, and
+  the keys that a scorer holds end with its worker.
+- The reviewers' fixes had no fault: 85fa2a2, 888a89a, 70c7cda, 6bc7e60, 12ea5bd, 6276363, 21fadc8, 4aa1f9b, 7943451, 1af29d4, d95c0db and 058029d.
+  I suspected that 058029d could acknowledge a delta that a killed process had not synced, but `Chain` trusts no file that it finds at its start.
+
+### What remains
+
+- An admin's request counts as activity of its worker. With `status` polled 50 times a second, that tail's idle cluster scored at the
+  busy rate, and took over 100 s for 8 clients in 4 of 4 runs. Polled every 10 s, it had scored them within 40 s.
+- With more than 8 rare findings, a positive can be held out in one block and replayed from a later one. That understates a loss.
+- A client whose server is killed can print asyncio's "socket.send() raised exception." many times.
