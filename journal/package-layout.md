@@ -38,3 +38,19 @@ clean. Most were imports inside strings: tests write `sitecustomize.py` files th
 timeouts. Python only prints an error in such a file and continues, so those tests timed out instead of
 failing at the import. Four of them had indented imports, and were missed a second time. The rest were
 paths relative to `__file__`, and planted bugs that name a renamed method.
+
+## A newcomer's test
+
+A model that had not seen the project got only the repository at 12ea5bd, and made three additions from
+CONTRIBUTING.md. It ran them together on one server: a client trained three steps in the new format under
+the new rule, and the new command answered. That took 80 s from opening the guide, and the first attempt worked.
+The three were done together, so they have no separate times. All were then discarded.
+
+| Addition | Files changed | What the guide did not name |
+|---|---|---|
+| A format of flat float32 values | A new codec, `protocol/tensors.py`, `protocol/task.py` | No file. It did not say that the module must have the format's name. |
+| A rule of half the `sum` rule's rate | `tail/merge/__init__.py`, `protocol/task.py` | No file that this rule needed. Others need `tail/replica.py`, which tests a rule's name, or `server/setting_checks.py`. |
+| A command that counts the clients | `server/node/control/administration.py`, `cli/admin/releases.py`, `cli/main.py` | No file that this command needed, but the function must be called `NAME_command`. A new class of routes needs `server/node/process.py`. A change of state needs two lists in `state/registry.py`, and a feature level in `state/task_state.py`. |
+
+The guide also named no page of the manual to update. It now gives numbered steps for all three. Those for a
+change of state come from reading the code, and were not tried.
