@@ -40,9 +40,17 @@ they outweigh the offset of about -10 of an absent clinic with few samples, and 
 | 0.01, no label term | 96.9, 96.3, 96.0 | 58 | 0.0 / -0.9 |
 | **1e-6** | **97.1, 97.4, 97.3** | **81** | 0.0 / -0.8 |
 
-`cross_entropy` keeps its pseudocount of 1, which stored models depend on. It has the same weakness: in `long` with frozen heads and seed 1,
-joiners' AUROC fell from 96.7 after 10 epochs to 91.5 after 210, against 96.2 without replay, and their sensitivity from 82 to 54. A smaller pseudocount in replay
-alone would probably free the logit, but an absent clinic's predictions would then need it too, or the freed class could win its softmax. That was not tried.
+`cross_entropy` has a pseudocount of 1, which stored models depend on. It had the same weakness: in `long` with frozen heads and seed 1,
+joiners' AUROC fell from 96.7 after 10 epochs to 91.5 after 210, against 96.2 without replay, and their sensitivity from 82 to 54.
+
+**Wrong guess: a smaller pseudocount in replay would let the freed class win an absent clinic's softmax.** `adjust_logits` has always masked a class with a
+count of 0. So replay and the forgetting detector now give such a class 1e-6, and live batches and predictions are unchanged. In the
+[one-process script](threshold-oscillation.md#the-remaining-options-and-the-ceiling), with seed 11 and 100 epochs:
+
+| Pseudocount in replay | Joiners' AUROC | Their sensitivity | Absent clinics' loss of specificity |
+|---|---|---|---|
+| 1 | 94.9 | 56.5 | 1.2 |
+| **1e-6** | **97.9** | **84.9** | **0.5** |
 
 ## The cost: a finding that is rare everywhere
 

@@ -183,3 +183,27 @@ first old run exceeded its timeout while filling the cache. The figures cover al
 In `foreign`, a joiner from a new distribution with batches of 32 reached 82.9 and 76.3 (seeds 11 and 1), against 83.8 and 75.5 without replay. With 64 batches of 512 it
 reached 68.8 against 76.1, so the corrected weight is not enough. The merge's smaller steps are the likely remainder. One sequential Adam tail gave the joiners of
 `few_steps` 85.9 and 77.4 at a rate of 1e-3, and 88.4 and 81.6 at 3e-4, against 93.8 and 93.0 on the cluster.
+
+## A large batch was discounted twice
+
+A row of a batch of 512 weighs a quarter of one of a batch of 32, and heavy replay then lowered its weight in the round to a sixteenth of that. Now only the
+lower of the two applies (`get_round_weight`). `foreign_large_batch-synthetic`, seed 11, one run each:
+
+| The batch's weight in its round | Joiner's accuracy | Absent clients' mean and worst loss |
+|---|---|---|
+| 0.25, as before | 68.5 | 0.1, 0.4 |
+| **1, as for 16 batches of 32** | **77.5** | **0.1, 0.5** |
+| 4, without any reduction | 79.6 | 0.1, 0.7 |
+| No replay | 83.7 | 10.1, 12.5 |
+
+The third was not chosen: in a saturated round, large batches would take twice the step of small ones, and that case was not measured.
+
+## Three faults that a review found
+
+- **One row could use up a pass of 8 rows.** A row's gradient limit grew with its weight, to twice the limit of the whole pass. With one row 30 times too large,
+  the other seven kept 0.47 of their gradient in a BatchNorm tail, and with five such rows the rest kept 0.29. A row's limit is now at most half of the pass's, as it was with 32 rows,
+  and they keep 0.91 and 0.90. `find_extreme_rows` uses the lower quartile, since one client often owns most rows of such a pass. Removing it was tried: row clipping replaces it unless a
+  normalization layer follows the last matrix layer. There, rows up to 100 times too large, or 7 extreme rows of 8, still displace the others, within the pass's limit.
+- **Many joiners made a trained network look new.** With 600 joiners of 128 samples beside 8 trained clinics, the minimum weight was 0.2, and their excess was small too.
+  The mean is now weighted by all samples, which changes nothing until a client has 1,024.
+- **A fixed `ratio` still outweighed large batches.** Its weight now follows the batch's too.

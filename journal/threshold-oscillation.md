@@ -65,11 +65,40 @@ partly because seeds have other test films. So a gain at the threshold is not es
 The higher rate did not cost fine-tuning. With 8 clinics and seed 1, ResNet-18 reached .794, .804 and .826 on folds 2 to 4 of the 782 films (before, as means of
 five seeds: .787, .794, .844), DINOv2 .812 on fold 2 (.801), and ResNet-18 .988 on the 21,165 films (.988). With slow merges it gained nothing (.975 against .976).
 
+## The remaining options, and the ceiling
+
+A script ran the real replica, merge rule and share tracker in one process: frozen heads, three replicas, merges of about 22 batches
+(16 with joiners) one round late, and 96 replayed rows a clinic. Each variant starts from the early clinics' training of the same seed, so the
+comparisons are paired. Cells give the largest loss of mean sensitivity at the seven evaluations, on seeds 11, 12 and 13. A repeat of one cell gave 4.0 for 3.4.
+
+| Variant | `screening` | `source` | Its cost |
+|---|---|---|---|
+| Defaults | 1.6, 3.4, 2.4 | 0.6, 1.9, 0.5 | |
+| Predictions from an exponential average of the versions, `k` = 3 | 0.9, 2.7, 1.2 | -0.7, 1.3, -0.5 | 0.17 AUROC points at the join, on every seed |
+| Cached outputs recomputed when the clinics stop | 2.5, 2.3, 3.9 | 0.9, 0.4, 0.4 | |
+| Distillation only where the label loss exceeds the teacher's | -, 3.3, 3.7 | -, 2.2, 0.4 | |
+| No label term | 2.0, 2.8, 2.1 | | |
+| The merge's rate at 0.35 instead of 0.6 under heavy replay | 0.8, 2.1, 3.3 | | Joiners lose 0.3 to 0.5 AUROC points |
+| **No joiner:** the eight clinics train as many more samples | -0.3, 1.9, 0.7 | -, -0.2, -1.0 | |
+| **No joiner, pooled:** AdamW in one process, at a constant 3e-4; at 1e-4 | | 4.4, 7.7, 4.2; -, -, 3.0 | |
+
+**A bound of 3 points is within the noise of a fixed threshold.** Pooled AdamW, which has nothing to forget, exceeded it in all three runs at 3e-4, and
+reached it at 1e-4, where it lost 3.9 of specificity. The cluster without joiners stayed within it, partly because it was still improving: from one evaluation to
+a later one, its sensitivity fell by 1.7, 3.0, 3.0, 3.9 and 1.7. Independent noise with a deviation of 1.2 alone would exceed the bound in about one run in six.
+
+**It is not all noise.** In `screening`, every variant fell by 3 to 6 points from its peak between the joiners' third and seventh epoch, with at most 0.4 of AUROC. Smaller steps only
+delayed that. So the joiners do move the operating point, and neither old cached outputs nor mixed labels are the cause.
+
+Only averaging gained in every run, by 0.9 points on average. It was not kept: it trails a tail that still learns, and
+[fine-tuning with few merges](fine-tuning.md#few-merges) already misses its target. It would also need a stored setting, because the coordinator's step and the workers'
+lookahead must agree. A [release](../docs/releases.md) already gives a clinic a tail that does not move.
+
+The same statistic did not rise with the [higher local rate](fine-tuning.md#few-merges) of `--classes`. On a running server, `source` with seed 1 lost -0.9 points with trained heads
+and 2.3 with frozen ones, against 1.1 and 3.4 before. With the four frozen runs that chose the rate (0.7, 1.5, 2.8 and 3.0), none of the six exceeded 3.
+
 ## What remains
 
-- The oscillation explains only a part. In most traces, sensitivity under joiners also settled about 1 point below its earlier mean, for no cause that was found.
-- Averaging together with the local rate gave the steadiest traces, but was not run on the reported seeds.
-- Recomputing a client's cached outputs when it stops would preserve its last operating point instead of the average. It was not tried.
+- The cause of the fall in `screening` is unknown. More cached rows were not tried against it.
 - The damping depends on a replica's steps in a round, which were about eight here. A large cluster has fewer, and larger merges.
   Averaging would not depend on that, so it is the first thing to try if sensitivity oscillates there.
 
