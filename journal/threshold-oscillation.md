@@ -76,7 +76,7 @@ comparisons are paired. Cells give the largest loss of mean sensitivity at the s
 | Defaults | 1.6, 3.4, 2.4 | 0.6, 1.9, 0.5 | |
 | Predictions from an exponential average of the versions, `k` = 3 | 0.9, 2.7, 1.2 | -0.7, 1.3, -0.5 | 0.17 AUROC points at the join, on every seed |
 | Cached outputs recomputed when the clinics stop | 2.5, 2.3, 3.9 | 0.9, 0.4, 0.4 | |
-| Distillation only where the label loss exceeds the teacher's | -, 3.3, 3.7 | -, 2.2, 0.4 | |
+| Distillation only where the label loss exceeds the teacher's | 2.6, 3.3, 3.7 | -, 2.2, 0.4 | |
 | No label term | 2.0, 2.8, 2.1 | | |
 | The merge's rate at 0.35 instead of 0.6 under heavy replay | 0.8, 2.1, 3.3 | | Joiners lose 0.3 to 0.5 AUROC points |
 | **No joiner:** the eight clinics train as many more samples | -0.3, 1.9, 0.7 | -, -0.2, -1.0 | |
@@ -86,7 +86,7 @@ comparisons are paired. Cells give the largest loss of mean sensitivity at the s
 reached it at 1e-4, where it lost 3.9 of specificity. The cluster without joiners stayed within it, partly because it was still improving: from one evaluation to
 a later one, its sensitivity fell by 1.7, 3.0, 3.0, 3.9 and 1.7. Independent noise with a deviation of 1.2 alone would exceed the bound in about one run in six.
 
-**It is not all noise.** In `screening`, every variant fell by 3 to 6 points from its peak between the joiners' third and seventh epoch, with at most 0.4 of AUROC. Smaller steps only
+**It is not all noise.** In `screening`, every variant fell by 2 to 6 points from its peak between the joiners' third and seventh epoch, with at most 0.4 of AUROC. Smaller steps only
 delayed that. So the joiners do move the operating point, and neither old cached outputs nor mixed labels are the cause.
 
 Only averaging gained in every run, by 0.9 points on average. It was not kept: it trails a tail that still learns, and
