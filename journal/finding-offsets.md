@@ -52,6 +52,9 @@ count of 0. So replay and the forgetting detector now give such a class 1e-6, an
 | 1 | 94.9 | 56.5 | 1.2 |
 | **1e-6** | **97.9** | **84.9** | **0.5** |
 
+On a running server with seed 1 and 210 epochs, joiners then ended at 97.0 with a sensitivity of 85, and absent clinics lost 0.7 points of specificity instead of 3.2.
+That run also had the higher local rate of `--classes`.
+
 ## The cost: a finding that is rare everywhere
 
 In `rare-finding`, eight clinics share 70 COVID-19 films, 1% of their data. This is the mean AUROC of that

@@ -197,6 +197,7 @@ lower of the two applies (`get_round_weight`). `foreign_large_batch-synthetic`, 
 | No replay | 83.7 | 10.1, 12.5 |
 
 The third was not chosen: in a saturated round, large batches would take twice the step of small ones, and that case was not measured.
+On seeds 1 and 2 the joiner reached 75.3 (before: 68.8) and 71.0, against 76.1 and 78.5 without replay. **The target of 1 point is still missed on two seeds of three.**
 
 ## Three faults that a review found
 
