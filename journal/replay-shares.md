@@ -208,3 +208,6 @@ On seeds 1 and 2 the joiner reached 75.3 (before: 68.8) and 71.0, against 76.1 a
 - **Many joiners made a trained network look new.** With 600 joiners of 128 samples beside 8 trained clinics, the minimum weight was 0.2, and their excess was small too.
   The mean is now weighted by all samples, which changes nothing until a client has 1,024.
 - **A fixed `ratio` still outweighed large batches.** Its weight now follows the batch's too.
+
+With all these changes, `third_absent-synthetic` lost 0.3 and 1.1 points as before, and `three_batch_norm` 0.5 and 0.7. `concurrency fashion-default` reached 89.3 and 89.6
+on seeds 1 and 2, with 93 and 164 batches a merge. Without them seed 1 reached 89.6 with 70. Earlier runs ranged from 89.4 to 89.7, so a cost of a few tenths is not excluded.
