@@ -379,6 +379,20 @@ Each is fixed, and has a test that fails without the fix.
 
 On the films, `train` then reported a mean AUROC of 0.988 and a sensitivity of 0.943, and `evaluate` 0.9884 and 0.93.
 
+### Latency while the history is queried
+
+Three servers of 5 workers on an otherwise idle machine of 32 cores had 600 clinics with a full year of points, under `cutlayer bench --clients 400
+--absent-clients 200 --rate 10000`. Three runs each alternated the rows below twice, in windows of 6 s. The figures are from the servers' own histograms.
+
+| | The query's seconds | p50 in ms | p99 in ms |
+|---|---|---|---|
+| No query | | 138 to 248 | 232 to 929 |
+| The network and 50 clinics, as a page asks | 0.8 to 1.3 | 138 to 227 | 243 to 991 |
+| The network and all 600 | 2.8 to 3.6 | 144 to 248 | 248 to 816 |
+
+No effect shows, but the comparison is weak. The cluster carried only 4,000 to 6,300 samples/s, perhaps because the cache was still filling, and its p99
+was still falling. Sampling ran in every window, so its own cost is unknown.
+
 ### What held
 
 - A clinic that declined sent no score, also in a later run without the option. `finetune` and `Trainer` have no code that reports.
