@@ -109,5 +109,6 @@ is of the code at that time; [the manual](../README.md#documentation) describes 
 - [package-layout](package-layout.md): Packages by process and audience.
 - [less-code](less-code.md): What was unified, what could not be removed, and the tests' duration.
 - [measurements-of-0.4.0](measurements-of-0.4.0.md): That release's speed.
+- [measurements-of-0.5.0](measurements-of-0.5.0.md): This release on separate machines, against its targets.
 - [learning-before-0.5.0](learning-before-0.5.0.md): The learning figures of 0.3.0 and 0.4.0.
 - [independent-check-of-0.5.0](independent-check-of-0.5.0.md): Reviews and fault runs since 0.4.0.
