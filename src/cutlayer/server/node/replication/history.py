@@ -18,6 +18,7 @@ import msgspec
 
 from cutlayer.protocol.errors import CutlayerError, UnavailableError
 from cutlayer.protocol.quality import ClientQuality
+from cutlayer.protocol.quorum import get_majority
 from cutlayer.server.node.node import Node
 from cutlayer.storage.history import FILE_NAME, NETWORK, HistoryPoint, HistoryStore
 
@@ -177,7 +178,7 @@ class HistoryReplica:
     async def _downsample_points(self) -> bool:
         """Return False without the clocks of a majority: one that is ahead would delete points."""
         times = await self._collect_times()
-        if 2 * len(times) <= len(self._node.servers):
+        if len(times) < get_majority(len(self._node.servers)):
             return False
         clients = [NETWORK, *self._node.driver.version.clients]
         now = statistics.median_low(times)
