@@ -61,6 +61,7 @@ is of the code at that time; [the manual](../README.md#documentation) describes 
 - [client-exit](client-exit.md): Repeats and flushes around a client's exit.
 - [bounded-wire-error](bounded-wire-error.md): Bounding the error of the default wire format.
 - [resumed-downloads](resumed-downloads.md): Resuming downloads, exports and backups.
+- [leakage](leakage.md): Showing a clinic what its activations reveal.
 
 ## Learning
 
