@@ -39,6 +39,27 @@ timeouts. Python only prints an error in such a file and continues, so those tes
 failing at the import. Four of them had indented imports, and were missed a second time. The rest were
 paths relative to `__file__`, and planted bugs that name a renamed method.
 
+## Speed before and after
+
+The move is 146e673, and its parent is 549dd65. They ran alternately, without a warm-up run, on a VM with 32 AMD EPYC
+cores whose host was busy: its cores waited 96 to 167 s in total during each run.
+
+```sh
+cutlayer bench --servers 3 --server-cpus 0-11 --clients 64 --warmup 5 --duration 10
+```
+
+| | Samples/s | Server CPU ms for each sample | p99 in ms |
+|---|---|---|---|
+| Before | 5,408, 5,437, 5,674 | 1.85, 1.91, 1.87 | 995, 959, 966 |
+| After | 5,386, 4,894, 5,706 | 1.87, 2.03, 1.84 | 1,073, 1,185, 934 |
+
+No run had a violation. The median throughput is 0.9% lower, which is 0.4% below the earlier range, and the median
+CPU time is equal. The later commit has both the best run and the worst, in which the cores waited 148 s against 96 s
+in the run before it. These runs show no change, but could not show one of a few percent.
+
+Of the 2,472 functions in `src/`, 2,458 have the same syntax tree in both commits. The other 14 differ in a module's
+name or an import. Only one of those is on a step's path, where it reads the same constant under a shorter name.
+
 ## A newcomer's test
 
 A model that had not seen the project got only the repository at 12ea5bd, and made three additions from
