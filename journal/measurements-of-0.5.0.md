@@ -32,6 +32,13 @@ The sweep should have offered rates between 20,000 and 80,000, and between 20,00
 two of the clusters of nine, or for 21 servers. The overload run of the reference model lost 112 of its 900 clients, because five load VMs started while
 the previous cluster still held the port.
 
+## Repeated on one machine, after the last changes to learning
+
+At d1fc27b, `fine-tuning --clinics 8` on the 21,165 films gave .9885 and .9874 on folds 2 and 3, against AdamW's .993 (T14).
+`train_link train --images 5000` gave 110, 110 and 102 samples/s during the epoch, and 95, 93 and 84 with the final validation, on a
+busy machine. So the new validation takes a run of one epoch below T12's 100. Validating fewer patients at the end would restore it, but
+they also fit the thresholds, and a rare finding needs all of them. That trade-off has not been measured.
+
 ## Every interval
 
 Each line has the offered and the acknowledged samples/s, the step's p50, p99 and maximum, and the gradient's p50 and p99, in ms. `A`, `B` and
