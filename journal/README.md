@@ -76,6 +76,7 @@ is of the code at that time; [the manual](../README.md#documentation) describes 
 - [forgetting-detection](forgetting-detection.md): Scores on held-out cached rows, their statistics, and the alerts.
 - [replay-shares](replay-shares.md): How much to replay, and whose rows.
 - [threshold-oscillation](threshold-oscillation.md): Why sensitivity still fell, and the local rate of split tasks.
+- [wrong-labels](wrong-labels.md): What one clinic with permuted labels costs the others, and why replay does not stop it.
 - [finding-offsets](finding-offsets.md): Keeping a clinic's labelling habits out of the tail.
 - [head-optimizer](head-optimizer.md): Whitened Muon for new heads, and the time to accuracy.
 - [releases](releases.md): Immutable tails, and the clinic's state that is pinned with them.

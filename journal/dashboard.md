@@ -91,3 +91,4 @@ The dashboard still polls the whole status every 2 s, which a server builds in t
 eight clinics had 640 films of the COVID-19 Radiography Database, and ran `cutlayer train --holdout 0.25`. Six trained for 6 epochs, one
 left, and then one with permuted labels trained alone for 35 epochs, under the default replay. The cached sensitivity of the six fell by
 57 to 64 points, so replay does not protect against a clinic that contradicts the others for that long.
+[Wrong labels](wrong-labels.md) measures that on held-out films.
