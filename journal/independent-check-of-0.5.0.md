@@ -418,7 +418,7 @@ was still falling. Sampling ran in every window, so its own cost is unknown.
 
 ## The whole release, with scores, releases and the history
 
-A checker who wrote none of the code ran this on 32 vCPUs with a load average of 60 to 90, so it says nothing about speed.
+A checker who wrote none of the code ran this on 32 vCPUs with a load average of 10 to 90, so it says nothing about speed.
 
 ### The promises, and what checked each
 
@@ -439,8 +439,13 @@ A checker who wrote none of the code ran this on 32 vCPUs with a load average of
 |---|---|---|---|---|---|
 | f8b9a01 | 5 | 24 (23) | 63,235 | 3,058 | 0 |
 | f8b9a01 | 3 | 26 (23) | 5,321 | 221 | 0 |
+| 5d51e61 | 5 | 26 (23) | 115,109 | 3,600 | 0 |
+| 5d51e61 | 3 | 27 (23) | 5,354 | 233 | 0 |
+| ff9b226, after the last fix | 5 | 26 (23) | 137,299 | 4,055 | 0 |
+| ff9b226, after the last fix | 3 | 27 (23) | 5,479 | 216 | 0 |
 
-Each minority fault delayed some step by at most 1.3 s in the paced run, and by up to 3.5 s in the saturated one.
+Each minority fault delayed some step by at most 1.3 s in the paced runs, and by up to 3.5 s in the saturated ones.
+All six have seed 0, and so the same order of faults.
 Four planted bugs gave 54 to 4,043 violations each (`skip-ledger-check`, `acknowledge-before-commit`, `reversed-gradient-rows` and
 `slot-keeps-last-step`), and the control gave none.
 
@@ -463,7 +468,7 @@ The first of those runs also showed that the script expected scores of a client 
 ### The upgrade
 
 Three servers of 0.4.0 trained three clinics on real films, with a full cache. One clinic had finished, one was paused in
-mid-epoch and stayed on 0.4.0, and one was killed in mid-epoch and upgraded.
+mid-epoch and stayed on 0.4.0, and one was killed in mid-epoch and upgraded. It ran twice, to f8b9a01 and to 5d51e61.
 
 - The export, the ledger, 128 cached rows of each clinic and the old clinic's predictions were identical afterwards. The feature level rose to 2.
 - Both clinics finished with exact counts: 6 times 902 samples and 4 times 908.
@@ -491,6 +496,6 @@ Both were false alarms of the forgetting warning, found by reading. Each has a t
 ### What remains
 
 - An admin's request counts as activity of its worker. With `status` polled 50 times a second, that tail's idle cluster scored at the
-  busy rate, and took over 100 s for 8 clients in 4 of 4 runs. Polled every 10 s, it had scored them within 40 s.
+  busy rate, and took over 100 s for 8 clients in 7 of 7 runs. Polled every 10 s, it had scored them within 40 s.
 - With more than 8 rare findings, a positive can be held out in one block and replayed from a later one. That understates a loss.
 - A client whose server is killed can print asyncio's "socket.send() raised exception." many times.
