@@ -52,8 +52,8 @@ new value, because its short window lowered it and its buckets raised it.
 A further run (`--clients 4 --rate 800 --max-pending-steps 0`) logged each of its 1,077 steps in the worker, from the request's arrival
 until the worker learned of the commit. The p50 and p99 were 93 and 243 ms on the dashboard, 103 and 253 in that log, and 128 and 298 in
 the generator. The old dashboard read 130 to 466. So the dashboard has the server's figure, except for 10 ms from the node to the worker.
-The rest passes before a worker sees the request or after it replies, which no server can measure. It was not divided further, nor
-measured on idle cores, and the large gap in the p50 with 100 clients is unexplained: the single generator process is the suspect.
+The rest passes before a worker sees the request or after it replies, which no server can measure. On idle cores, one run of
+`--clients 24 --rate 3000 --processes 4` read 38 and 66 ms on the dashboard, and 49 and 81 in the generator. The large gap in the p50 with 100 clients is unexplained: the single generator process is the suspect.
 
 ## Many clinics
 
