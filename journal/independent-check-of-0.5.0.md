@@ -499,3 +499,11 @@ Both were false alarms of the forgetting warning, found by reading. Each has a t
   busy rate, and took over 100 s for 8 clients in 7 of 7 runs. Polled every 10 s, it had scored them within 40 s.
 - With more than 8 rare findings, a positive can be held out in one block and replayed from a later one. That understates a loss.
 - A client whose server is killed can print asyncio's "socket.send() raised exception." many times.
+
+## A test that resent an acknowledged batch
+
+On an idle machine, `test_step_cancelled_at_any_moment_trains_once` reported a batch as acknowledged twice. It cancels
+each call after up to 19 ms and then sends the batch again without a step ID, and it assumed that no call returns so soon. Calls now
+return in 12 to 19 ms there. After a returned acknowledgement the same batch is a new step, as documented, so the test itself
+trained it twice. With those returns logged, all 8 runs had some and failed, with both clients. The test now resends only
+what was not acknowledged. Its timing, its workload and its assertions are unchanged.

@@ -253,10 +253,13 @@ async def test_batches_are_refused_without_a_majority(recording, factory):
 async def test_step_cancelled_at_any_moment_trains_once(recording, factory):
     async def cancel_and_resend(client):
         for index in range(40):
-            batch = client.make_batch(2)
-            await client.abandon_batch(batch, 0.02 * (index / 40) ** 2)
+            batch, call = client.make_batch(2), None
+            with contextlib.suppress(TimeoutError):
+                call = await asyncio.wait_for(client.send_batch(batch), 0.02 * (index / 40) ** 2)
             await asyncio.sleep(0.08 * (index % 2))
-            await client.train_batch(batch)
+            # After a call has returned its acknowledgement, the same batch would be a new step.
+            if call is None or call.outcome != ACKNOWLEDGED:
+                await client.train_batch(batch)
 
     clients = [recording.add_client(timeout=30, factory=factory) for _ in range(6)]
     await asyncio.gather(*map(cancel_and_resend, clients))
