@@ -102,3 +102,18 @@ def test_a_new_client_is_forgotten_only_if_it_had_learned_and_stopped(
 ):
     report = ScoreReport({"new": create_evaluation("new", 20, skill=skill, sample_count=160)})
     assert assess_clients([report], {"new": sample_count})["new"].forgotten == expected
+
+
+def test_clients_that_stopped_hours_ago_get_no_blame():
+    counts = {"forgotten": 9000, "unaffected": 9000}
+    tracker = ScoreTracker({})
+    tracker.add_evaluation(create_evaluation("forgotten"))
+    for _ in range(5 * 3600):
+        tracker.assign_blame(counts, 1.0)
+    tracker.add_evaluation(create_evaluation("forgotten", 20))
+    tracker.assign_blame(counts, 1.0)
+
+    assessments = assess_clients([tracker.report], counts)
+
+    assert assessments["forgotten"].forgotten
+    assert [each.harm_share for each in assessments.values()] == [0, 0]

@@ -148,6 +148,10 @@ class AsyncAdmin(Channel):
             directory.config_file, directory.config, servers, status.servers_revision
         )
 
+    async def read_version(self, timeout: float | None = COMMAND_TIMEOUT_SECONDS) -> int:
+        """Return the latest committed version, which is the `seen_version` of the next request."""
+        return (await self.call("GET", "/admin/settings", None, SettingsReply, timeout)).version
+
     async def get_settings(
         self, *, timeout: float | None = COMMAND_TIMEOUT_SECONDS
     ) -> dict[str, object]:
@@ -173,8 +177,7 @@ class AsyncAdmin(Channel):
             key: value if isinstance(value, str) else format_value(value)
             for key, value in changes.items()
         }
-        seen = await self.call("GET", "/admin/settings", None, SettingsReply, timeout)
-        request = ConfigureRequest(texts, seen.version, allow_eviction, confirm)
+        request = ConfigureRequest(texts, await self.read_version(timeout), allow_eviction, confirm)
         return (await self.call("POST", "/admin/settings", request, SettingsReply, timeout)).version
 
     async def export(self, *, timeout: float | None = COMMAND_TIMEOUT_SECONDS) -> bytes:

@@ -1,12 +1,10 @@
 """The operator's requests beyond invitations and status. This module imports no tensor library."""
 
-import asyncio
-import time
 from typing import Literal
 
 from cutlayer.admin.client import COMMAND_TIMEOUT_SECONDS, AsyncAdmin
 from cutlayer.protocol import operations
-from cutlayer.protocol.errors import InvalidRequestError, UnavailableError
+from cutlayer.protocol.errors import InvalidRequestError
 from cutlayer.protocol.invitation import check_client_name
 from cutlayer.protocol.records import InvitationRecord, ServerAddress
 
@@ -18,7 +16,7 @@ async def set_client_state(
 ) -> int:
     """Return a version in which the client `name` has `state`."""
     check_client_name(name)
-    request = operations.ClientStateRequest(name, state, await _read_version(admin))
+    request = operations.ClientStateRequest(name, state, await admin.read_version())
     version = await admin.call("POST", "/admin/client-state", request, int, COMMAND_TIMEOUT_SECONDS)
     await admin.store_membership()
     return version
@@ -38,7 +36,7 @@ async def revoke_invitations(admin: AsyncAdmin, name: str) -> bool:
     Raises InvalidRequestError if none is open, or if one is redeemed before the revocation.
     """
     check_client_name(name)
-    request = operations.RevokeRequest(name, await _read_version(admin))
+    request = operations.RevokeRequest(name, await admin.read_version())
     is_invited = any(invitation.name == name for invitation in await list_invitations(admin))
     has_joined = await admin.call("POST", "/admin/revoke", request, bool, COMMAND_TIMEOUT_SECONDS)
     await admin.store_membership()
@@ -49,9 +47,9 @@ async def revoke_invitations(admin: AsyncAdmin, name: str) -> bool:
 
 async def set_server_address(admin: AsyncAdmin, index: int, address: ServerAddress) -> None:
     """Give the stopped server `index` a new address, and store it in the admin's directory."""
-    request = operations.ServerAddressRequest(index, address, await _read_version(admin))
+    request = operations.ServerAddressRequest(index, address, await admin.read_version())
     await admin.call("POST", "/admin/server-address", request, int, COMMAND_TIMEOUT_SECONDS)
-    await _read_version(admin)
+    await admin.get_status(timeout=COMMAND_TIMEOUT_SECONDS)
 
 
 async def create_backup(admin: AsyncAdmin, timeout: float = COMMAND_TIMEOUT_SECONDS) -> bytes:
@@ -64,15 +62,5 @@ async def restore_backup(
     admin: AsyncAdmin, backup: bytes, timeout: float = COMMAND_TIMEOUT_SECONDS
 ) -> operations.RestoreReply:
     """Commit the tail of `backup` as a new version."""
-    request = operations.RestoreRequest(backup, await _read_version(admin))
+    request = operations.RestoreRequest(backup, await admin.read_version())
     return await admin.call("POST", "/admin/restore", request, operations.RestoreReply, timeout)
-
-
-async def _read_version(admin: AsyncAdmin) -> int:
-    """Return the latest committed version. Raises UnavailableError at the timeout."""
-    deadline = time.monotonic() + COMMAND_TIMEOUT_SECONDS
-    while not (status := await admin.get_status(timeout=COMMAND_TIMEOUT_SECONDS)).can_commit:
-        if time.monotonic() > deadline:
-            raise UnavailableError(f"the cluster cannot commit: {status.problem}")
-        await asyncio.sleep(0.2)
-    return status.version

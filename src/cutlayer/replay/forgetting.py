@@ -6,7 +6,6 @@ from collections import Counter, defaultdict
 from collections.abc import Container, Iterable, Mapping
 
 import msgspec
-from msgspec.structs import replace
 
 from cutlayer.protocol.scores import CacheEvaluation, CacheScore
 from cutlayer.replay.drop_estimates import estimate_drops
@@ -52,16 +51,19 @@ class ScoreTracker:
     def add_evaluation(self, evaluation: CacheEvaluation) -> None:
         if previous := self.report.evaluations.get(evaluation.client):
             self._unassigned_loss += _count_lost_labels(evaluation) - _count_lost_labels(previous)
-        sample_count = self._sample_counts.get(evaluation.client, 0)
-        self.report.evaluations[evaluation.client] = replace(evaluation, sample_count=sample_count)
+        self.report.evaluations[evaluation.client] = evaluation
 
     def assign_blame(self, sample_counts: Mapping[str, int], elapsed_seconds: float) -> None:
         """Count the rows merged since the last call. `sample_counts` are the ledger's totals."""
         row_decay = math.exp(-elapsed_seconds / RECENT_ROWS_SECONDS)
-        self._recent_row_counts = {
+        row_counts = {
             client: row_decay * self._recent_row_counts.get(client, 0.0)
             + max(0, count - self._sample_counts.get(client, 0))
             for client, count in sample_counts.items()
+        }
+        # A decaying count never reaches 0, and a loss divided by it would overflow.
+        self._recent_row_counts = {
+            client: count if count >= 1 else 0.0 for client, count in row_counts.items()
         }
         change, blame = self._unassigned_loss, self.report.blame
         loss_per_row = max(0, change) / (sum(self._recent_row_counts.values()) or math.inf)

@@ -19,7 +19,15 @@ task = {tail = "linear:build_tail", loss = "cross_entropy", activation_shape = [
 merge = {rule = "sum", learning_rate = 0.5}
 replay = {ratio = 1e-6, max_samples_per_client = 64}
 """
-TAIL = "import torch\ndef build_tail():\n    return torch.nn.Linear(4, 4)\n"
+TAIL = """
+import torch
+
+def build_tail():
+    tail = torch.nn.Linear(4, 4)
+    torch.nn.init.eye_(tail.weight)
+    torch.nn.init.zeros_(tail.bias)
+    return tail
+"""
 
 
 def train_client(state_directory, step_count, label_shift=0):
@@ -46,8 +54,10 @@ def test_the_warning_names_absent_clients_and_the_cause_until_they_leave(tmp_pat
             )
 
         first, second, joiner = cluster.join_clients(["first", "second", "joiner"])
-        train_client(first, 30)
-        train_client(second, 30)
+        # One step fills a quota exactly, so no rows are left to be sealed under the joiner's tail.
+        train_client(first, 1)
+        train_client(second, 1)
+        wait_until(lambda: all(get_clients()[n].cached_samples == 64 for n in ("first", "second")))
         wait_until(lambda: has_scores(["first", "second"], 1))
         assert not any(each.forgotten for each in get_clients().values())
 
@@ -81,14 +91,29 @@ def test_the_warning_names_absent_clients_and_the_cause_until_they_leave(tmp_pat
         assert 'client="second"' not in format_metrics(status)
 
 
-async def test_old_loss_does_not_return_when_the_new_scoring_server_restarts(monkeypatch):
+def create_node(sample_count):
     node = Mock(index=0, get_routing_weights=lambda: [1, 1], pool=Mock(responsive={}))
     node.driver.version = Mock(
-        ledger={"a": Mock(sample_count=9000)},
+        ledger={"a": Mock(sample_count=sample_count)},
         clients={"a": Mock(state="active")},
         cache={"a": Mock()},
     )
     node.driver.get_status.return_value.connected_peers = [1]
+    node.peers.collect_replies = AsyncMock(return_value={})
+    return node
+
+
+async def test_a_client_is_flagged_if_it_stopped_after_the_last_periodic_update():
+    node = create_node(sample_count=64)
+    monitor = forgetting.ForgettingMonitor(node)
+    node.driver.version.ledger["a"].sample_count = 128
+    node.on_evaluation(create_evaluation("a", lost_count=20, sample_count=0))
+
+    assert (await monitor.assess_clients(timeout=1))["a"].forgotten
+
+
+async def test_old_loss_does_not_return_when_the_new_scoring_server_restarts(monkeypatch):
+    node = create_node(sample_count=9000)
     recovered = ScoreReport({"a": create_evaluation("a", lost_count=0, version=2)})
     node.peers.collect_replies = AsyncMock(return_value={1: recovered})
     monitor = forgetting.ForgettingMonitor(node)

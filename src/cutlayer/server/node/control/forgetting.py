@@ -9,12 +9,15 @@ import itertools
 from collections.abc import Iterator, Sequence
 
 import msgspec
+from msgspec.structs import replace
 
 from cutlayer.protocol.api import ClientStatus, list_likely_causes
+from cutlayer.protocol.scores import CacheEvaluation
 from cutlayer.replay.forgetting import Assessment, ScoreReport, ScoreTracker, assess_clients
 from cutlayer.server.ipc.worker_messages import ScoringShard
 from cutlayer.server.node.control.cache_status import format_clients
 from cutlayer.server.node.node import Node
+from cutlayer.state.ledger import EMPTY_ENTRY
 from cutlayer.state.version import Version
 
 UPDATE_SECONDS = 1.0
@@ -25,7 +28,7 @@ class ForgettingMonitor:
     def __init__(self, node: Node) -> None:
         self._node = node
         self._tracker = ScoreTracker(_get_sample_counts(node.driver.version))
-        node.on_evaluation = self._tracker.add_evaluation
+        node.on_evaluation = self._add_evaluation
         node.peers.register("scores", self._answer_scores)
 
     async def run(self) -> None:
@@ -45,6 +48,11 @@ class ForgettingMonitor:
         own = ScoreReport(dict(self._tracker.report.evaluations), self._tracker.report.blame)
         sample_counts = _get_sample_counts(self._node.driver.version)
         return await asyncio.to_thread(assess_clients, [own, *reports], sample_counts)
+
+    def _add_evaluation(self, evaluation: CacheEvaluation) -> None:
+        """Stamp it from the current ledger: an older count would hide that its client stopped."""
+        entry = self._node.driver.version.ledger.get(evaluation.client, EMPTY_ENTRY)
+        self._tracker.add_evaluation(replace(evaluation, sample_count=entry.sample_count))
 
     async def _collect_reports(self, timeout: float) -> list[ScoreReport]:
         peers = self._node.driver.get_status().connected_peers

@@ -70,7 +70,7 @@ class QueueBalancer:
         speed_factor = math.exp(-elapsed_seconds / SPEED_DECAY_SECONDS)
         self._row_count *= speed_factor
         self._busy_seconds = speed_factor * (self._busy_seconds + busy_count * elapsed_seconds)
-        is_measured = self._busy_seconds > DECAY_SECONDS * len(queues)
+        is_measured = self._busy_seconds > DECAY_SECONDS * max(1, len(queues))
         gauges = {
             "samples_per_second": round(self._rate, 2),
             "demanded_samples_per_second": round(self._demanded_rate, 2),
