@@ -1,7 +1,9 @@
 import contextlib
 import os
+import re
 import sqlite3
 import stat
+import types
 from dataclasses import replace
 from pathlib import Path
 
@@ -9,6 +11,7 @@ import numpy as np
 import pytest
 
 from cutlayer.clinic.scans import decoder_pool, image_cache
+from cutlayer.clinic.scans.headers import read_header
 from cutlayer.clinic.scans.image_cache import ImageCache
 from cutlayer.clinic.scans.image_directory import ImageDirectory
 from cutlayer.clinic.scans.images import DecodeFailure, decode_image
@@ -197,6 +200,52 @@ def test_new_decoder_renews_the_pixels_and_keeps_the_digest(tmp_path, cache, mon
     monkeypatch.setattr(image_cache, "decode_images", lambda paths, _: [new_image] * len(paths))
     assert cache.update([path]) == first
     np.testing.assert_array_equal(cache.read_pixels(path), new_image.pixels)
+
+
+def remove_cached_inodes(tmp_path):
+    """Reduce the signatures to those that release 0.5.0 wrote."""
+    with (
+        contextlib.closing(sqlite3.connect(tmp_path / "cache/images.sqlite")) as database,
+        database,
+    ):
+        database.create_function("remove_inode", 1, lambda text: re.sub(r" \d+/", "/", text))
+        for table in ("images", "headers"):
+            database.execute(f"UPDATE {table} SET signature = remove_inode(signature)")
+
+
+@pytest.mark.parametrize("has_cached_inodes", [True, False])
+def test_cache_follows_directories_that_swap_names(tmp_path, cache, monkeypatch, has_cached_inodes):
+    class EqualTimesPath(type(tmp_path)):
+        def stat(self, **options):
+            status = super().stat(**options)
+            return types.SimpleNamespace(
+                st_size=status.st_size, st_ino=status.st_ino, st_mtime_ns=1, st_ctime_ns=1
+            )
+
+    monkeypatch.setattr(image_cache, "read_headers", lambda paths: list(map(read_header, paths)))
+    paths = {name: EqualTimesPath(tmp_path / name / "film") for name in "ab"}
+    for index, name in enumerate(paths):
+        (tmp_path / name).mkdir()
+        pixels = np.eye(8, k=index, dtype="u2") * 4000
+        write_dicom(tmp_path / name / "film", pixels, PatientID=name, SOPInstanceUID="1.2.3")
+    first, headers = cache.update(list(paths.values())), cache.read_headers(paths)
+    if not has_cached_inodes:
+        remove_cached_inodes(tmp_path)
+    for source, target in ("ac", "ba", "cb"):
+        (tmp_path / source).rename(tmp_path / target)
+    assert cache.update([paths["a"]])[paths["a"]] == first[paths["b"]] != first[paths["a"]]
+    assert cache.read_headers(paths)["a"] == headers["b"] != headers["a"]
+
+
+def test_digest_of_an_earlier_decoder_survives_the_new_signature(tmp_path, cache, monkeypatch):
+    path = write_png(tmp_path / "a.png")
+    first = cache.update([path])
+    new_image = decode_image(write_png(tmp_path / "b.png", seed=1), 8)
+    monkeypatch.setattr(image_cache, "DECODER_REVISION", 99)
+    monkeypatch.setattr(image_cache, "decode_images", lambda paths, _: [new_image] * len(paths))
+    for _ in range(2):
+        remove_cached_inodes(tmp_path)
+        assert cache.update([path]) == first
 
 
 def test_patient_id_of_several_patients_excludes_nobody():

@@ -62,7 +62,7 @@ class ImageCache:
     def update(self, paths: Sequence[Path]) -> dict[Path, CachedImage | DecodeFailure]:
         """Decode the files that are new or have changed. Failures are not cached."""
         results: dict[Path, CachedImage | DecodeFailure] = {}
-        stale_signatures, known_digests = {}, {}
+        stale_signatures = {}
         with self._translate_errors():
             for path in paths:
                 try:
@@ -77,11 +77,8 @@ class ImageCache:
                 ).fetchone()
                 if row and row[0] == signature:
                     results[path] = CachedImage(*row[1:])
-                    continue
-                stale_signatures[path] = signature
-                # The digest identifies a sample, which a new decoder must not make untrained.
-                if row and row[0].partition("/")[0] == file_signature:
-                    known_digests[path] = row[1]
+                else:
+                    stale_signatures[path] = signature
             images = decode_images(list(stale_signatures), self._image_size)
             for (path, signature), image in zip(stale_signatures.items(), images, strict=True):
                 if isinstance(image, DecodeFailure):
@@ -89,7 +86,7 @@ class ImageCache:
                     results[path] = image
                     continue
                 pixels = image.pixels.astype("<u2").tobytes()
-                digest = known_digests.get(path) or xxhash.xxh3_64_hexdigest(pixels)
+                digest = self._choose_digest(path, signature, pixels)
                 self._database.execute(
                     "REPLACE INTO images VALUES (?, ?, ?, ?, ?)",
                     (os.fsencode(path), signature, digest, image.patient, pixels),
@@ -138,10 +135,24 @@ class ImageCache:
             raise ConfigurationError(f"{path} was deleted during this run; run the command again")
         return np.frombuffer(row[0], "<u2").reshape(self._image_size, self._image_size)
 
+    def _choose_digest(self, path: Path, signature: str, pixels: bytes) -> str:
+        """The digest identifies a sample, so a new decoder or an equal copy must not change it."""
+        query = "SELECT signature, digest, pixels FROM images WHERE path = ?"
+        if row := self._database.execute(query, [os.fsencode(path)]).fetchone():
+            old_file, _, old_revision = row[0].partition("/")
+            new_file, _, new_revision = signature.partition("/")
+            # Release 0.5.0 wrote the signature without its last field, the inode.
+            is_same_file = old_file in (new_file, new_file.rpartition(" ")[0])
+            if row[2] == pixels or (is_same_file and old_revision != new_revision):
+                return str(row[1])
+        return xxhash.xxh3_64_hexdigest(pixels)
+
     def _read_signature(self, path: Path) -> str:
         # The change time reveals a replacement that preserved the size and modification time.
+        # Renaming a directory changes no time of its files, so only the inode reveals that.
         status = path.stat()
-        return f"{self._image_size} {status.st_size} {status.st_mtime_ns} {status.st_ctime_ns}"
+        times = f"{status.st_mtime_ns} {status.st_ctime_ns}"
+        return f"{self._image_size} {status.st_size} {times} {status.st_ino}"
 
     @contextlib.contextmanager
     def _translate_errors(self) -> Iterator[None]:
