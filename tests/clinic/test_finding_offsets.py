@@ -2,11 +2,12 @@
 
 import safetensors.torch
 import torch
+from msgspec.structs import replace
 
 from cutlayer import Client
 from cutlayer.bench.cluster.local import LocalCluster
 from cutlayer.clinic.classifier import Classifier
-from cutlayer.clinic.offline_model import ModelHeader, OfflineModel
+from cutlayer.clinic.offline_model import ModelHeader, OfflineModel, describe_export
 from cutlayer.clinic.task_description import TaskDescription
 
 TASK = """
@@ -50,3 +51,11 @@ def test_joiner_that_never_labels_a_finding_keeps_that_to_itself(tmp_path):
             model = OfflineModel(ModelHeader(description, counts, frozenset()), head, tail)
             torch.testing.assert_close(model.create_classifier().predict(activations), online)
         assert cluster.admin.get_status().learning_rate == 1
+
+
+def test_export_keeps_its_finding_offsets_after_the_setting_changes(tmp_path, cluster, client):
+    session, path = client.get_session(), tmp_path / "tail.safetensors"
+    path.write_bytes(cluster.admin.export())
+    changed_task = replace(session.task, finding_offsets=not session.task.finding_offsets)
+    description, _ = describe_export(path, TaskDescription(changed_task, session.clinic))
+    assert description.task == session.task

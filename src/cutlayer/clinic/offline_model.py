@@ -117,11 +117,17 @@ def describe_export(path: Path, description: TaskDescription) -> tuple[TaskDescr
     """Return the task with which an exported tail was trained, and the tail's name."""
     with safetensors.safe_open(path, "pt") as file:
         metadata = file.metadata() or {}
+    if setting := metadata.get(FINDING_OFFSETS_KEY):
+        task = replace(description.task, finding_offsets=setting == str(True))
+        description = replace(description, task=task)
+    elif description.is_multilabel:
+        _logger.warning(
+            "%s does not record task.finding_offsets, so the clinic's value (%s) is used; "
+            "if the operator has changed it since that export, ask for a new export",
+            *(path, description.task.finding_offsets),
+        )
     if name := metadata.get(RELEASE_NAME_KEY):
-        has_offsets = metadata.get(FINDING_OFFSETS_KEY) == str(True)
-        task = replace(description.task, finding_offsets=has_offsets)
-        tail_name = format_tail_name(name, compute_file_digest(path.read_bytes()))
-        return replace(description, task=task), tail_name
+        return description, format_tail_name(name, compute_file_digest(path.read_bytes()))
     version = metadata.get("version")
     return description, f"version {version}" if version else UNKNOWN_TAIL_NAME
 

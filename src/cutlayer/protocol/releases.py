@@ -11,7 +11,7 @@ from cutlayer.protocol.public_files import Digest
 RELEASES_PATH = "/releases"
 LABEL_COUNTS_HEADER = "Cutlayer-Label-Counts"
 RELEASE_NAME_KEY, FINDING_OFFSETS_KEY = "release", "finding_offsets"
-"""Metadata of a release's file, which is otherwise an export."""
+"""Metadata of an export. Only a release's file has a name."""
 MISSING_GAUGE = "missing_releases"
 """A server's number of releases of which it has no intact file."""
 

@@ -6,6 +6,7 @@ from pathlib import Path
 import safetensors.torch
 
 from cutlayer.model.layout import EXPORT_FORMAT_KEY, EXPORT_FORMAT_VERSION
+from cutlayer.protocol.releases import FINDING_OFFSETS_KEY
 from cutlayer.server.node.node import Node
 from cutlayer.state.version import Version
 
@@ -14,6 +15,7 @@ def encode_tail(node: Node, version: Version, **metadata: str) -> bytes:
     """Call this in a thread."""
     weights = node.merge_rule.get_weights(version.tensors)
     state_dict = node.layout.build_state_dict(weights, version.batch_count)
+    metadata.setdefault(FINDING_OFFSETS_KEY, str(node.task.task.finding_offsets))
     metadata |= {"version": str(version.number), EXPORT_FORMAT_KEY: EXPORT_FORMAT_VERSION}
     # `safetensors.torch.save` holds the GIL, for a large tail past the failure timeout.
     with tempfile.TemporaryDirectory() as directory:
