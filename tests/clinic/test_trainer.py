@@ -1,6 +1,8 @@
 """Resume, against an in-memory ledger that can fail at a chosen step."""
 
 import contextlib
+import errno
+import os
 import shutil
 import types
 from collections import Counter
@@ -324,6 +326,29 @@ def test_large_head_is_saved_less_often(ledger, monkeypatch):
     monkeypatch.setattr(CheckpointStore, "save_head", save_head)
     train(ledger)
     assert saved_steps == [1, 7, 13, 16]
+
+
+@pytest.mark.parametrize("optimizer", ["adam", "whitened_muon"])
+@pytest.mark.parametrize("completed_epochs", [0, 1])
+def test_disk_without_space_for_the_checkpoint_sends_nothing(
+    ledger, tmp_path, monkeypatch, optimizer, completed_epochs
+):
+    def train_wide_head(client, epochs):
+        head = nn.Sequential(nn.Linear(1, 400), nn.Linear(400, 400), nn.Linear(400, 2))
+        train(client, range(8), epochs, trainer=Trainer(client, head, optimizer=optimizer))
+
+    def fail_large_file(descriptor):
+        if os.fstat(descriptor).st_size >= checkpoint_bytes:
+            raise OSError(errno.ENOSPC, "No space left on device")
+
+    train_wide_head(LedgerClient(tmp_path), 1)
+    checkpoint_bytes = (tmp_path / "training/head.safetensors").stat().st_size - 100
+    train_wide_head(ledger, completed_epochs)
+    monkeypatch.setattr(os, "fsync", fail_large_file)
+    with pytest.raises(OSError, match="No space"):
+        train_wide_head(ledger, 2)
+    assert len(ledger.list_samples()) == 8 * completed_epochs
+    assert not list(ledger.state_directory.glob("training/.*"))
 
 
 def test_second_trainer_on_one_state_directory_is_refused(ledger):

@@ -1,6 +1,7 @@
 """What training keeps in the state directory: the head with its optimizer, and the schedule."""
 
 import contextlib
+import os
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -9,7 +10,7 @@ import msgspec
 import torch
 from torch import nn
 
-from cutlayer.clinic.head_rules import OptimizerName
+from cutlayer.clinic.head_rules import OptimizerName, estimate_checkpoint_bytes
 from cutlayer.clinic.models import build_head, load_weights
 from cutlayer.clinic.schedule import Schedule
 from cutlayer.clinic.task_description import TaskDescription
@@ -24,6 +25,9 @@ from cutlayer.clinic.thresholds import Thresholds
 from cutlayer.protocol.errors import ConfigurationError
 from cutlayer.protocol.records import InputScaling
 from cutlayer.system.files import write_atomically
+
+_SPARE_BYTES = 256 << 10
+"""For the header's label counts, and for the client's records of its steps."""
 
 
 class Checkpoint(msgspec.Struct, frozen=True):
@@ -134,6 +138,14 @@ class CheckpointStore:
         version = FORMAT_VERSION if checkpoint.optimizer == "adam" else MUON_FORMAT_VERSION
         write_tensor_file(self._head_path, checkpoint, sections, version)
         return self._head_path.stat().st_size
+
+    def check_free_space(self, checkpoint: Checkpoint, head: nn.Module) -> None:
+        """Write and delete a file as large as the next `save_head`. Raises OSError."""
+        byte_count = estimate_checkpoint_bytes(head, checkpoint.optimizer)
+        byte_count += len(msgspec.json.encode(checkpoint)) + _SPARE_BYTES
+        path = self._directory / ".free-space.tmp"
+        write_atomically(path, os.urandom(byte_count))  # A file system may compress zeros.
+        path.unlink()
 
     def read_thresholds(self, step_id: int) -> Thresholds | None:
         """Return None unless they were fitted for the head of `step_id`."""

@@ -7,13 +7,16 @@ from typing import Literal
 import torch
 from torch import Tensor, nn
 
-from cutlayer.clinic.whitened_muon import WhitenedMuon
+from cutlayer.clinic.layer_inputs import MatrixLayer
+from cutlayer.clinic.whitened_muon import MAX_BLOCK_SIZE, WhitenedMuon
 from cutlayer.reference.model import build_head
 
 OptimizerName = Literal["adam", "whitened_muon"]
 
 # The initial learning rate, the number of steps before it decays as 1 / step, and the final rate.
 _SCHEDULES = {"adam": (1e-2, 100, 3e-3), "whitened_muon": (0.3, 10, 9e-3)}
+_NAME_BYTES = 1024
+"""For the safetensors entries of one tensor and of its optimizer state."""
 
 
 def compute_learning_rate(step: int, name: OptimizerName = "adam") -> float:
@@ -38,6 +41,22 @@ def create_head_optimizer(
     if (name or choose_head_optimizer(head)) == "whitened_muon":
         return WhitenedMuon(head)
     return torch.optim.Adam(head.parameters())
+
+
+def estimate_checkpoint_bytes(head: nn.Module, name: OptimizerName) -> int:
+    """Return an upper bound for the tensors of `head` and of its optimizer, with their names."""
+    tensors = head.state_dict().values()
+    value_count = 2 * sum(each.numel() for each in head.parameters() if each.requires_grad)
+    if name == "whitened_muon":
+        for layer in head.modules():
+            if isinstance(layer, MatrixLayer):
+                # The covariance and the whitening are block-diagonal, with padded blocks.
+                column_count = layer.weight[0].numel()
+                block_count = math.ceil(column_count / MAX_BLOCK_SIZE)
+                block_size = math.ceil(column_count / block_count)
+                value_count += 2 * getattr(layer, "groups", 1) * block_count * block_size**2
+    value_bytes = max(4, *(each.element_size() for each in head.parameters()))
+    return sum(each.nbytes + _NAME_BYTES for each in tensors) + value_bytes * value_count
 
 
 def step_head_optimizer(optimizer: torch.optim.Optimizer, step: int, scale: float = 1.0) -> None:

@@ -136,6 +136,9 @@ class Trainer:
                     plan = self._plan_epoch(session, sample_ids, batch_size, summary)
                     if summary.completed_epochs >= epochs:
                         break
+                    if not summary.trained_steps:
+                        # Otherwise each restart would use up batches that the head then lacks.
+                        self._store.check_free_space(self._checkpoint, self.head)
                     is_new_epoch = (
                         summary.trained_steps and summary.completed_epochs > previous_epoch
                     )
