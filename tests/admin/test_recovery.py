@@ -116,6 +116,46 @@ def test_backup_with_lost_steps_is_not_restored(cluster, client, make_batch, tmp
     assert get_client_status(cluster, client.name).last_step_id == 1
 
 
+def test_backup_with_lost_steps_is_not_restored_once_their_ids_are_reused(
+    cluster, client, make_batch, tmp_path
+):
+    client.train_step(*make_batch())
+    run_command(cluster, "backup", tmp_path / "older")
+    run_command(cluster, "resume", client.name)
+    run_command(cluster, "backup", tmp_path / "same-steps")
+    client.train_step(*make_batch())
+    run_command(cluster, "backup", tmp_path / "newer")
+    previous_number = client.get_session().recovery_number
+    recover_cluster(cluster, tmp_path / "older", tmp_path / "recovered")
+    assert client.get_session().recovery_number > previous_number
+    assert client.train_step(*make_batch()).step_id == 2
+
+    assert "apply twice" in run_command(cluster, "restore", tmp_path / "newer", exit_code=1)
+    run_command(cluster, "restore", tmp_path / "same-steps")
+
+
+def test_second_recovery_revokes_a_key_that_later_evidence_shows_as_retiring(
+    cluster, client, tmp_path
+):
+    lost = tmp_path / "lost"
+    backup = read_backup(cluster, tmp_path / "backup")
+    stale_admin = shutil.copytree(cluster.admin_directory, lost / "stale")
+    current_admin = shutil.copytree(cluster.admin_directory, lost / "current")
+    run_command(cluster, "invite", client.name, "--replace-key", "--admin", current_admin)
+
+    def recover_key(directory, *options):
+        run_command(cluster, "recover", tmp_path / "backup", directory, *options)
+        content = (directory / "server-0" / "recovery").read_bytes()
+        return (
+            Backup.decode(content, backup.cluster_id).version.clients[client.name].key_fingerprint
+        )
+
+    assert recover_key(tmp_path / "first", "--admin", stale_admin)
+    options = ("--admin", tmp_path / "first" / "admin", "--evidence", current_admin)
+    assert not recover_key(tmp_path / "second", *options)
+    run_command(cluster, "revoke", client.name)
+
+
 def test_state_directory_repeats_a_leave_that_the_cluster_lost(cluster, make_batch, tmp_path):
     running, restarted, removed = cluster.join_clients(["running", "restarted", "notified"])
     run_command(cluster, "backup", tmp_path / "backup")

@@ -1,3 +1,4 @@
+import msgspec
 import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
@@ -5,7 +6,7 @@ from hypothesis import strategies as st
 from cutlayer.protocol.cache_records import BlockRef, CacheCommand, Erasure
 from cutlayer.protocol.records import ClientRecord
 from cutlayer.protocol.task import ReplaySettings
-from cutlayer.replay.quota import QuotaPolicy
+from cutlayer.replay.quota import Quota, QuotaPolicy, get_quota
 from experiments.cache_year import count_violations, simulate_year
 
 ROW_SIZE = 2**14
@@ -119,3 +120,9 @@ class EvictWholeBlocks(QuotaPolicy):
 def test_simulated_year_detects_planted_bugs(policy_type, expected):
     violations = count_violations(simulate_year(30, 20, 1, policy_type), 20)
     assert {name for name, count in violations.items() if count} >= expected
+
+
+def test_the_largest_budget_gives_a_quota_that_a_message_can_hold():
+    quota = get_quota(ReplaySettings(budget_mib=1e38), {})
+    decoded = msgspec.msgpack.decode(msgspec.msgpack.encode(quota), type=Quota)
+    assert decoded.get_row_limit(ROW_SIZE) == ReplaySettings().max_samples_per_client

@@ -12,8 +12,8 @@ from tests.simulation.planted_bugs import PLANTED_BUGS
 from tests.simulation.world import World
 
 
-def run_seed(uses_relay, seed):
-    world = World(seed, uses_relay=uses_relay)
+def run_seed(options, seed):
+    world = World(seed, **options)
     try:
         world.run()
     except Exception as error:
@@ -28,18 +28,21 @@ def run_seed(uses_relay, seed):
 @click.option("--trace", is_flag=True, help="Print every action of the first seed's schedule.")
 @click.option("--plant", type=click.Choice(PLANTED_BUGS), help="Run with this planted bug.")
 @click.option("--relay", "uses_relay", is_flag=True, help="Relay proposals, on 4 to 11 servers.")
-def main(first_seed, count, processes, trace, plant, uses_relay):
+@click.option(
+    "--change-clients", "changes_clients", is_flag=True, help="Keep changing their records."
+)
+def main(first_seed, count, processes, trace, plant, **options):
     """Simulate the commit protocol under faults. Exits with 1 if any schedule fails."""
     if plant:
         PLANTED_BUGS[plant].plant().start()
     if trace:
-        World(first_seed, is_tracing=True, uses_relay=uses_relay).run()
+        World(first_seed, is_tracing=True, **options).run()
         return
     started_at = time.monotonic()
     totals, recovery_times, failure_count = Counter(), [], 0
     with multiprocessing.get_context("fork").Pool(processes) as pool:
         seeds = range(first_seed, first_seed + count)
-        results = pool.imap_unordered(partial(run_seed, uses_relay), seeds, 20)
+        results = pool.imap_unordered(partial(run_seed, options), seeds, 20)
         for seed, failure, statistics, seconds in results:
             totals += statistics
             recovery_times.append((round(seconds, 2), seed))

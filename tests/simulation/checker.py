@@ -28,6 +28,7 @@ class Checker:
         self.refusal_due_at = math.inf
         self._world = world
         self._candidates = {}
+        self._admitted_numbers = {}
         self._merged_at = {}
         self._payloads = {}
         self._refused_ids = set()
@@ -53,6 +54,10 @@ class Checker:
             require(counts == expected_counts, "at most once", f"{client} has {list(counts)}")
         for step in steps:
             require(parent.clients[step.client].state == "active", "tombstone", step)
+            is_current = (
+                self._admitted_numbers[step.time] >= parent.clients[step.client].changed_version
+            )
+            require(is_current or parent.feature_level < 3, "admission is current", step)
             self._merged_at[step.time] = version.number
             self._payloads[step.client, step.step_id] = step.digest
         self._world.statistics["steps behind another of their round"] += len(steps) - len(
@@ -91,6 +96,7 @@ class Checker:
 
     def check_admission(self, process, attempt, version):
         self._require_committed(version)
+        self._admitted_numbers[attempt.request_id] = version.number
         detail = f"{attempt} trains on version {version.number}"
         require(version.number >= attempt.min_version, "monotonic", detail)
         require(version.clients[attempt.client].state == "active", "tombstone", attempt)

@@ -197,3 +197,12 @@ def send_admin_command(world):
         command = Invite({str(request_id): InvitationRecord("new", 1.0)}, 0.0)
     attempt = SimulatedAttempt(request_id, lambda attempt, answer: None, command=command)
     send_attempt(world, world.random.choice(world.servers), attempt)
+
+
+def send_client_changes(world):
+    """Keep changing the records of active clients, as a new key does, until the faults stop."""
+    if world.has_faults:
+        command = SetClientState(world.random.choice(CLIENT_NAMES[:-1]), "active", 0.0)
+        attempt = SimulatedAttempt(next(world.request_ids), lambda *_: None, command=command)
+        send_attempt(world, world.random.choice(world.servers), attempt)
+        world.schedule(world.random.expovariate(4), send_client_changes, world)

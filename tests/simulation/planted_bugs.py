@@ -13,6 +13,7 @@ from cutlayer.commit.coordinator import Coordinator
 from cutlayer.commit.election import Election
 from cutlayer.commit.machine import CommitMachine
 from cutlayer.server.node.replication.relay import Relay
+from tests.simulation.world import World
 
 
 @dataclass(frozen=True)
@@ -24,6 +25,10 @@ class PlantedBug:
     correct_source: str
     wrong_source: str
     check: str
+
+    def create_world(self, seed):
+        changes_clients = self.check == "admission is current"
+        return World(seed, uses_relay=self.owner is Relay, changes_clients=changes_clients)
 
     def plant(self):
         source = textwrap.dedent(inspect.getsource(getattr(self.owner, self.method_name)))
@@ -58,6 +63,20 @@ PLANTED_BUGS = {
     ),
     "skip-the-tombstone-check": PlantedBug(
         Coordinator, "_find_rejection_reason", 'record.state != "active"', "False", "tombstone"
+    ),
+    "skip-the-admission-check": PlantedBug(
+        Coordinator,
+        "_find_rejection_reason",
+        "is_admission_outdated(step, version)",
+        "False",
+        "admission is current",
+    ),
+    "stamp-a-step-when-it-is-computed": PlantedBug(
+        CommitMachine,
+        "add_steps",
+        "omit_below_level_3(number, level)",
+        "self.chain.version.number",
+        "admission is current",
     ),
     "no-epoch-raise-after-disk-loss": PlantedBug(
         Election,

@@ -2,7 +2,6 @@
 
 import pytest
 
-from cutlayer.server.node.replication.relay import Relay
 from tests.simulation.checker import ViolationError
 from tests.simulation.planted_bugs import PLANTED_BUGS
 from tests.simulation.world import World
@@ -38,6 +37,11 @@ def test_schedules_with_relayed_proposals_keep_every_promise(seed):
     assert world.statistics["relayed proposals"] > 0
 
 
+@pytest.mark.parametrize("seed", range(60))
+def test_schedules_with_changing_clients_keep_every_promise(seed):
+    World(seed, changes_clients=True).run()
+
+
 def test_a_seed_determines_its_schedule():
     first, second = World(7), World(7)
     first.run()
@@ -52,7 +56,7 @@ def test_planted_bug_is_caught(name):
     with bug.plant():
         for seed in range(FIRST_SEEDS.get(name, 0), 5000):
             try:
-                World(seed, uses_relay=bug.owner is Relay).run()
+                bug.create_world(seed).run()
             except ViolationError as violation:
                 if violation.check == bug.check:
                     return

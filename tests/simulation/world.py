@@ -6,9 +6,11 @@ import random
 from collections import Counter
 from unittest import mock
 
+from msgspec.structs import replace
+
 from cutlayer.commit import chain, handover, messages
 from tests.simulation.checker import Checker, require
-from tests.simulation.clients import SimulatedClient, WindowClient
+from tests.simulation.clients import SimulatedClient, WindowClient, send_client_changes
 from tests.simulation.faults import FaultInjector
 from tests.simulation.model import CLIENT_NAMES, CountingRule, create_first_state
 from tests.simulation.network import Log, Network
@@ -24,7 +26,7 @@ GRADIENT_REFUSAL_SECONDS = 0.8
 class World:
     """Everything is a function of `seed`. Events run in the order of their simulated times."""
 
-    def __init__(self, seed, is_tracing=False, uses_relay=False):
+    def __init__(self, seed, is_tracing=False, uses_relay=False, changes_clients=False):
         self.random = random.Random(seed)
         self.is_tracing = is_tracing
         self.uses_relay = uses_relay
@@ -41,6 +43,9 @@ class World:
         self._event_ids = itertools.count()
         self._delay_rate = self.random.choice((0, 0.01, 0.05))
         self.first_version, self.initial_record = create_first_state(self.random.choice((0, 9999)))
+        if changes_clients:
+            self.first_version = replace(self.first_version, feature_level=3)
+            self.schedule(0.5, send_client_changes, self)
         self.merge_rule = CountingRule(lambda: self.should_inject_fault(0.01))
         self.max_write_bytes_per_second = self.random.choice((5e3, 1e9))
         server_count = self.random.choice(_RELAY_SERVER_COUNTS if uses_relay else _SERVER_COUNTS)

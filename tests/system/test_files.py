@@ -26,3 +26,12 @@ def test_locked_file_is_replaced_once_it_is_released(tmp_path, monkeypatch):
     with pytest.raises(PermissionError, match="head"):
         write_atomically(path, b"second")
     assert (list(tmp_path.iterdir()), path.read_bytes()) == ([path], b"first")
+
+
+def test_a_symbolic_link_is_kept_and_its_target_is_written(tmp_path):
+    link, target = tmp_path / "backup", tmp_path / "other-volume" / "backup"
+    target.parent.mkdir()
+    link.symlink_to(target)
+    for content in (b"first", b"second"):
+        write_atomically(link, content)
+        assert (link.is_symlink(), target.read_bytes()) == (True, content)

@@ -3,10 +3,13 @@
 import collections
 import functools
 import math
-from collections.abc import Iterable, Mapping
+import time
+from collections.abc import Callable, Iterable, Mapping
 from pathlib import Path
+from typing import TypeVar
 
 import filelock
+import msgspec
 from msgspec.structs import replace
 
 from cutlayer.deployment.certificates import (
@@ -48,6 +51,8 @@ STATUS_TIMEOUT_SECONDS = 5.0
 COMMAND_TIMEOUT_SECONDS = 60.0
 """Covers the first start of a cluster, in which each server compiles its kernels."""
 
+ReplyT = TypeVar("ReplyT")
+
 
 class AsyncAdmin(Channel):
     """An admin's connection. `call` sends any other control request."""
@@ -75,8 +80,8 @@ class AsyncAdmin(Channel):
             raise InvalidRequestError(f"lifetime_seconds is {lifetime_seconds}; use more than 0")
         secrets = {name: generate_secret() for name in names}
         digests = {name: digest_secret(secret) for name, secret in secrets.items()}
-        request = InviteRequest(digests, lifetime_seconds, replaces_key)
-        reply = await self.call("POST", "/admin/invite", request, InviteReply, timeout)
+        create_request = functools.partial(InviteRequest, digests, lifetime_seconds, replaces_key)
+        reply = await self.send_command("/admin/invite", create_request, InviteReply, timeout)
         if replaces_key:
             await self.store_membership()
         fingerprint = get_certificate_fingerprint(load_certificate(self.directory.server_ca_file))
@@ -152,6 +157,20 @@ class AsyncAdmin(Channel):
         """Return the latest committed version, which is the `seen_version` of the next request."""
         return (await self.call("GET", "/admin/settings", None, SettingsReply, timeout)).version
 
+    async def send_command(
+        self,
+        path: str,
+        create_request: Callable[[int], msgspec.Struct],
+        reply_type: type[ReplyT],
+        timeout: float | None,
+    ) -> ReplyT:
+        """Read the latest version, and send `create_request(seen_version)`, within `timeout`."""
+        started_at = time.monotonic()
+        request = create_request(await self.read_version(timeout))
+        if timeout is not None:
+            timeout = max(0.0, timeout - (time.monotonic() - started_at))
+        return await self.call("POST", path, request, reply_type, timeout)
+
     async def get_settings(
         self, *, timeout: float | None = COMMAND_TIMEOUT_SECONDS
     ) -> dict[str, object]:
@@ -177,8 +196,13 @@ class AsyncAdmin(Channel):
             key: value if isinstance(value, str) else format_value(value)
             for key, value in changes.items()
         }
-        request = ConfigureRequest(texts, await self.read_version(timeout), allow_eviction, confirm)
-        return (await self.call("POST", "/admin/settings", request, SettingsReply, timeout)).version
+        reply = await self.send_command(
+            "/admin/settings",
+            lambda seen_version: ConfigureRequest(texts, seen_version, allow_eviction, confirm),
+            SettingsReply,
+            timeout,
+        )
+        return reply.version
 
     async def export(self, *, timeout: float | None = COMMAND_TIMEOUT_SECONDS) -> bytes:
         """Return the latest committed tail's state_dict as safetensors."""

@@ -37,7 +37,7 @@ class AdmissionQuery:
 
 
 class Admission:
-    """A new step needs only its client's claim, because the merge checks the ledger again.
+    """A new step needs only its client's claim, because the merge repeats its checks.
 
     Every other answer, an error too, needs a linearizable read first: this node may be behind.
 
@@ -51,7 +51,7 @@ class Admission:
         self._waiting: list[AdmissionQuery] = []
         self._clients_by_request: dict[int, str] = {}
         self._pending_steps: dict[str, dict[int, int]] = {}
-        self._uncomputed: set[int] = set()
+        self._uncomputed: dict[int, int] = {}  # Request ID to the version that admitted it.
         self._claims: dict[str, int] = {}
         self._recalled: set[str] = set()
         self._session: tuple[int, int, int] | None = None
@@ -67,11 +67,9 @@ class Admission:
             self._waiting.append(request)
             self._start_read()
 
-    def mark_computed(self, request_id: int) -> bool:
-        """Return False if the step's admission was withdrawn in the meantime."""
-        is_admitted = request_id in self._uncomputed
-        self._uncomputed.discard(request_id)
-        return is_admitted
+    def mark_computed(self, request_id: int) -> int | None:
+        """Return the version that admitted the step, or None if its admission was withdrawn."""
+        return self._uncomputed.pop(request_id, None)
 
     def finish_step(self, request_id: int) -> None:
         """Forget a step that was merged or abandoned."""
@@ -201,7 +199,7 @@ class Admission:
             return False
         self._clients_by_request[request.request_id] = client
         self._pending_steps.setdefault(client, {})[request.request_id] = request.step_id
-        self._uncomputed.add(request.request_id)
+        self._uncomputed[request.request_id] = self._chain.version.number
         self._context.actions.append(AllowTraining(request.request_id, self._chain.version))
         return True
 

@@ -22,7 +22,7 @@ from cutlayer.commit.messages import (
 )
 from cutlayer.commit.round import merge_round
 from cutlayer.commit.schedule import RoundSchedule, schedule_round
-from cutlayer.state.ledger import EMPTY_ENTRY
+from cutlayer.state.ledger import EMPTY_ENTRY, is_admission_outdated
 from cutlayer.state.version import Candidate, Cursor
 
 SWAP_RETRY_SECONDS = 0.02
@@ -181,6 +181,8 @@ class Coordinator:
                 return f"step {step.step_id} of client {step.client!r} is a duplicate"
             if record is None or record.state != "active":
                 return f"client {step.client!r} is not active"
+            if is_admission_outdated(step, version):
+                return f"the record of client {step.client!r}, the task or the tail was replaced"
             if not self._claims.is_allowed(step.client, holder):
                 return f"another node holds the claim for client {step.client!r}"
             last_step_ids[step.client] = step.step_id

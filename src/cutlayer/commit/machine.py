@@ -8,6 +8,7 @@ from collections.abc import Iterable, Mapping
 from functools import partial
 
 import numpy as np
+from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from cutlayer.commit import messages
@@ -32,6 +33,7 @@ from cutlayer.commit.slowness import LatencyMeter
 from cutlayer.commit.status import CommitStatus
 from cutlayer.protocol.errors import UnavailableError
 from cutlayer.state.ledger import Step
+from cutlayer.state.task_state import omit_below_level_3
 from cutlayer.state.version import Candidate, Version
 
 MAX_TICK_GAP_SECONDS = 0.2
@@ -158,14 +160,19 @@ class CommitMachine:
         Publish or Refuse follows for each. A sum cannot be split up, so a replica's steps must
         be withdrawn all together.
         """
-        are_admitted = set(map(self._admission.mark_computed, steps))
-        assert len(are_admitted) == 1, "only some steps of a slot were withdrawn"
-        if are_admitted.pop():
-            self._contributor.add_steps(steps, slot, replica)
+        level = self.chain.version.feature_level
+        admitted = {
+            request_id: replace(step, admitted_version=omit_below_level_3(number, level))
+            for request_id, step in steps.items()
+            if (number := self._admission.mark_computed(request_id)) is not None
+        }
+        if admitted:
+            assert len(admitted) == len(steps), "only some steps of a slot were withdrawn"
+            self._contributor.add_steps(admitted, slot, replica)
 
     def abandon_step(self, request_id: int) -> None:
         """Withdraw an admitted step that has not entered a contribution."""
-        if self._admission.mark_computed(request_id):
+        if self._admission.mark_computed(request_id) is not None:
             self._admission.finish_step(request_id)
 
     def add_command(self, request_id: int, command: messages.Command) -> None:

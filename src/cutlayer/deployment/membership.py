@@ -14,16 +14,24 @@ class RegistrySnapshot(ConfigFile, frozen=True, kw_only=True):
     """membership.json, and the reply to GET /v1/admin/membership.
 
     `retiring_keys` are the fingerprints that an open invitation of `version` would replace.
+    A recovery drops the invitations, which may have been redeemed, so the keys that were retiring
+    before `recovery_number` stay in `earlier_retiring_keys`.
     """
 
     version: int = 0
     clients: dict[str, ClientRecord] = msgspec.field(default_factory=dict)
     retiring_keys: frozenset[str] = frozenset()
+    recovery_number: int = 0
+    earlier_retiring_keys: frozenset[str] = frozenset()
 
     def merge(self, other: "RegistrySnapshot") -> "RegistrySnapshot":
         """Return the newest record of each client. A tombstone has priority over any other."""
         older, newer = sorted((self, other), key=lambda membership: membership.version)
-        return replace(newer, clients=merge_records(older.clients, newer.clients))
+        earlier_keys = older.earlier_retiring_keys | newer.earlier_retiring_keys
+        if older.recovery_number != newer.recovery_number:
+            earlier_keys |= older.retiring_keys
+        clients = merge_records(older.clients, newer.clients)
+        return replace(newer, clients=clients, earlier_retiring_keys=earlier_keys)
 
 
 def merge_records(

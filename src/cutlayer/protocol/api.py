@@ -9,6 +9,7 @@ from typing import Annotated
 import msgspec
 
 from cutlayer.protocol.cache_records import CacheHealth, ErasureReport
+from cutlayer.protocol.operations import VersionNumber
 from cutlayer.protocol.public_files import PublicFiles
 from cutlayer.protocol.quality import ClientQuality, NetworkQuality
 from cutlayer.protocol.records import ClientName, ClientState, InputScaling, ServerAddress
@@ -107,6 +108,7 @@ class SessionReply(msgspec.Struct, frozen=True):
     `recent_digests` is the hex form of the ledger's short digests, which end at `last_step_id`.
     `input_gain` and `input_channels` are the InputScaling of this client's predictions.
     `last_batch_index` is the number of all clients' batches up to this client's last step.
+    `recovery_number` is the first version after the latest `cutlayer recover`, or 0.
     """
 
     name: str
@@ -128,6 +130,7 @@ class SessionReply(msgspec.Struct, frozen=True):
     wire_format: WireFormat | None = None  # Overrides that of `clinic`, which 0.4.0 follows.
     releases: tuple[Release, ...] = ()
     last_batch_index: int = 0
+    recovery_number: int = 0
 
     def __post_init__(self) -> None:
         if self.wire_format:
@@ -150,11 +153,15 @@ class HealthReply(msgspec.Struct, frozen=True):
 
 
 class InviteRequest(msgspec.Struct, frozen=True):
-    """Body of POST /v1/admin/invite. `secret_digests` maps names to digests of secrets."""
+    """Body of POST /v1/admin/invite. `secret_digests` maps names to digests of secrets.
+
+    It fails if one of the names had an invitation after `seen_version` that is no longer open.
+    """
 
     secret_digests: dict[ClientName, str]
     lifetime_seconds: Annotated[float, msgspec.Meta(gt=0, le=MAX_INVITATION_SECONDS)]
     replaces_key: bool = False
+    seen_version: VersionNumber | None = None
 
 
 class InviteReply(msgspec.Struct, frozen=True):

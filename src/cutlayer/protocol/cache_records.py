@@ -3,6 +3,7 @@
 import msgspec
 from msgspec.structs import replace
 
+from cutlayer.protocol.operations import VersionNumber
 from cutlayer.protocol.records import ClientName
 
 
@@ -115,9 +116,13 @@ class CacheHealth(msgspec.Struct, frozen=True):
 
 
 class ErasureRequest(msgspec.Struct, frozen=True):
-    """Body of POST /v1/admin/remove and /v1/admin/audit."""
+    """Body of POST /v1/admin/remove and /v1/admin/audit.
+
+    A removal fails if the client joined or changed after `seen_version`.
+    """
 
     name: ClientName
+    seen_version: VersionNumber | None = None
 
 
 class ErasureReport(msgspec.Struct, frozen=True):

@@ -31,7 +31,10 @@ class InvitationsReply(msgspec.Struct, frozen=True):
 
 
 class RevokeRequest(msgspec.Struct, frozen=True):
-    """Body of POST /v1/admin/revoke. It fails if the client changed after `seen_version`."""
+    """Body of POST /v1/admin/revoke. It fails if the client changed after `seen_version`.
+
+    It leaves the invitations of later versions open.
+    """
 
     name: ClientName
     seen_version: VersionNumber | None = None

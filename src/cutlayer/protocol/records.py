@@ -38,11 +38,12 @@ class ClientRecord(msgspec.Struct, frozen=True, gc=False, forbid_unknown_fields=
 
 
 class InvitationRecord(msgspec.Struct, frozen=True, gc=False, forbid_unknown_fields=True):
-    """An unredeemed invitation, stored under the digest of its secret."""
+    """An unredeemed invitation, which `version` stored under the digest of its secret."""
 
     name: str
     expires_at: float
     replaces_key: bool = False
+    version: int | msgspec.UnsetType = msgspec.UNSET
 
 
 class InputScaling(
@@ -108,6 +109,17 @@ class Restore(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     def has_rolled_back(self, version_number: int) -> bool:
         """`version_number` 0 stands for an unknown version before this restore."""
         return version_number < self.number and not 0 < version_number <= self.backup_number
+
+
+class Recovery(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """The cluster was rebuilt at version `number`, from a backup with `batch_count` batches.
+
+    The versions between `backup_number` and `number` are lost, and their step IDs are used again.
+    """
+
+    backup_number: int
+    number: int
+    batch_count: int
 
 
 class ServerAddress(msgspec.Struct, frozen=True):

@@ -29,7 +29,7 @@ def get_quota(settings: ReplaySettings, clients: Mapping[str, ClientRecord]) -> 
     if settings.ratio == 0:
         return Quota(0, 0)
     client_count = sum(record.state != "left" for record in clients.values())
-    budget = int(settings.budget_mib * 2**20)
+    budget = min(int(settings.budget_mib * 2**20), 2**63 - 1)  # MessagePack holds 64 bits.
     return Quota(settings.max_samples_per_client, budget // max(1, client_count))
 
 

@@ -27,7 +27,10 @@ MAX_REFERENCE_CLIENT_COUNT = 255
 
 
 class Step(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
-    """A trained batch, as a contribution lists it."""
+    """A trained batch, as a contribution lists it.
+
+    Its key and its limits were checked against `admitted_version`, and its weights are no older.
+    """
 
     client: str
     step_id: int
@@ -38,6 +41,17 @@ class Step(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     clipped: bool
     time: float
     input_scaling: InputScaling | None = None
+    admitted_version: int | msgspec.UnsetType = msgspec.UNSET
+
+
+def is_admission_outdated(step: Step, version: Version) -> bool:
+    """Whether the client's record, the task or a restore is newer than the admission of `step`."""
+    changed_version = max(
+        version.clients[step.client].changed_version,
+        version.task.revision if version.task else 0,
+        version.restored_number,
+    )
+    return step.admitted_version is not msgspec.UNSET and step.admitted_version < changed_version
 
 
 def authenticate_client(version: Version, identity: Identity) -> ClientRecord:

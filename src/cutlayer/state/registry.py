@@ -12,6 +12,7 @@ from msgspec.structs import replace
 from cutlayer.protocol.cache_records import EscrowKey
 from cutlayer.protocol.records import ClientRecord, ClientState, InvitationRecord, ServerAddress
 from cutlayer.state.release_table import ReleaseTable
+from cutlayer.state.task_state import omit_below_level_3
 from cutlayer.state.version import Tensors, Version
 
 
@@ -20,14 +21,20 @@ class _Command(msgspec.Struct, frozen=True, tag=True, forbid_unknown_fields=True
 
 
 class Invite(_Command, frozen=True):
-    """Add invitations by the digests of their secrets, and drop those expired at `time`."""
+    """Add invitations by the digests of their secrets, and drop those expired at `time`.
+
+    It adds none if one of the names had an invitation after `seen_version` that is no longer open,
+    because that may be one of its own.
+    """
 
     invitations: dict[str, InvitationRecord]
     time: float
+    seen_version: int | msgspec.UnsetType = msgspec.UNSET
 
 
 class RevokeInvitations(_Command, frozen=True):
     name: str
+    seen_version: int | msgspec.UnsetType = msgspec.UNSET
 
 
 class Enroll(_Command, frozen=True):
@@ -109,17 +116,19 @@ class RegistryChanges:
     def apply(self, command: RegistryCommand) -> None:
         match command:
             case Invite():
-                for digest, invitation in self._list_invitations():
-                    if invitation.expires_at <= command.time:
-                        self.invitations[digest] = None
-                self.invitations.update(command.invitations)
+                self._add_invitations(command)
             case RevokeInvitations():
-                self._revoke_invitations(command.name)
+                self._revoke_invitations(command.name, command.seen_version)
             case Enroll():
                 self._enroll_client(command)
             case RenewCertificate():
                 record = self._all_clients.get(command.name)
-                if record and record.key_fingerprint == command.key_fingerprint:
+                # Every server erases again when a tombstone changes.
+                if (
+                    record
+                    and record.state != "left"
+                    and record.key_fingerprint == command.key_fingerprint
+                ):
                     self.clients[command.name] = replace(
                         record, certificate_expires_at=command.certificate_expires_at
                     )
@@ -158,9 +167,27 @@ class RegistryChanges:
         merged = self._version.invitations | self.invitations
         return [(digest, invitation) for digest, invitation in merged.items() if invitation]
 
-    def _revoke_invitations(self, name: str) -> None:
+    def _add_invitations(self, command: Invite) -> None:
         for digest, invitation in self._list_invitations():
-            if invitation.name == name:
+            if invitation.expires_at <= command.time:
+                self.invitations[digest] = None
+        closed, seen_version = self._version.closed_invitations or {}, command.seen_version
+        if seen_version is not msgspec.UNSET and any(
+            closed.get(each.name, 0) > seen_version for each in command.invitations.values()
+        ):
+            return
+        number = omit_below_level_3(self._version.number + 1, self._version.feature_level)
+        for digest, invitation in command.invitations.items():
+            if digest not in self._version.invitations:
+                self.invitations.setdefault(digest, replace(invitation, version=number))
+
+    def _revoke_invitations(
+        self, name: str, seen_version: int | msgspec.UnsetType = msgspec.UNSET
+    ) -> None:
+        for digest, invitation in self._list_invitations():
+            if invitation.name == name and (
+                seen_version is msgspec.UNSET or (invitation.version or 0) <= seen_version
+            ):
                 self.invitations[digest] = None
 
     def _enroll_client(self, command: Enroll) -> None:

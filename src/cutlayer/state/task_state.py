@@ -3,7 +3,7 @@
 import functools
 import tomllib
 from collections.abc import Iterable
-from typing import Any
+from typing import Any, TypeVar
 
 import msgspec
 
@@ -14,6 +14,12 @@ SUPPORTED_FEATURE_LEVEL = 3
 `Version.feature_level` has reached it. Until then a new field stays `msgspec.UNSET`."""
 _FORMAT_KEY = "format"
 _FORMAT_1_DEFAULT_RATIO = 0.25
+_FieldT = TypeVar("_FieldT")
+
+
+def omit_below_level_3(value: _FieldT | None, feature_level: int) -> _FieldT | msgspec.UnsetType:
+    """Return `value` for a field that servers before 0.6.0 cannot decode, or else UNSET."""
+    return value if feature_level >= 3 and value is not None else msgspec.UNSET
 
 
 class TaskRecord(msgspec.Struct, frozen=True, forbid_unknown_fields=True):

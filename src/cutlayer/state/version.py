@@ -22,6 +22,7 @@ from cutlayer.protocol.records import (
     ClientRecord,
     InvitationRecord,
     LedgerEntry,
+    Recovery,
     Restore,
     ServerAddress,
 )
@@ -73,6 +74,7 @@ class Version(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """The whole replicated state. Its mappings are never modified.
 
     A first version, and one that release 0.3.0 committed, has no `task` and no `state_checksum`.
+    `closed_invitations` has each name's highest `version` of an invitation that is no longer open.
     """
 
     number: int
@@ -100,6 +102,13 @@ class Version(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     feature_level: int = 0
     state_checksum: StateChecksum | None = None
     releases: ReleaseTable | msgspec.UnsetType = msgspec.UNSET
+    closed_invitations: dict[str, int] | msgspec.UnsetType = msgspec.UNSET
+    recoveries: tuple[Recovery, ...] | msgspec.UnsetType = msgspec.UNSET
+
+    @property
+    def recovery_number(self) -> int:
+        """The first version after the latest recovery, or 0."""
+        return self.recoveries[-1].number if self.recoveries else 0
 
     def get_releases(self) -> ReleaseTable:
         return self.releases or EMPTY_TABLE
@@ -286,4 +295,17 @@ def build_version(parent: Version, candidate: Candidate, tensors: Tensors) -> Ve
         state_checksum=delta.state_checksum,
         escrow_keys=parent.escrow_keys | delta.escrow_keys,
         releases=delta.releases or parent.releases,
+        closed_invitations=_close_invitations(parent, delta),
+        recoveries=parent.recoveries,
     )
+
+
+def _close_invitations(parent: Version, delta: Delta) -> dict[str, int] | msgspec.UnsetType:
+    closed = parent.closed_invitations or {}
+    changes: dict[str, int] = {}
+    for digest, change in delta.invitations.items():
+        invitation = parent.invitations.get(digest)
+        if change is None and invitation and invitation.version:
+            name = invitation.name
+            changes[name] = max(invitation.version, changes.get(name, closed.get(name, 0)))
+    return apply_changes(closed, changes) or msgspec.UNSET

@@ -12,14 +12,14 @@ from cutlayer.deployment.directories import ServerDirectory
 from cutlayer.deployment.membership import RegistrySnapshot
 from cutlayer.protocol.checked_format import check_format_version
 from cutlayer.protocol.errors import FormatVersionError, InvalidRequestError
-from cutlayer.protocol.records import ServerAddress
+from cutlayer.protocol.records import Recovery, ServerAddress
 from cutlayer.protocol.task import Task
 from cutlayer.state.ledger import EMPTY_ENTRY
 from cutlayer.state.version import Tensors, Version
 from cutlayer.system.buffers import Buffer, encode_parts, join_parts
 from cutlayer.tail.merge import get_state_sizes
 
-FORMAT_VERSION = 3
+FORMAT_VERSION = 4
 _MAGIC = b"cutlayer backup\n"
 _HEADER = struct.Struct(f">{len(_MAGIC)}sI32s")
 """Magic, format version, and the BLAKE3 digest of the content."""
@@ -103,7 +103,8 @@ class Backup(msgspec.Struct, frozen=True):
         """Raise InvalidRequestError unless the ledger of `latest` has every step of the backup.
 
         Its client would send a missing step again, and the restored tail would include it twice.
-        Step IDs only grow, so the result holds for all versions after `latest`.
+        Step IDs only grow, so the result holds for all versions after `latest`. They are compared
+        for the recoveries that releases before 0.6.0 did not record.
         """
         hint = "to continue from this backup, rebuild the cluster with `cutlayer recover`"
         if self.version.number > latest.number or (self.version.clients and not latest.clients):
@@ -111,6 +112,18 @@ class Backup(msgspec.Struct, frozen=True):
                 f"the backup is of version {self.version.number}, which this cluster (at version "
                 f"{latest.number}) has lost; {hint}"
             )
+        saved, previous_number = self.version, 0
+        for recovery in latest.recoveries or ():
+            position = (saved.recovery_number, saved.batch_count)
+            if recovery.backup_number < saved.number < recovery.number and position != (
+                previous_number,
+                recovery.batch_count,
+            ):
+                raise InvalidRequestError(
+                    f"the backup is of version {saved.number}, whose steps the recovery from "
+                    f"version {recovery.backup_number} lost, so steps would apply twice; {hint}"
+                )
+            previous_number = recovery.number
         for name, entry in self.version.ledger.items():
             if entry.step_id > (step_id := latest.ledger.get(name, EMPTY_ENTRY).step_id):
                 raise InvalidRequestError(
@@ -132,12 +145,14 @@ class Backup(msgspec.Struct, frozen=True):
                 f"{time.ctime(now)}; correct the clock"
             )
         digest = blake3(self.version.digest + str(number).encode()).digest()
+        recovery = Recovery(self.version.number, number, self.version.batch_count)
         version = replace(
             _strip_version(self.version),
             number=number,
             digest=digest,
             servers=servers,
             servers_revision=number,
+            recoveries=(*(self.version.recoveries or ()), recovery),
         )
         return replace(self, version=version, first_record=None)
 
@@ -167,7 +182,10 @@ def describe_membership(version: Version) -> RegistrySnapshot:
         and invitation.expires_at > latest_time
     )
     return RegistrySnapshot(
-        version=version.number, clients=version.clients, retiring_keys=retiring_keys
+        version=version.number,
+        recovery_number=version.recovery_number,
+        clients=version.clients,
+        retiring_keys=retiring_keys,
     )
 
 
@@ -175,7 +193,13 @@ def _strip_version(version: Version) -> Version:
     if version.releases:
         version = replace(version, releases=replace(version.releases, staged=()))
     return replace(
-        version, cache={}, invitations={}, cursors={}, escrow_keys={}, state_checksum=None
+        version,
+        cache={},
+        invitations={},
+        closed_invitations=msgspec.UNSET,
+        cursors={},
+        escrow_keys={},
+        state_checksum=None,
     )
 
 

@@ -21,7 +21,11 @@ def sync_directory(directory: Path) -> None:
 
 
 def write_atomically(path: Path, *parts: bytes | bytearray | memoryview) -> None:
-    """Replace `path` durably with a file of mode 0600. A crash leaves the old or the new one."""
+    """Replace `path` durably with a file of mode 0600. A crash leaves the old or the new one.
+
+    If `path` is a symbolic link, its target is replaced.
+    """
+    path = Path(os.path.realpath(path))
     descriptor, temporary_name = tempfile.mkstemp(dir=path.parent, prefix=".", suffix=".tmp")
     try:
         with os.fdopen(descriptor, "wb") as file:

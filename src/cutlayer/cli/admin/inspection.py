@@ -1,5 +1,6 @@
 """`cutlayer status` and `export`."""
 
+import os
 import time
 from pathlib import Path
 
@@ -25,6 +26,7 @@ timeout_option = click.option(
 
 
 def check_output_file(file: Path) -> None:
+    file = Path(os.path.realpath(file))
     if not file.parent.is_dir() or (file.exists() and not file.is_file()):
         raise click.BadParameter(f"{file} is not a regular file in an existing directory")
 

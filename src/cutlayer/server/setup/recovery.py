@@ -56,7 +56,8 @@ def create_recovery_directory(
     servers = tuple(addresses or (old_admin.config if is_admin_newer else saved).servers)
     check_addresses(servers)
     evidence = [_read_evidence(path, backup) for path in (old_admin.path, *evidence_paths)]
-    membership = functools.reduce(RegistrySnapshot.merge, evidence, backup.membership)
+    evidence = sorted([backup.membership, *evidence], key=lambda each: each.version)
+    membership = functools.reduce(RegistrySnapshot.merge, evidence)
     backup = replace(backup, version=_apply_membership(saved, membership)).prepare_recovery(servers)
     encoded = replace(backup, release_files={}).encode()
     config = replace(old_admin.config, servers=servers, servers_revision=backup.version.number)
@@ -140,10 +141,11 @@ def _read_data_directory(path: Path, backup: Backup) -> RegistrySnapshot:
 def _apply_membership(version: Version, membership: RegistrySnapshot) -> Version:
     """A retiring key is revoked, because its invitation may have been redeemed since."""
     clients, ledger = dict(membership.clients), dict(version.ledger)
+    retiring_keys = membership.retiring_keys | membership.earlier_retiring_keys
     for name, record in clients.items():
         if record.state == "left" and name in ledger:
             ledger[name] = LedgerEntry(step_id=ledger[name].step_id)
-        elif record.state != "left" and record.key_fingerprint in membership.retiring_keys:
+        elif record.state != "left" and record.key_fingerprint in retiring_keys:
             clients[name] = replace(record, key_fingerprint="")
     # An active client that joined after the backup joins again with a new invitation.
     clients = {

@@ -94,6 +94,7 @@ class Worker:
     def _set_task(self, task: Task) -> None:
         self._replica.set_task(task)
         self._batches.set_limits(task.task)
+        self._cache.set_settings(task.replay)
         self._releases.task = task
         self._scorer.settings = task.task
 

@@ -18,7 +18,7 @@ from cutlayer.model.input_scaling import scale_activations
 from cutlayer.protocol.bfloat16 import Array, view_as_array, view_as_tensor
 from cutlayer.protocol.errors import InvalidBatchError, UnavailableError
 from cutlayer.protocol.records import LedgerEntry, Restore
-from cutlayer.protocol.task import Task
+from cutlayer.protocol.task import ReplaySettings, Task
 from cutlayer.protocol.tensors import Batch
 from cutlayer.replay import sampling, shares
 from cutlayer.replay.admission import Demand, NewBlock, RowCollector, Selection
@@ -178,13 +178,18 @@ class WorkerCache:
     def get_readable_caches(self) -> dict[str, ClientCache]:
         return {name: each for name, each in self._clients.items() if each and each.readable_blocks}
 
+    def set_settings(self, settings: ReplaySettings) -> None:
+        """Follow the budget. A new `ratio` takes effect when the node replaces this worker."""
+        self._settings = settings
+        self._codec.compresses_rows = is_budget_binding(
+            settings, self._quota, self._uncompressed_row_size
+        )
+
     def handle_instruction(self, payload: bytes) -> None:
         instruction = _INSTRUCTION_DECODER.decode(payload)
         if isinstance(instruction, CacheUpdate):
             self._quota, self._queued_byte_count = instruction.quota, instruction.queued_byte_count
-            self._codec.compresses_rows = is_budget_binding(
-                self._settings, self._quota, self._uncompressed_row_size
-            )
+            self.set_settings(self._settings)
             self._has_update.set()
             for client, cache in instruction.clients.items():
                 previous, self._clients[client] = self._clients.get(client), cache

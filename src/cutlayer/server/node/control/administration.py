@@ -4,6 +4,7 @@ import asyncio
 import logging
 import time
 
+from msgspec import UNSET
 from msgspec.structs import replace
 
 from cutlayer.deployment.directories import check_addresses, parse_address, store_addresses
@@ -15,6 +16,7 @@ from cutlayer.server.node.control.recovery_file import RecoveryFileEraser
 from cutlayer.server.node.control.releases import ReleaseApi
 from cutlayer.server.node.node import Node
 from cutlayer.state import registry
+from cutlayer.state.task_state import omit_below_level_3
 from cutlayer.state.version import Version
 from cutlayer.storage.backup import Backup, describe_membership
 from cutlayer.system.buffers import Buffer
@@ -79,16 +81,22 @@ class Administration:
     ) -> operations.InvitationsReply:
         version, now = await self._driver.read(), time.time()
         return operations.InvitationsReply(
-            [each for each in version.invitations.values() if each.expires_at > now]
+            [
+                replace(each, version=UNSET)
+                for each in version.invitations.values()
+                if each.expires_at > now
+            ]
         )
 
     async def _revoke_invitations(
         self, identity: Identity, request: operations.RevokeRequest
     ) -> bool:
         """Return whether a client of that name has joined."""
-        version = await self._submit_command(
-            registry.RevokeInvitations(request.name), client=request.name
+        level = (await self._driver.read()).feature_level
+        command = registry.RevokeInvitations(
+            request.name, omit_below_level_3(request.seen_version, level)
         )
+        version = await self._submit_command(command, client=request.name)
         record, seen_version = version.clients.get(request.name), request.seen_version
         if record and seen_version is not None and record.changed_version > seen_version:
             raise InvalidRequestError(

@@ -16,6 +16,7 @@ from cutlayer.server.node.node import Node
 from cutlayer.server.node.steps.receipts import create_receipt
 from cutlayer.state.ledger import EMPTY_ENTRY, authenticate_client, find_reference_scaling
 from cutlayer.state.registry import Enroll, Invite, RenewCertificate
+from cutlayer.state.task_state import omit_below_level_3
 from cutlayer.state.version import Version
 
 
@@ -36,15 +37,22 @@ class Enrollment:
     async def _add_invitations(
         self, identity: Identity, request: api.InviteRequest
     ) -> api.InviteReply:
-        self._check_invited_names(await self._node.driver.read(), request)
-        now = time.time()
+        version, now = await self._node.driver.read(), time.time()
+        self._check_invited_names(version, request)
         invitations = {
             digest: InvitationRecord(name, now + request.lifetime_seconds, request.replaces_key)
             for name, digest in request.secret_digests.items()
         }
-        version = await self._node.driver.submit(Invite(invitations, now))
+        seen_version = omit_below_level_3(request.seen_version, version.feature_level)
+        version = await self._node.driver.submit(Invite(invitations, now, seen_version))
         # A join or a leave that committed meanwhile makes an invitation unusable.
         self._check_invited_names(version, request)
+        for digest, invitation in invitations.items():
+            if digest not in version.invitations:
+                raise InvalidRequestError(
+                    f"an invitation for {invitation.name!r} was revoked, was used or expired "
+                    "during this request; try again"
+                )
         return api.InviteReply(version.servers)
 
     @staticmethod
@@ -96,11 +104,12 @@ class Enrollment:
         """Certify the registered key again, in any state: a leave's receipt needs it too."""
         driver, name = self._node.driver, request.name
         fingerprint = get_request_fingerprint(request.certificate_request)
-        authenticate_client(await driver.read(), Identity("client", name, fingerprint))
+        record = authenticate_client(await driver.read(), Identity("client", name, fingerprint))
         certificate, expiry = self._node.directory.issue_client_certificate(
             name, request.certificate_request
         )
-        await driver.submit(RenewCertificate(name, fingerprint, expiry))
+        if record.state != "left":
+            await driver.submit(RenewCertificate(name, fingerprint, expiry))
         return api.CertificateReply(name, certificate)
 
     async def _get_session(self, identity: Identity, body: bytes) -> dict[str, object]:
@@ -129,6 +138,7 @@ class Enrollment:
             input_channels=scaling.channels if scaling else b"",
             releases=version.get_releases().confirmed,
             last_batch_index=entry.batch_index,
+            recovery_number=version.recovery_number,
         )
         tables = {"task": describe_table(reply.task), "clinic": describe_table(reply.clinic)}
         if reply.clinic.wire_format == "int4" and has_features_last(reply.task.activation_shape):

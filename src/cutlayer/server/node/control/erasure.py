@@ -4,7 +4,7 @@ import asyncio
 import time
 
 from cutlayer.protocol.cache_records import ErasureReport, ErasureRequest
-from cutlayer.protocol.errors import InvalidRequestError, OutcomeUnknownError
+from cutlayer.protocol.errors import InvalidRequestError, OutcomeUnknownError, UnavailableError
 from cutlayer.protocol.quorum import get_majority
 from cutlayer.protocol.records import Identity
 from cutlayer.replay.quota import EMPTY_CACHE_ENTRY
@@ -54,19 +54,34 @@ class ErasureApi:
     async def _handle_leave(self, identity: Identity, body: bytes) -> ErasureReport:
         """Accept the registered key in any state, so that a leave can be repeated."""
         await self._host.read_version()
-        authenticate_client(self._host.version, identity)
-        return await self._remove_client(identity, ErasureRequest(identity.name))
+        version = self._host.version
+        authenticate_client(version, identity)
+        if not await self._commit_tombstone(identity.name, version.number):
+            # Its key may have been replaced, which the next attempt checks.
+            raise UnavailableError(f"not applied: another request changed client {identity.name!r}")
+        return await self._wait_for_erasure(identity.name)
 
     async def _audit_client(self, identity: Identity, request: ErasureRequest) -> ErasureReport:
         await self._host.read_version()
         return build_report(self._host.version, request.name)
 
     async def _remove_client(self, identity: Identity, request: ErasureRequest) -> ErasureReport:
-        """Commit the tombstone, and return once too few shares remain to rebuild a key."""
-        name = request.name
+        if not await self._commit_tombstone(request.name, request.seen_version):
+            raise InvalidRequestError(
+                f"client {request.name!r} joined or changed during this request, "
+                "and was not removed; try again"
+            )
+        return await self._wait_for_erasure(request.name)
+
+    async def _commit_tombstone(self, name: str, seen_version: int | None) -> bool:
+        """Return whether the client has left. Raises InvalidRequestError for an unknown name."""
         record = self._host.version.clients.get(name)
         if record is None or record.state != "left":
-            await self._host.submit_command(SetClientState(name, "left", time.time()))
+            await self._host.submit_command(SetClientState(name, "left", time.time(), seen_version))
+        return build_report(self._host.version, name).left_at is not None
+
+    async def _wait_for_erasure(self, name: str) -> ErasureReport:
+        """Return once too few shares remain to rebuild a key."""
         deadline = time.monotonic() + _CONFIRMATION_SECONDS
         while (report := build_report(self._host.version, name)).unrecoverable_at is None:
             if time.monotonic() > deadline:

@@ -201,6 +201,7 @@ class BatchService:
     async def _compute_batch(
         self, job: BatchJob, batch: Batch, previous: BatchJob | None
     ) -> tuple[Sequence[memoryview], messages.NewVersion]:
+        checked_settings = self._settings
         self._link.send(
             messages.AdmissionRequest(
                 request_id=job.request.request_id,
@@ -216,6 +217,10 @@ class BatchService:
         )
         with self._link.stage_times.measure("admission"):
             admitted = await job.request.receive(messages.Admitted)
+        if self._settings != checked_settings:
+            if admitted.is_new:
+                self._link.send(messages.Abandoned(job.request.request_id))
+            raise errors.UnavailableError("not applied: the task's settings have just changed")
         job.entry, job.move_to = admitted.entry, admitted.move_to
         job.reference_scaling = admitted.reference_scaling
         with _report_lack_of_memory(errors.OutcomeUnknownError, "outcome unknown"):
