@@ -5,8 +5,10 @@ import itertools
 import json
 import random
 import sqlite3
+import statistics
 
 import pytest
+from msgspec.structs import replace
 
 from cutlayer.protocol.errors import FormatVersionError
 from cutlayer.storage.history import (
@@ -76,6 +78,44 @@ def test_mean_is_of_each_clients_latest_score(store):
     }
 
 
+@pytest.mark.parametrize("mean_gap", [20, 600, 20_000, DAY])
+def test_the_mean_keeps_its_start_and_is_true_in_every_tier(store, mean_gap):
+    """The most accurate client stops first, so its last score alone would be the best mean."""
+    generator, time, latest, true_means = random.Random(mean_gap), 1000.0 * DAY, {}, {}
+    final_scores = {"early": 0.9, "middle": 0.7, "late": 0.6}
+
+    def check_means(now):
+        store.downsample_points(list(final_scores), now)
+        changes = store.list_score_changes(list(final_scores), now)
+        first_report = store.read_first_scores(list(final_scores))
+        series = compute_mean_scores(changes, first_report)["accuracy"]
+        assert (series[0][0], series[-1][0]) == (min(true_means), max(true_means))
+        assert dict(series) == pytest.approx({t: true_means[t] for t, _ in series}, abs=1e-5)
+
+    for epoch in range(1, 13):
+        for (name, score), epoch_count in zip(final_scores.items(), (6, 9, 12), strict=True):
+            if epoch <= epoch_count:
+                time += generator.expovariate(1 / mean_gap)
+                latest[name] = score * epoch / epoch_count
+                point = create_score(name, time, latest[name])
+                store.add_points([point, replace(point, kind="first_scores")])
+                true_means[time] = statistics.fmean(latest.values())
+                check_means(time)
+    for step in range(45):
+        check_means(time + 60 * 1.3**step)
+
+
+def test_a_history_without_its_first_report_starts_at_the_end_of_an_interval(store):
+    store.add_points([create_score("a", 100, 0.9), create_score("b", 200, 0.5)])
+    store.add_points([replace(create_score("c", 300, 0.1), kind="first_scores")])
+    store.add_points([create_score("c", 400, 0.4)])
+    changes, first_report = (
+        store.list_score_changes([*"abc"], DAY),
+        store.read_first_scores([*"abc"]),
+    )
+    assert compute_mean_scores(changes, first_report) == {"accuracy": [(400, 0.6)]}
+
+
 def test_erasure_leaves_no_bytes_and_ignores_late_points(store, tmp_path):
     def read_files():
         return b"".join(path.read_bytes() for path in tmp_path.iterdir())
@@ -93,6 +133,6 @@ def test_erasure_leaves_no_bytes_and_ignores_late_points(store, tmp_path):
 
 def test_newer_format_is_refused(tmp_path):
     with contextlib.closing(sqlite3.connect(tmp_path / FILE_NAME)) as database:
-        database.execute("PRAGMA user_version = 2")
-    with pytest.raises(FormatVersionError, match="format version 2"):
+        database.execute("PRAGMA user_version = 99")
+    with pytest.raises(FormatVersionError, match="format version 99"):
         HistoryStore(tmp_path)

@@ -1,15 +1,17 @@
 """A server's copy of the history, in SQLite. Older points are kept at longer intervals.
 
-In each interval the latest point wins, so copies converge in whatever order points arrive.
+In each interval the latest point wins, and of a client's "first_scores" the earliest, so copies
+converge in whatever order points arrive.
 """
 
 import contextlib
 import itertools
 import json
+import math
 import operator
 import sqlite3
 import zlib
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from pathlib import Path
 from typing import Literal, NamedTuple
 
@@ -20,14 +22,14 @@ from msgspec.structs import astuple
 from cutlayer.protocol.checked_format import check_format_version
 from cutlayer.protocol.quality import SCORE_METRICS, Series
 
-FORMAT_VERSION = 1
+FORMAT_VERSION = 2
 FILE_NAME = "history.sqlite"
 NETWORK = ""
 """The `client` of the network's points. No client has this name."""
 _HOUR, _DAY = 3600, 86400
 RETENTION_SECONDS = 371 * _DAY
 
-Kind = Literal["totals", "loss", "status", "scores", "report"]
+Kind = Literal["totals", "loss", "status", "scores", "first_scores", "report"]
 
 
 class _Tier(NamedTuple):
@@ -44,6 +46,7 @@ _TIERS: dict[Kind, tuple[_Tier, ...]] = {
     "loss": _NETWORK_TIERS,
     "status": _CLIENT_TIERS,
     "scores": _CLIENT_TIERS,
+    "first_scores": (_Tier(0, 1 << 60),),
     "report": (_Tier(0, 1 << 60),),  # Only the latest.
 }
 
@@ -62,18 +65,21 @@ PRAGMA user_version = {FORMAT_VERSION};
 _INSERT = """
 REPLACE INTO points (kind, client, time, content, bucket, checksum) SELECT ?1, ?2, ?3, ?4, ?5, ?6
 WHERE NOT EXISTS (
-    SELECT 1 FROM points WHERE kind = ?1 AND client = ?2 AND bucket = ?5 AND time >= ?3
+    SELECT 1 FROM points WHERE kind = ?1 AND client = ?2 AND bucket = ?5
+    AND CASE kind WHEN 'first_scores' THEN time <= ?3 ELSE time >= ?3 END
 )"""
 _HAS_CLIENT = "client IN (SELECT value FROM json_each(:clients))"
 _EXPIRE = f"DELETE FROM points WHERE kind = :kind AND {_HAS_CLIENT} AND time < :start"
 _DOWNSAMPLE = f"""
 DELETE FROM points AS old WHERE kind = :kind AND {_HAS_CLIENT} AND bucket < :end AND EXISTS (
     SELECT 1 FROM points WHERE kind = :kind AND client = old.client AND bucket > old.bucket
-    AND bucket < (old.bucket / :width + 1) * :width
+    AND bucket < min(:end, (old.bucket / :width + 1) * :width)
 )"""
+# Every client's latest score is known only at the end of an interval of the clients' own tiers.
 _INTERVAL_CASES = " ".join(
-    f"WHEN time < :now - {min_age} THEN CAST(time / {interval} AS INTEGER) * {interval}"
-    for min_age, interval in reversed(_NETWORK_TIERS[1:])
+    f"WHEN time < :end_{interval} THEN min(CAST(time / {interval} + 1 AS INTEGER) * {interval}, "
+    f":end_{interval})"
+    for _, interval in reversed(_CLIENT_TIERS)
 )
 _SCORE_COLUMNS = ", ".join(
     f"json_extract(content, '$.{name}') AS {name}, json_extract(previous, '$.{name}') AS old_{name}"
@@ -84,16 +90,17 @@ _SCORE_SUMS = ", ".join(
     for name in SCORE_METRICS
 )
 _SCORE_CHANGES = f"""
-SELECT CASE {_INTERVAL_CASES} ELSE CAST(time / 10 AS INTEGER) * 10 END, max(time), {_SCORE_SUMS}
+SELECT CASE {_INTERVAL_CASES} END, max(time), {_SCORE_SUMS}
 FROM (
     SELECT time, {_SCORE_COLUMNS} FROM (
         SELECT time, content, lag(content) OVER (PARTITION BY client ORDER BY bucket) AS previous
         FROM points WHERE kind = 'scores' AND {_HAS_CLIENT} AND json_valid(content)
     )
 ) GROUP BY 1"""
+_EARLIER_SCORES = f"SELECT 1 FROM points WHERE kind = 'scores' AND {_HAS_CLIENT} AND bucket < :end"
 
 ScoreChange = tuple[float, ...]
-"""An interval's start, its last report's time, and each score's change in sum and in count."""
+"""An interval's end, its last report's time, and each score's change in sum and in count."""
 
 
 class HistoryPoint(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -144,7 +151,7 @@ class HistoryStore:
 
     def list_changes(self, last_id: int, max_count: int) -> tuple[int, list[HistoryPoint]]:
         """Return the points that were added after `last_id`, and the ID of the last of them."""
-        points = self._select_points("id > ? ORDER BY id LIMIT ?", last_id, max_count)
+        points = self._select_points("id > ? ORDER BY id LIMIT ?", (last_id, max_count))
         return max(points, default=last_id), list(points.values())
 
     def list_reports(self) -> list[HistoryPoint]:
@@ -154,23 +161,37 @@ class HistoryStore:
         """Return the values of `client` or of NETWORK, by metric."""
         series: dict[str, Series] = {}
         condition = "kind IN ('totals', 'loss', 'status', 'scores') AND client = ? ORDER BY time"
-        for point in self._select_points(condition, client).values():
+        for point in self._select_points(condition, (client,)).values():
             for metric, value in msgspec.json.decode(point.content, type=dict[str, float]).items():
                 series.setdefault(metric, []).append((point.time, value))
         return series
 
     def list_score_changes(self, clients: Sequence[str], now: float) -> list[ScoreChange]:
         """Return how the sums of the latest scores of `clients` changed in each interval."""
-        parameters = {"now": now, "clients": json.dumps(clients)}
-        return self._database.execute(_SCORE_CHANGES, parameters).fetchall()
+        ends = _get_tier_ends(_CLIENT_TIERS, now)
+        parameters = {f"end_{interval}": end for interval, end in ends.items()}
+        parameters |= {f"end_{_CLIENT_TIERS[0].interval}": math.inf}
+        return self._database.execute(
+            _SCORE_CHANGES, parameters | {"clients": json.dumps(clients)}
+        ).fetchall()
+
+    def read_first_scores(self, clients: Sequence[str]) -> HistoryPoint | None:
+        """Return the earliest report of `clients`, unless it has expired or was never stored."""
+        names = json.dumps(clients)
+        condition = f"kind = 'first_scores' AND {_HAS_CLIENT} ORDER BY time LIMIT 1"
+        for point in self._select_points(condition, {"clients": names}).values():
+            parameters = {"clients": names, "end": point.time // _CLIENT_TIERS[0].interval}
+            if not self._database.execute(_EARLIER_SCORES, parameters).fetchone():
+                return point
+        return None
 
     def downsample_points(self, clients: Sequence[str], now: float) -> None:
         common = {"clients": json.dumps(clients), "start": now - RETENTION_SECONDS}
         with self._database as database:
-            for kind, (first, *others) in _TIERS.items():
+            for kind, tiers in _TIERS.items():
                 database.execute(_EXPIRE, common | {"kind": kind})
-                for min_age, interval in others:
-                    width, end = interval // first.interval, (now - min_age) // first.interval
+                for interval, end_time in _get_tier_ends(tiers, now).items():
+                    width, end = interval // tiers[0].interval, end_time // tiers[0].interval
                     database.execute(
                         _DOWNSAMPLE, common | {"kind": kind, "width": width, "end": end}
                     )
@@ -189,7 +210,9 @@ class HistoryStore:
     def sync_file(self) -> None:
         self._database.execute("PRAGMA wal_checkpoint(TRUNCATE)")
 
-    def _select_points(self, condition: str, *parameters: object) -> dict[int, HistoryPoint]:
+    def _select_points(
+        self, condition: str, parameters: tuple[object, ...] | Mapping[str, object] = ()
+    ) -> dict[int, HistoryPoint]:
         """Return the points by their IDs."""
         query = f"SELECT id, checksum, kind, client, time, content FROM points WHERE {condition}"
         points = {}
@@ -200,8 +223,18 @@ class HistoryStore:
         return points
 
 
-def compute_mean_scores(changes: Iterable[ScoreChange]) -> dict[str, Series]:
-    """Return the mean of the clients' latest scores at each time.
+def _get_tier_ends(tiers: Sequence[_Tier], now: float) -> dict[int, float]:
+    """Return the time before which each longer interval applies. It splits no shorter interval."""
+    return {
+        tier.interval: (now - tier.min_age) // shorter.interval * shorter.interval
+        for shorter, tier in itertools.pairwise(tiers)
+    }
+
+
+def compute_mean_scores(
+    changes: Iterable[ScoreChange], first_report: HistoryPoint | None = None
+) -> dict[str, Series]:
+    """Return the mean of the clients' latest scores at `first_report` and after each interval.
 
     It is not stored, because a stored mean would reveal a score after its erasure.
     """
@@ -214,4 +247,8 @@ def compute_mean_scores(changes: Iterable[ScoreChange]) -> dict[str, Series]:
             if count:
                 point = (float(rows[:, 1].max()), round(total / count, 6))
                 series.setdefault(metric, []).append(point)
+    if first_report:
+        for metric, value in json.loads(first_report.content).items():
+            if metric in series and first_report.time < series[metric][0][0]:
+                series[metric].insert(0, (first_report.time, value))
     return series

@@ -18,6 +18,7 @@ from tests.admin.harness import get_client_status, run_command
 @pytest.fixture(scope="module")
 def cluster(tmp_path_factory):
     with LocalCluster(tmp_path_factory.mktemp("history"), 3) as local_cluster:
+        wait_until(lambda: local_cluster.admin.get_status().feature_level >= 3)
         yield local_cluster
 
 
@@ -89,7 +90,7 @@ def test_history_survives_failures_and_a_leave_erases_it(cluster, make_batch, tm
     after = cluster.admin.get_history(["remaining", "../São João"])
     assert after.clients["../São João"] == {}
     assert after.clients["remaining"]["accuracy"][-1][1] == 0.625
-    assert {value for _, value in after.network["accuracy"]} <= {0.5, 0.625}
+    assert [value for _, value in after.network["accuracy"]] == [0.5, 0.625]
     assert after.network["loss"][0][0] < status["quality"]["newest_reported_at"] + 10
     run_command(cluster, *export)
     assert read_event_files(tmp_path).keys() == {"network", "clients/remaining"}

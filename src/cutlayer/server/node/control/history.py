@@ -114,8 +114,11 @@ class HistoryApi:
                 parts = await self._replica.map_clients(
                     HistoryStore.list_score_changes, active_clients, now
                 )
+                first_report = await self._replica.call_store(
+                    lambda store: store.read_first_scores(active_clients)
+                )
                 self._mean_scores = await asyncio.to_thread(
-                    compute_mean_scores, itertools.chain(*parts)
+                    compute_mean_scores, itertools.chain(*parts), first_report
                 )
                 self._mean_score_clients = active_clients
                 seconds = time.monotonic() - started_at

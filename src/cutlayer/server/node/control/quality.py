@@ -57,14 +57,14 @@ class QualityApi:
         if previous := self._replica.reports.get(name):
             now = max(now, previous.reported_at + 0.001)  # The clocks may have been set back.
         quality = ClientQuality(**asdict(report), reported_at=now)
-        await self._replica.publish_points(
-            [
-                HistoryPoint("report", name, now, msgspec.json.encode(quality).decode()),
-                HistoryPoint(
-                    "scores", name, now, msgspec.json.encode(report.get_scores()).decode()
-                ),
-            ]
-        )
+        scores = msgspec.json.encode(report.get_scores()).decode()
+        points = [
+            HistoryPoint("report", name, now, msgspec.json.encode(quality).decode()),
+            HistoryPoint("scores", name, now, scores),
+        ]
+        if previous is None and self._node.driver.version.feature_level >= 3:
+            points.append(HistoryPoint("first_scores", name, now, scores))
+        await self._replica.publish_points(points)
 
     def _count_report(self, name: str) -> None:
         if (now := time.monotonic()) >= self._counts_expire_at:
