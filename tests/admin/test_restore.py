@@ -81,12 +81,12 @@ def test_rolled_back_versions_include_the_unknown_one():
 
 def test_row_with_a_stale_teacher_trains_on_its_label_alone():
     outputs = torch.zeros(2, 2, requires_grad=True)
-    teacher_outputs, targets = torch.tensor([[0.0, 9.0]] * 2), torch.tensor([[1.0, 0.0]] * 2)
+    teacher_outputs, targets = torch.tensor([[9.0, 0.0]] * 2), torch.tensor([[1.0, 0.0]] * 2)
     is_stale = torch.tensor([True, False])
-    replay = ReplayBatch(outputs, teacher_outputs, targets, targets, torch.ones(2), is_stale)
+    replay = ReplayBatch(outputs, teacher_outputs, targets, targets + 1, torch.ones(2), is_stale)
     compute_replay_losses(CrossEntropyLoss(2, False), outputs, replay).sum().backward()
     assert outputs.grad[0].tolist() == [-0.5, 0.5]
-    assert outputs.grad[1, 0] > 0
+    assert outputs.grad[1, 0] < -1
 
 
 def test_only_the_first_replacement_of_a_listed_block_is_listed():

@@ -61,10 +61,12 @@ def test_custom_loss_is_used_as_it_is():
 def test_distillation_is_minimal_at_the_teachers_outputs(name):
     loss, teacher = create_balanced_loss(name), create_replay_batch().teacher_outputs
     outputs = teacher.clone().requires_grad_()
-    minimum = loss.compute_distillation(outputs, teacher)
+    targets = teacher.softmax(dim=1) if name == "cross_entropy" else teacher.sigmoid()
+    counts = torch.ones(8, 6 if name == "multilabel" else 3)
+    minimum = loss.compute_distillation(outputs, teacher, targets, counts)
     minimum.sum().backward()
     assert outputs.grad.abs().max() < 1e-5
-    assert (loss.compute_distillation(-teacher, teacher) > minimum).all()
+    assert (loss.compute_distillation(-teacher, teacher, targets, counts) > minimum).all()
 
 
 @pytest.mark.parametrize(
@@ -133,3 +135,69 @@ def test_replay_does_not_hold_the_logit_of_a_class_that_the_owner_lacks(name, co
     compute_replay_losses(create_offset_loss(name), outputs, replay).sum().backward()
     lacked, held = outputs.grad.diagonal()
     assert 0 < lacked < 0.001 * held
+
+
+BUILTIN_SETTINGS = [
+    TaskSettings("", (1,), 3, name, balance_labels=is_balanced, finding_offsets=has_offsets)
+    for name, is_balanced, has_offsets in [
+        ("cross_entropy", True, False),
+        ("cross_entropy", False, False),
+        ("multilabel", True, True),
+        ("multilabel", True, False),
+        ("multilabel", False, False),
+    ]
+]
+
+
+def compute_replay_gradient(settings, outputs, teacher_outputs, targets, counts):
+    """Return the gradient of one row's `outputs`. `counts` has positives and then negatives."""
+    counts = counts if settings.is_multilabel else counts[:3]
+    outputs, *columns = (
+        torch.tensor([each], dtype=torch.float32)
+        for each in (outputs, teacher_outputs, targets, counts)
+    )
+    replay = ReplayBatch(None, *columns, None)
+    compute_replay_losses(
+        create_builtin_loss(settings), outputs.requires_grad_(), replay
+    ).backward()
+    return outputs.grad[0]
+
+
+@pytest.mark.parametrize("settings", BUILTIN_SETTINGS)
+def test_stored_output_of_a_class_that_the_owner_lacks_has_no_effect(settings):
+    first, second = (
+        compute_replay_gradient(
+            settings, [-3, 0, 0], [stored, 1, -1], [0, 1, 0], [0, 5, 5, 10, 5, 5]
+        )
+        for stored in (-9, 9)
+    )
+    torch.testing.assert_close(first, second, atol=0, rtol=0)
+    assert first[1] < 0
+
+
+@pytest.mark.parametrize("settings", BUILTIN_SETTINGS[1::2] + BUILTIN_SETTINGS[-1:])
+def test_without_offsets_a_row_is_not_given_a_class_that_its_owner_lacks(settings):
+    counts = [0, 5, 5, 10, 5, 5]
+    assert compute_replay_gradient(settings, [5, 1, 0], [0, 1, 0], [0, 1, 0], counts)[0] > 0.05
+
+
+@pytest.mark.parametrize("settings", BUILTIN_SETTINGS[2:])
+@pytest.mark.parametrize("label_count", [0, 6])
+def test_replay_does_not_hold_a_finding_whose_label_is_unknown(settings, label_count):
+    counts = [label_count, 200, 200] * 2
+    gradient = compute_replay_gradient(settings, [4, 0, 0], [0, 2, 0], [-1, 1, 0], counts)
+    assert gradient[0] == 0
+    assert gradient[1] < 0
+
+
+@pytest.mark.parametrize("settings", BUILTIN_SETTINGS)
+def test_replay_restores_a_better_stored_output_but_not_a_worse_one(settings):
+    def compute_gradient(outputs, teacher_outputs):
+        return compute_replay_gradient(settings, outputs, teacher_outputs, [1, 0, 0], [5] * 6)
+
+    untrained, trained = [0, 0, 0], [3, -3, -3]
+    improved = compute_gradient(trained, untrained)
+    torch.testing.assert_close(improved, compute_gradient(trained, trained))
+    assert (
+        compute_gradient(untrained, trained)[0] < 2 * compute_gradient(untrained, untrained)[0] < 0
+    )

@@ -33,11 +33,12 @@ def create_batch(row_count=8, seed=0, scale=1.0, labels=None):
 
 
 def create_replay_batch(row_count=8, scale=1.0, weight=0.1, count_length=CLASS_COUNT):
-    generator = torch.Generator().manual_seed(1)
+    """The stored outputs fit the targets best, so that they are distilled."""
+    outputs = torch.randn(row_count, CLASS_COUNT, generator=torch.Generator().manual_seed(1))
     return ReplayBatch(
         create_batch(row_count, seed=99, scale=scale).activations,
-        torch.randn(row_count, CLASS_COUNT, generator=generator),
-        torch.rand(row_count, CLASS_COUNT, generator=generator).softmax(dim=1),
+        outputs,
+        outputs.softmax(dim=1),
         torch.ones(row_count, count_length),
         torch.full((row_count,), weight),
     )

@@ -17,6 +17,7 @@ TEMPERATURE = 2.0
 MAX_POSITIVE_WEIGHT = 20.0
 OFFSET_PSEUDOCOUNT = 1e-6
 """It is small, so that no logit of the tail outweighs the offset of a label with a count of 0."""
+_MASKED_LOGIT = -1e9
 
 
 class Loss(ABC):
@@ -44,8 +45,13 @@ class Loss(ABC):
         """Return the scalar loss of a live batch."""
 
     @abstractmethod
-    def compute_distillation(self, outputs: Tensor, teacher_outputs: Tensor) -> Tensor:
-        """Return each row's distance from the teacher."""
+    def compute_distillation(
+        self, outputs: Tensor, teacher_outputs: Tensor, targets: Tensor, label_counts: Tensor
+    ) -> Tensor:
+        """Return each row's distance from the teacher, in the outputs that its owner has trained.
+
+        An output that fits `targets` better than the teacher's does not count.
+        """
 
     @abstractmethod
     def compute_soft_label_loss(
@@ -85,10 +91,16 @@ class CrossEntropyLoss(BuiltinLoss):
         # The default reduction divides by the weights, which cancels them in a batch of one class.
         return functional.cross_entropy(logits, labels, weights, reduction="sum") / len(labels)
 
-    def compute_distillation(self, outputs: Tensor, teacher_outputs: Tensor) -> Tensor:
-        student = functional.log_softmax(outputs / TEMPERATURE, dim=1)
-        teacher = functional.log_softmax(teacher_outputs / TEMPERATURE, dim=1)
-        return TEMPERATURE**2 * (teacher.exp() * (teacher - student)).sum(dim=1)
+    def compute_distillation(
+        self, outputs: Tensor, teacher_outputs: Tensor, targets: Tensor, label_counts: Tensor
+    ) -> Tensor:
+        logits = self.add_offset(torch.stack([outputs, teacher_outputs]), label_counts)
+        logits = logits.masked_fill(label_counts == 0, _MASKED_LOGIT)
+        student, teacher = functional.log_softmax(logits / TEMPERATURE, dim=-1)
+        distances = (teacher.exp() * (teacher - student)).sum(dim=1)
+        likelihoods = logits.detach().log_softmax(dim=-1) * targets * self.class_weights.to(outputs)
+        student_fit, teacher_fit = likelihoods.sum(dim=-1)
+        return torch.where(student_fit > teacher_fit, 0, TEMPERATURE**2 * distances)
 
     def compute_soft_label_loss(
         self, outputs: Tensor, targets: Tensor, label_counts: Tensor
@@ -144,11 +156,22 @@ class MultilabelLoss(BuiltinLoss):
         known_count = (labels >= 0).sum().clamp(min=1)
         return self._compute_terms(outputs, labels, label_counts).sum() / known_count
 
-    def compute_distillation(self, outputs: Tensor, teacher_outputs: Tensor) -> Tensor:
-        cross_entropy = functional.binary_cross_entropy_with_logits(
-            outputs / TEMPERATURE, (teacher_outputs / TEMPERATURE).sigmoid(), reduction="none"
+    def compute_distillation(
+        self, outputs: Tensor, teacher_outputs: Tensor, targets: Tensor, label_counts: Tensor
+    ) -> Tensor:
+        student, teacher = (
+            self.add_offset(each, label_counts) / TEMPERATURE for each in (outputs, teacher_outputs)
         )
-        return TEMPERATURE**2 * cross_entropy.mean(dim=1)
+        cross_entropy = functional.binary_cross_entropy_with_logits(
+            student, teacher.sigmoid(), reduction="none"
+        )
+        student_loss, teacher_loss = (
+            self._compute_terms(each.detach(), targets, label_counts)
+            for each in (outputs, teacher_outputs)
+        )
+        is_trained = torch.minimum(*label_counts.chunk(2, dim=-1)) > 0
+        is_distilled = is_trained & (targets >= 0) & (student_loss >= teacher_loss)
+        return TEMPERATURE**2 * (cross_entropy * is_distilled).mean(dim=1)
 
     def compute_soft_label_loss(
         self, outputs: Tensor, targets: Tensor, label_counts: Tensor
@@ -188,7 +211,9 @@ class CustomLoss(Loss):
     def compute(self, outputs: Tensor, labels: Tensor, label_counts: Tensor) -> Tensor:
         return self._function(outputs, labels.clone())
 
-    def compute_distillation(self, outputs: Tensor, teacher_outputs: Tensor) -> Tensor:
+    def compute_distillation(
+        self, outputs: Tensor, teacher_outputs: Tensor, targets: Tensor, label_counts: Tensor
+    ) -> Tensor:
         return (outputs - teacher_outputs).square().reshape(len(outputs), -1).mean(dim=1)
 
     def compute_soft_label_loss(

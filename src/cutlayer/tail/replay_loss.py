@@ -40,16 +40,14 @@ class ReplayBatch:
 
 
 def compute_replay_losses(loss: Loss, outputs: Tensor, replay: ReplayBatch) -> Tensor:
-    """Return each row's distillation term plus its label term, without its weight.
-
-    The owner's offset frees the logits of the classes that it lacks, for other clients to train.
-    """
+    """Return each row's distillation term plus its label term, without its weight."""
     device = outputs.device
-    counts = replay.owner_label_counts.to(device)
-    distillation = loss.compute_distillation(
-        loss.add_offset(outputs, counts), loss.add_offset(replay.teacher_outputs.to(device), counts)
+    teacher_outputs, targets, counts = (
+        each.to(device)
+        for each in (replay.teacher_outputs, replay.targets, replay.owner_label_counts)
     )
-    label_loss = loss.compute_soft_label_loss(outputs, replay.targets.to(device), counts)
+    distillation = loss.compute_distillation(outputs, teacher_outputs, targets, counts)
+    label_loss = loss.compute_soft_label_loss(outputs, targets, counts)
     row_losses = distillation + LABEL_WEIGHT * label_loss
     if replay.is_teacher_stale is not None:
         row_losses = torch.where(replay.is_teacher_stale.to(device), label_loss, row_losses)
