@@ -19,13 +19,14 @@ from cutlayer.client.steps.unresolved import UnresolvedSteps
 async def record_step(steps: UnresolvedSteps, step_id: int) -> float:
     """Make the calls of one `train_step`, and return their duration in seconds."""
     started_at, key = time.perf_counter(), StepKey(step_id, os.urandom(16))
-    steps.confirm_results()
+    steps.record_call(key.digest)
     for _ in range(2):
-        steps.list_step_ids(key.digest)
-    steps.record_send(key)
+        steps.find_repeated_id(key.digest, b"", None)
+    steps.record_send(key, b"", step_id - 1)
     await steps.sync_records()
-    steps.record_commit(key, is_duplicate=False)
-    steps.record_report(step_id)
+    steps.record_commit(key)
+    steps.record_return(key)
+    steps.record_report(key)
     return time.perf_counter() - started_at
 
 

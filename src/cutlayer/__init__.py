@@ -5,6 +5,7 @@ from typing import TYPE_CHECKING
 
 from cutlayer.protocol.cache_records import ErasureReport
 from cutlayer.protocol.errors import (
+    AmbiguousStepError,
     AuthenticationError,
     BatchTooLargeError,
     ConfigurationError,
@@ -29,6 +30,7 @@ if TYPE_CHECKING:
 
 __all__ = [
     "Admin",
+    "AmbiguousStepError",
     "AsyncAdmin",
     "AsyncClient",
     "AuthenticationError",

@@ -4,7 +4,7 @@ import shutil
 import subprocess
 import sys
 import threading
-from concurrent.futures import CancelledError, Future, ThreadPoolExecutor
+from concurrent.futures import CancelledError, Future, ThreadPoolExecutor, wait
 
 import pytest
 import safetensors.torch
@@ -108,6 +108,21 @@ def test_step_that_is_cancelled_as_it_completes_trains_once(client, make_batch, 
         client.start_step(*batch).result()
     result = client.train_step(*batch)
     assert (result.step_id, result.duplicate) == (1, True)
+
+
+@pytest.mark.parametrize(("is_read", "expected_id"), [(False, 1), (True, 3)])
+def test_started_step_is_finished_only_after_its_future_is_read(
+    client, make_batch, is_read, expected_id
+):
+    batch = make_batch()
+    with pytest.raises(ZeroDivisionError), client:
+        wait([future := client.start_step(*batch)])
+        if is_read:
+            future.result()
+        client.start_step(*make_batch()).result()
+        client.flush()
+        raise ZeroDivisionError
+    assert client.train_step(*batch).step_id == expected_id
 
 
 async def test_client_works_inside_a_running_event_loop(client, make_batch):

@@ -7,13 +7,14 @@ import sys
 import pytest
 import torch
 
-from cutlayer import AuthenticationError
+from cutlayer import AmbiguousStepError, AuthenticationError
+from cutlayer.transport.blocking import CLOSE_TIMEOUT_SECONDS
 from tests.client.steps.test_pending_steps import list_digests, submit_steps, wait_until
 
 BATCHES = [(torch.full((1, 64, 16, 16), float(value)), torch.tensor([0])) for value in range(3)]
 PROGRAM = """
-import contextlib, multiprocessing, os, signal, sys, threading, torch
-from cutlayer import Client
+import asyncio, contextlib, multiprocessing, os, signal, sys, threading, torch
+from cutlayer import AsyncClient, Client
 
 state_directory, method, *addresses = sys.argv[1:]
 torch.set_num_threads(1)
@@ -27,6 +28,15 @@ def submit_steps(client=client, is_reported=True):
 
 def submit_after_main_thread():
     threading.Thread(target=lambda: (threading.main_thread().join(), submit_steps())).start()
+
+def generate_epochs():
+    with client:
+        yield submit_steps()
+
+async def submit_without_close():
+    async_client = AsyncClient(state_directory, addresses=addresses)
+    await async_client.submit_step(torch.zeros(1, 64, 16, 16), torch.tensor([0]))
+    print("submitted", flush=True)
 
 def run_child(start_method, target):
     child = multiprocessing.get_context(start_method).Process(target=target)
@@ -45,6 +55,22 @@ if __name__ == "__main__":
         with client:
             submit_steps()
             signal.raise_signal(signal.SIGTERM)
+    elif method == "collected_generator":
+        next(generate_epochs())
+    elif method == "suspended_generator":
+        next(epochs := generate_epochs())
+    elif method == "block_in_handler":
+        try:
+            raise KeyboardInterrupt
+        except KeyboardInterrupt:
+            with client:
+                submit_steps()
+    elif method == "started":
+        for value in range(3):
+            client.start_step(torch.full((1, 64, 16, 16), float(value)), torch.tensor([0]))
+        print("submitted", flush=True)
+    elif method == "asyncio":
+        asyncio.run(submit_without_close())
     elif method == "exception":
         submit_steps()
         raise ZeroDivisionError
@@ -75,6 +101,9 @@ METHODS = [
     "main",
     "collected",
     "exit_in_block",
+    "exit_in_handler",
+    "collected_generator",
+    "suspended_generator",
     "thread",
     "os_fork",
     "fork",
@@ -110,11 +139,14 @@ async def test_pending_steps_fail_over_during_the_exit_and_train_once(mock, exit
     assert await exiting_process.wait() == 0
     assert mock.ledger == list_digests(BATCHES)
     async with mock.open_client() as next_epoch:
-        await submit_steps(next_epoch, BATCHES)
+        for step_id, batch in enumerate(BATCHES, 4):
+            with pytest.raises(AmbiguousStepError):
+                await next_epoch.submit_step(*batch)
+            await next_epoch.submit_step(*batch, step_id=step_id)
     assert mock.ledger == list_digests(BATCHES * 2)
 
 
-@pytest.mark.parametrize("method", ["exception", "caught_interrupt", "exit_in_handler"])
+@pytest.mark.parametrize("method", ["exception", "caught_interrupt"])
 async def test_restart_repeats_the_steps_of_an_interrupted_program(mock, exiting_process):
     mock.may_commit.set()
     await exiting_process.wait()
@@ -123,9 +155,34 @@ async def test_restart_repeats_the_steps_of_an_interrupted_program(mock, exiting
     assert mock.ledger == list_digests(BATCHES)
 
 
-@pytest.mark.parametrize("method", ["main", "collected", "fork", "spawn"])
+@pytest.mark.parametrize("method", ["main", "collected", "fork", "spawn", "collected_generator"])
 async def test_lost_steps_set_the_exit_status(mock, exiting_process, method):
     await mock.streams[0].fail(AuthenticationError("suspended"))
     assert await exiting_process.wait() == 120
     if method in ("main", "collected"):
         assert (mock.directory / "state" / "buffered").read_text() == "saved"
+
+
+@pytest.mark.parametrize("method", ["block_in_handler"])
+async def test_block_in_an_interrupt_handler_raises_for_lost_steps(mock, exiting_process):
+    await mock.streams[0].fail(AuthenticationError("suspended"))
+    assert await exiting_process.wait() == 1
+
+
+@pytest.mark.parametrize("method", ["asyncio"])
+async def test_open_async_client_sets_the_exit_status(exiting_process):
+    assert await exiting_process.wait() == 120
+
+
+@pytest.mark.parametrize("method", ["started"])
+@pytest.mark.parametrize("is_refused", [False, True])
+async def test_exit_waits_for_started_steps(mock, exiting_process, is_refused):
+    await wait_until(lambda: mock.streams and mock.streams[0].received_ids)
+    # Longer than the exit waits for other calls.
+    await asyncio.sleep(2 * CLOSE_TIMEOUT_SECONDS)
+    if is_refused:
+        await mock.streams[0].fail(AuthenticationError("suspended"))
+        await wait_until(lambda: len(mock.streams) == 2 or exiting_process.returncode is not None)
+    mock.may_commit.set()
+    assert await exiting_process.wait() == (120 if is_refused else 0)
+    assert mock.ledger == list_digests(BATCHES[is_refused:])

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import sys
+import time
 from collections.abc import Mapping, Sequence
 from pathlib import Path
 from typing import Self, TypedDict, Unpack, get_args
@@ -18,6 +19,7 @@ from cutlayer.client.steps.file import StepKey
 from cutlayer.client.steps.pending_step import AsyncPendingStep
 from cutlayer.client.steps.pending_step import StepResult as StepResult
 from cutlayer.client.steps.sender import BatchSender, SendMode
+from cutlayer.client.steps.started import StartedStep, StartedSteps
 from cutlayer.client.steps.unresolved import UnresolvedSteps
 from cutlayer.client.steps.window import StepWindow
 from cutlayer.deployment.directories import parse_address
@@ -32,7 +34,7 @@ from cutlayer.protocol.tensors import WireFormat, compute_batch_digest, encode_b
 from cutlayer.transport.blocking import CLOSE_TIMEOUT_SECONDS, preserve_interrupt
 from cutlayer.transport.call import limit_call
 from cutlayer.transport.connection import LinkOptions
-from cutlayer.transport.finalization import is_failure
+from cutlayer.transport.finalization import Ending, get_ending
 
 DEFAULT_MAX_PENDING_STEPS = 32
 DEFAULT_MAX_PENDING_BYTES = 128 << 20
@@ -91,6 +93,7 @@ class AsyncClient:
             options.get("max_pending_bytes", DEFAULT_MAX_PENDING_BYTES),
         )
         self._sender = BatchSender(self._session, self._unresolved_steps, self._window)
+        self.started_steps = StartedSteps(self._unresolved_steps)
         self.name = self._session.config.name
 
     @classmethod
@@ -136,8 +139,8 @@ class AsyncClient:
         return self
 
     async def __aexit__(self, *exception_info: object) -> None:
-        with preserve_interrupt():
-            await self.close_explicitly(None, is_failing=is_failure(exception_info[1]))
+        with preserve_interrupt(exception_info[1]):
+            await self.close_explicitly(None, get_ending(exception_info[1]))
 
     async def close(self, timeout: float | None = None) -> None:
         """Flush after the current call, and close the connection. A later call opens a new one.
@@ -145,41 +148,46 @@ class AsyncClient:
         Steps that are still pending after `timeout` are abandoned, and the error names them. Here
         None means FLUSH_ON_CLOSE_SECONDS, or FLUSH_ON_FAILURE_SECONDS during an exception.
         """
-        await self.close_explicitly(timeout, is_failing=is_failure(sys.exception()))
+        await self.close_explicitly(timeout, get_ending(sys.exception()))
 
-    async def close_explicitly(self, timeout: float | None, *, is_failing: bool) -> None:
-        """Do `close`. A program that `is_failing` may not have saved its latest results."""
-        timeout = _get_flush_timeout(is_failing) if timeout is None else timeout
+    async def close_explicitly(self, timeout: float | None, ending: Ending) -> None:
+        """Do `close`. Its own error is a failure of the program, whatever `ending` is."""
+        timeout = _get_flush_timeout(ending) if timeout is None else timeout
         async with self._channel.lock:
+            self.started_steps.forget_steps()
             try:
                 await self._window.close(timeout)
-                if not is_failing:
-                    self._unresolved_steps.confirm_all_steps()
+            except BaseException:
+                ending = Ending.FAILURE
+                raise
             finally:
-                self._unresolved_steps.record_close()
-                await self._channel.close()
+                try:
+                    await self._unresolved_steps.record_close(ending)
+                finally:
+                    await self._channel.close()
 
-    async def close_implicitly(self, is_failing: bool) -> None:
+    async def close_implicitly(self, ending: Ending) -> None:
         """Close a client that its program has left open, perhaps after catching Ctrl-C.
 
         It raises only for steps that no earlier error has listed.
         """
         listed_ids = set(self._window.timed_out_step_ids)
-        is_clean = not (is_failing or self._sender.was_last_step_cancelled)
-        if is_clean:
-            self._unresolved_steps.confirm_results()
+        deadline = time.monotonic() + (timeout := _get_flush_timeout(ending))
+        if self._sender.was_last_step_cancelled:
+            ending = Ending.FAILURE
+        failure = await self.started_steps.finish_steps(timeout)
         try:
-            await self._window.flush(_get_flush_timeout(is_failing))
-            if is_clean:
-                self._unresolved_steps.confirm_all_steps()
+            await self._window.flush(max(0, deadline - time.monotonic()))
         except errors.CutlayerError as error:
             if error.unapplied_step_ids or not listed_ids.issuperset(error.unknown_step_ids):
-                raise
-        finally:
-            # A daemon thread's call can hold the lock for any time.
-            with contextlib.suppress(TimeoutError, errors.CutlayerError):
-                async with asyncio.timeout(CLOSE_TIMEOUT_SECONDS):
-                    await self.close_explicitly(0, is_failing=True)
+                failure = error
+        await self._unresolved_steps.record_close(Ending.FAILURE if failure else ending)
+        # A daemon thread's call can hold the lock for any time.
+        with contextlib.suppress(TimeoutError, errors.CutlayerError):
+            async with asyncio.timeout(CLOSE_TIMEOUT_SECONDS):
+                await self.close_explicitly(0, Ending.FAILURE)
+        if failure:
+            raise failure
 
     async def get_session(self, *, timeout: float | None = None) -> SessionReply:
         """Return the task and this client's ledger entry, as of now."""
@@ -203,7 +211,7 @@ class AsyncClient:
         Without `step_id`, the batch follows the ledger's last step, unless it repeats an unresolved
         step of this state directory. Past `timeout`, raises UnavailableError (certainly not
         applied) or OutcomeUnknownError (repeat the call with the same tensors). InvalidBatchError,
-        StepConflictError, StepExpiredError and AuthenticationError are final.
+        StepConflictError, StepExpiredError, AmbiguousStepError and AuthenticationError are final.
         """
         batch = self.encode_step(activations, labels)
         return await self.send_step(batch, step_id=step_id, timeout=timeout)
@@ -228,7 +236,7 @@ class AsyncClient:
     async def flush(self, timeout: float | None = None) -> None:
         """Return once every pending step is acknowledged. It raises like PendingStep.wait."""
         await self._window.flush(timeout)
-        self._unresolved_steps.record_report(self.last_step_id)
+        self._unresolved_steps.record_flush(self.last_step_id)
 
     async def predict(
         self,
@@ -315,6 +323,13 @@ class AsyncClient:
         step = await self._sender.send_step(batch, step_id, timeout, SendMode.ACKNOWLEDGED)
         return await step.wait()
 
+    async def send_started_step(
+        self, step: StartedStep, batch: EncodedBatch, *, step_id: int | None, timeout: float | None
+    ) -> StepResult:
+        """Like `send_step`, but only `started_steps.record_read` reports the result."""
+        call = self._sender.send_step(batch, step_id, timeout, SendMode.STARTED)
+        return await self.started_steps.run_step(step, call)
+
     async def submit_batch(
         self,
         batch: EncodedBatch,
@@ -332,5 +347,5 @@ class AsyncClient:
         self._unresolved_steps.record_failure(key, may_be_applied=True)
 
 
-def _get_flush_timeout(is_failing: bool) -> float:
-    return FLUSH_ON_FAILURE_SECONDS if is_failing else FLUSH_ON_CLOSE_SECONDS
+def _get_flush_timeout(ending: Ending) -> float:
+    return FLUSH_ON_FAILURE_SECONDS if ending is Ending.FAILURE else FLUSH_ON_CLOSE_SECONDS

@@ -15,16 +15,17 @@ from cutlayer.client.async_client import AsyncClient, ClientOptions
 from cutlayer.client.releases import PinnedRelease
 from cutlayer.client.steps.pending_step import AsyncPendingStep, PendingStep, StepResult
 from cutlayer.client.steps.sender import SendMode
+from cutlayer.client.steps.started import StartedStep
 from cutlayer.protocol.tensors import compute_batch_digest
 from cutlayer.transport.background_loop import start_coroutine
 from cutlayer.transport.blocking import (
     BlockingWrapper,
     InterruptibleCall,
+    ObservedFuture,
     make_blocking,
-    preserve_interrupt,
     run_blocking,
 )
-from cutlayer.transport.finalization import is_failure
+from cutlayer.transport.finalization import get_ending
 
 
 class Client(BlockingWrapper[AsyncClient]):
@@ -87,7 +88,12 @@ class Client(BlockingWrapper[AsyncClient]):
         timeout: float | None = None,
     ) -> StepResult:
         """Train the tail on one batch at most once. See AsyncClient.train_step for the errors."""
-        return self._create_step_call(activations, labels, step_id, timeout).run_call()
+        client = self._get_instance()
+        # Encoded in the calling thread, whose accelerator stream produced the tensors.
+        batch = client.encode_step(activations, labels)
+        coroutine = client.send_step(batch, step_id=step_id, timeout=timeout)
+        call = InterruptibleCall(coroutine, functools.partial(client.discard_result, batch))
+        return call.run_call()
 
     def start_step(
         self,
@@ -98,20 +104,16 @@ class Client(BlockingWrapper[AsyncClient]):
         timeout: float | None = None,
     ) -> Future[StepResult]:
         """Start `train_step` without waiting. A cancelled step may still be applied."""
-        return self._create_step_call(activations, labels, step_id, timeout).start_call()
-
-    def _create_step_call(
-        self,
-        activations: torch.Tensor,
-        labels: torch.Tensor,
-        step_id: int | None,
-        timeout: float | None,
-    ) -> InterruptibleCall[StepResult]:
         client = self._get_instance()
-        # Encoded in the calling thread, whose accelerator stream produced the tensors.
         batch = client.encode_step(activations, labels)
-        coroutine = client.send_step(batch, step_id=step_id, timeout=timeout)
-        return InterruptibleCall(coroutine, functools.partial(client.discard_result, batch))
+        step = StartedStep(compute_batch_digest(batch.body))
+        coroutine = client.send_started_step(step, batch, step_id=step_id, timeout=timeout)
+        call = InterruptibleCall(coroutine, functools.partial(client.discard_result, batch))
+        # The future refers to this Client, which is therefore not collected during the step.
+        return ObservedFuture(call.start_call(), functools.partial(self._record_read, step))
+
+    def _record_read(self, step: StartedStep) -> None:
+        start_coroutine(self._get_instance().started_steps.record_read(step))
 
     def submit_step(
         self,
@@ -149,13 +151,10 @@ class Client(BlockingWrapper[AsyncClient]):
 
     def close(self, timeout: float | None = None) -> None:
         """Flush or raise, and close the connection. See AsyncClient.close."""
-        is_failing = is_failure(sys.exception())
-        run_blocking(self._get_instance().close_explicitly(timeout, is_failing=is_failing))
+        run_blocking(self._get_instance().close_explicitly(timeout, get_ending(sys.exception())))
 
-    def __exit__(self, *exception_info: object) -> None:
-        is_failing = is_failure(exception_info[1])
-        with preserve_interrupt():
-            run_blocking(self._get_instance().close_explicitly(None, is_failing=is_failing))
+    def _close_after_block(self, exception: object) -> None:
+        run_blocking(self._get_instance().close_explicitly(None, get_ending(exception)))
 
     def predict(
         self,

@@ -73,6 +73,14 @@ class StepGapError(InvalidBatchError, StepConflictError):
     http_status = 409
 
 
+class AmbiguousStepError(CutlayerError):
+    """A batch without a step ID may resend step `step_id` or be a new step. It was not sent."""
+
+    code = "ambiguous_step"
+    http_status = 409
+    step_id = 0
+
+
 class AuthenticationError(CutlayerError):
     """The certificate or invitation is not accepted, or the client is not active."""
 

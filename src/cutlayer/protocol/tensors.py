@@ -9,6 +9,7 @@ from typing import Literal, cast, get_args
 import numpy as np
 import torch
 import xxhash
+import zstandard
 from torch import Tensor
 
 from cutlayer.protocol.batch_checks import UNKNOWN_LABEL as UNKNOWN_LABEL
@@ -38,6 +39,8 @@ from cutlayer.protocol.tensor_body import (
 Encoding = WireFormat | Literal["adaptive"]
 """The form of one body. The wire format "int4" uses one of `_INT4_STEP_ENCODINGS` for each."""
 
+CONTENT_DIGEST_SIZE = 15
+
 _INT4_STEP_ENCODINGS: tuple[Encoding, ...] = ("int4", "adaptive", "sparse")
 _DENSE_ENCODINGS: dict[str, Encoding] = {"BF16": "bfloat16", "I8": "int8"}
 _DENSE_CODECS = {
@@ -51,6 +54,7 @@ _COMPACT_NAMES: dict[Encoding, tuple[str, ...]] = {
     "adaptive": ("activations_levels", "activations_exponents", "activations_outliers"),
     "sparse": ("activations_bitmap", "activations_values"),
 }
+_COMPRESSED_NAMES = {"activations_codes", "activations_levels"}
 _MAX_FLOAT = torch.finfo(torch.bfloat16).max
 _NO_GRADIENT_BODY = b"".join(serialize_tensors({"no_gradient": np.empty(0, np.float32)}))
 
@@ -179,6 +183,19 @@ def compute_batch_digest(body: bytes) -> bytes:
     It does not depend on the autograd graph, which a restarted program's saved batch lacks.
     """
     return _compute_digest(parse_tensors(body))
+
+
+def compute_content_digest(body: bytes) -> bytes:
+    """Like `compute_batch_digest`, but equal for all versions of Zstandard.
+
+    It is empty for a body without compressed tensors.
+    """
+    tensors = dict(parse_tensors(body))
+    names = _COMPRESSED_NAMES & tensors.keys()
+    for name in names:
+        data = memoryview(zstandard.decompress(tensors[name].data))
+        tensors[name] = tensors[name]._replace(shape=(len(data),), data=data)
+    return _compute_digest(tensors)[:CONTENT_DIGEST_SIZE] if names else b""
 
 
 def get_max_body_size(task: TaskSettings) -> int:

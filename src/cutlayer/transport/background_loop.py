@@ -4,6 +4,7 @@ import asyncio
 import functools
 import os
 import queue
+import sys
 import threading
 from collections.abc import Callable, Coroutine
 from concurrent.futures import Future, ThreadPoolExecutor
@@ -53,6 +54,11 @@ def _run_job(future: Future[ResultT], function: Callable[[], ResultT]) -> None:
 
 def has_loop() -> bool:
     return os.getpid() in _loops_by_process_id
+
+
+def can_wait_for_loop() -> bool:
+    """A finalizer can run on the loop's thread, or after the interpreter has stopped it."""
+    return threading.current_thread().name != LOOP_THREAD_NAME and not sys.is_finalizing()
 
 
 def get_loop() -> asyncio.AbstractEventLoop:

@@ -4,14 +4,13 @@ import asyncio
 import contextlib
 import functools
 import os
-import sys
-from collections.abc import Callable, Coroutine
+from collections.abc import Callable, Coroutine, Iterator
 from concurrent.futures import Future
 from typing import Any, Concatenate, Generic, ParamSpec, Protocol, Self, TypeVar
 
 from cutlayer.protocol.errors import CutlayerError
-from cutlayer.transport.background_loop import get_loop, start_coroutine
-from cutlayer.transport.finalization import close_when_unused
+from cutlayer.transport.background_loop import can_wait_for_loop, get_loop, start_coroutine
+from cutlayer.transport.finalization import Ending, close_when_unused, record_failed_flush
 
 CLOSE_TIMEOUT_SECONDS = 1.0
 
@@ -86,13 +85,56 @@ class InterruptibleCall(Generic[ResultT]):
             self._on_discard(self._results.pop())
 
 
-def preserve_interrupt() -> contextlib.AbstractContextManager[None]:
-    """Keep the error of a `close`, which is logged too, from replacing Ctrl-C or a cancellation."""
-    is_interrupted = not isinstance(sys.exception(), Exception | SystemExit | None)
-    return contextlib.suppress(CutlayerError) if is_interrupted else contextlib.nullcontext()
+class ObservedFuture(Future[ResultT]):
+    """A copy of `source` that calls `on_read` whenever the program reads its outcome."""
+
+    def __init__(self, source: Future[ResultT], on_read: Callable[[], object]) -> None:
+        super().__init__()
+        self._source = source
+        self._on_read = on_read
+        source.add_done_callback(self._copy_outcome)
+
+    def cancel(self) -> bool:
+        return self._source.cancel()
+
+    def exception(self, timeout: float | None = None) -> BaseException | None:
+        error = super().exception(timeout)
+        self._on_read()
+        return error
+
+    def result(self, timeout: float | None = None) -> ResultT:
+        self.exception(timeout)
+        return super().result()
+
+    def _copy_outcome(self, source: Future[ResultT]) -> None:
+        if source.cancelled():
+            super().cancel()
+            self.set_running_or_notify_cancel()
+        elif error := source.exception():
+            self.set_exception(error)
+        else:
+            self.set_result(source.result())
 
 
-async def _close_instance(instance: _Closeable, is_failing: bool) -> None:
+@contextlib.contextmanager
+def preserve_interrupt(exception: object) -> Iterator[None]:
+    """Report the error of the `close` of a `with` block that `exception`, or None, leaves.
+
+    It does not replace Ctrl-C or a cancellation, but becomes a note of it.
+    """
+    try:
+        yield
+    except CutlayerError as error:
+        if isinstance(exception, KeyboardInterrupt | asyncio.CancelledError):
+            exception.add_note(f"{type(error).__name__}: {error}")
+            return
+        if isinstance(exception, GeneratorExit):
+            # Python ignores the error if the garbage collector has closed the generator.
+            record_failed_flush(error)
+        raise
+
+
+async def _close_instance(instance: _Closeable, ending: Ending) -> None:
     with contextlib.suppress(TimeoutError):
         await asyncio.wait_for(instance.close(), CLOSE_TIMEOUT_SECONDS)
 
@@ -103,7 +145,7 @@ class BlockingWrapper(Generic[AsyncT]):
     def __init__(
         self,
         create_instance: Callable[[], AsyncT],
-        close_instance: Callable[[AsyncT, bool], Coroutine[Any, Any, None]] = _close_instance,
+        close_instance: Callable[[AsyncT, Ending], Coroutine[Any, Any, None]] = _close_instance,
     ) -> None:
         self._close_instance = close_instance
         self._create_instance = create_instance
@@ -125,8 +167,13 @@ class BlockingWrapper(Generic[AsyncT]):
         return self
 
     def __exit__(self, *exception_info: object) -> None:
-        with preserve_interrupt():
-            self.close()
+        # Otherwise the instance is closed when it is collected, or was closed at the exit.
+        if can_wait_for_loop():
+            with preserve_interrupt(exception_info[1]):
+                self._close_after_block(exception_info[1])
+
+    def _close_after_block(self, exception: object) -> None:
+        self.close()
 
 
 def make_blocking(

@@ -3,9 +3,9 @@
 No caller can receive the error of such a close, so the process then exits with status 120.
 """
 
+import enum
 import multiprocessing.util
 import os
-import signal
 import sys
 import threading
 import weakref
@@ -13,13 +13,21 @@ from collections.abc import Callable, Coroutine
 from typing import Any, TextIO
 
 from cutlayer.protocol.errors import CutlayerError
-from cutlayer.transport.background_loop import LOOP_THREAD_NAME, has_loop, start_coroutine
+from cutlayer.transport.background_loop import can_wait_for_loop, has_loop, start_coroutine
 from cutlayer.transport.call import logger
 
 FAILED_FLUSH_EXIT_STATUS = 120
 
-Close = Callable[[bool], Coroutine[Any, Any, None]]
-"""Its argument is whether the program is failing with an exception."""
+
+class Ending(enum.Enum):
+    """Whether a program had done its work when its client was closed."""
+
+    NORMAL = "normal"
+    FAILURE = "failure"
+    AMBIGUOUS = "ambiguous"
+
+
+Close = Callable[[Ending], Coroutine[Any, Any, None]]
 
 
 class _FailingStream:
@@ -46,6 +54,7 @@ class _OpenClients:
 
     def __init__(self) -> None:
         self.closes: set[Close] = set()
+        self.checks: set[Callable[[], None]] = set()
         self._process_id = os.getpid()
         self._has_failed = False
 
@@ -60,44 +69,55 @@ class _OpenClients:
     def handle_collection(self, close: Close) -> None:
         # Finalizing an inherited connection would close the parent's TLS session.
         if self._process_id == os.getpid():
-            self._close_client(close, is_failure(sys.exception()))
+            self._close_client(close, Ending.AMBIGUOUS)
 
-    def _close_client(self, close: Close, is_failing: bool) -> None:
+    def record_failure(self, error: CutlayerError) -> None:
+        self._has_failed = True
+        logger.error(
+            "a client has abandoned steps, so the exit status will be %d: %s (unknown_step_ids=%s, "
+            "unapplied_step_ids=%s); call flush() or read each future to handle this as an error",
+            *(FAILED_FLUSH_EXIT_STATUS, error, error.unknown_step_ids, error.unapplied_step_ids),
+        )
+
+    def _close_client(self, close: Close, ending: Ending) -> None:
         if not has_loop():
             self.closes.discard(close)
             return
-        future = start_coroutine(self._run_close(close, is_failing))
-        if threading.current_thread().name != LOOP_THREAD_NAME:
+        future = start_coroutine(self._run_close(close, ending))
+        if can_wait_for_loop():
             future.result()
 
-    async def _run_close(self, close: Close, is_failing: bool) -> None:
+    async def _run_close(self, close: Close, ending: Ending) -> None:
         try:
-            await close(is_failing)
+            await close(ending)
         except CutlayerError as error:
-            self._has_failed = True
-            logger.error(
-                "a Client was left open with unknown_step_ids=%s and unapplied_step_ids=%s, so the "
-                "exit status will be %d; call flush() or close() to handle this as an error",
-                *(error.unknown_step_ids, error.unapplied_step_ids, FAILED_FLUSH_EXIT_STATUS),
-            )
+            self.record_failure(error)
         self.closes.discard(close)
 
     def _handle_exit(self) -> None:
-        # An uncaught exception sets sys.last_value before the exit handlers run.
-        is_failing = is_failure(sys.exception()) or hasattr(sys, "last_value")
+        # An uncaught exception sets sys.last_value, which an interactive session never resets.
+        # A handler sees neither the exit status nor an exception that was caught.
+        has_crashed = hasattr(sys, "last_value") and not hasattr(sys, "ps1")
+        is_failing = has_crashed or get_ending(sys.exception()) is Ending.FAILURE
+        ending = Ending.FAILURE if is_failing else Ending.AMBIGUOUS
         main_thread = threading.main_thread()
         if main_thread.is_alive() or threading.current_thread() is not main_thread:
             # A child of multiprocessing has not joined its other threads yet.
-            threading.Thread(target=self._close_clients, args=[is_failing], daemon=False).start()
+            threading.Thread(target=self._close_clients, args=[ending], daemon=False).start()
         else:
-            self._close_clients(is_failing)
+            self._close_clients(ending)
 
-    def _close_clients(self, is_failing: bool) -> None:
+    def _close_clients(self, ending: Ending) -> None:
         try:
             while threads := _list_other_foreground_threads():
                 threads[0].join()
             for close in self.closes.copy():
-                self._close_client(close, is_failing)
+                self._close_client(close, ending)
+            for check in self.checks.copy():
+                try:
+                    check()
+                except CutlayerError as error:
+                    self.record_failure(error)
         finally:
             if self._has_failed or self.closes:
                 _set_failed_exit_status()
@@ -108,25 +128,46 @@ _clients_by_process_id: dict[int, _OpenClients] = {}
 
 def close_when_unused(owner: object, close: Close) -> None:
     """Run `close` when `owner` is collected, or after the last non-daemon thread has ended."""
+    clients = _get_open_clients()
+    clients.closes.add(close)
+    weakref.finalize(owner, clients.handle_collection, close).atexit = False
+
+
+def add_exit_check(check: Callable[[], None]) -> None:
+    """Exit with FAILED_FLUSH_EXIT_STATUS if `check` raises CutlayerError after the last close.
+
+    It does nothing for a blocking client, whose own close reports its steps.
+    """
+    if can_wait_for_loop():
+        _get_open_clients().checks.add(check)
+
+
+def remove_exit_check(check: Callable[[], None]) -> None:
+    _get_open_clients().checks.discard(check)
+
+
+def record_failed_flush(error: CutlayerError) -> None:
+    """Log `error`, which may reach no caller, and exit with FAILED_FLUSH_EXIT_STATUS later."""
+    _get_open_clients().record_failure(error)
+
+
+def get_ending(error: object) -> Ending:
+    """Return how the exception `error`, or None, ends a program's work."""
+    if error is None:
+        return Ending.NORMAL
+    # Each of these can end a complete loop, or one that a signal handler or a consumer aborts.
+    if isinstance(error, GeneratorExit | StopIteration | StopAsyncIteration):
+        return Ending.AMBIGUOUS
+    return Ending.AMBIGUOUS if isinstance(error, SystemExit) and not error.code else Ending.FAILURE
+
+
+def _get_open_clients() -> _OpenClients:
     clients = _clients_by_process_id.setdefault(os.getpid(), new_clients := _OpenClients())
     if clients is new_clients:
         clients.register_exit_handler()
         # A fork server's child imports the program first, and then discards all handlers.
         multiprocessing.util.register_after_fork(clients, _OpenClients.register_exit_handler)
-    clients.closes.add(close)
-    weakref.finalize(owner, clients.handle_collection, close).atexit = False
-
-
-def is_failure(error: object) -> bool:
-    """Return whether the exception `error`, or None, may have interrupted the program's work.
-
-    sys.exit(0) has not, unless an exception handler or a signal handler can have called it.
-    """
-    if not isinstance(error, SystemExit) or error.code or error.__context__:
-        return error is not None
-    # PyTorch's DataLoader handles SIGCHLD.
-    handlers = [signal.getsignal(each) for each in signal.Signals if each.name != "SIGCHLD"]
-    return any(callable(each) and each is not signal.default_int_handler for each in handlers)
+    return clients
 
 
 def _list_other_foreground_threads() -> list[threading.Thread]:

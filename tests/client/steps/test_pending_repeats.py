@@ -4,7 +4,7 @@ import contextlib
 
 import pytest
 
-from cutlayer import OutcomeUnknownError
+from cutlayer import AmbiguousStepError, OutcomeUnknownError
 from cutlayer.client.steps import unresolved as unresolved_steps
 from cutlayer.client.steps.file import StepFile
 from tests.client.steps.test_pending_steps import list_digests, submit_steps, wait_until
@@ -37,10 +37,28 @@ async def test_resent_unknown_steps_train_once(mock, batches, ending, uses_same_
                 if ending == "exception":
                     raise raised.value
     client = client if uses_same_client else mock.open_client()
-    steps = await submit_steps(client, batches * 2)
+    steps = []
+    if ending == "closed":
+        for batch in batches:
+            with pytest.raises(AmbiguousStepError) as refusal:
+                await client.submit_step(*batch)
+            steps.append(await client.submit_step(*batch, step_id=refusal.value.step_id))
+    steps += await submit_steps(client, (batches * 2)[len(steps) :])
     await client.flush()
     assert [step.step_id for step in steps] == [*raised.value.unknown_step_ids, 4, 5, 6]
     assert mock.ledger == list_digests(batches * 2)
+
+
+@pytest.mark.parametrize("order", [(2, 1, 0, 3), (3, 0, 1, 2)])
+async def test_unknown_steps_train_once_in_any_order(mock, batches, make_batch, order):
+    client, all_batches = await mock.join(), [*batches, make_batch(1)]
+    await submit_steps(client, batches)
+    with pytest.raises(OutcomeUnknownError):
+        await client.flush(0)
+    mock.may_commit.set()
+    for index in order:
+        await client.train_step(*all_batches[index])
+    assert mock.ledger == list_digests(all_batches)
 
 
 async def test_commit_that_no_call_has_reported_is_repeated_after_an_exception(mock, batches):
@@ -84,10 +102,11 @@ async def test_records_of_a_program_that_never_waits_are_bounded(
     monkeypatch.setattr(unresolved_steps, "MAX_PENDING_STEPS", 4)
     client = await mock.join(max_pending_steps=3)
     await submit_steps(client, batches)
+    other_batches = [make_batch(1) for _ in range(20)]
     with pytest.raises(OutcomeUnknownError):
-        await client.flush(0)
+        await client.submit_step(*other_batches[0], timeout=0)
     mock.may_commit.set()
-    await submit_steps(client, [make_batch(1) for _ in range(20)])
+    await submit_steps(client, other_batches)
     assert len(StepFile(client.state.steps_file).read_records()) <= 4 + 3
     assert [step.step_id for step in await submit_steps(client, batches)] == [24, 25, 26]
 

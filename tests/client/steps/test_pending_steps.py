@@ -307,11 +307,12 @@ async def test_pipelined_step_never_follows_the_step_of_another_process(mock, ba
 
 async def test_abandoned_steps_do_not_replace_a_cancellation(mock, batches, monkeypatch, caplog):
     monkeypatch.setattr(async_client, "FLUSH_ON_FAILURE_SECONDS", 0)
-    with pytest.raises(asyncio.CancelledError):
+    with pytest.raises(asyncio.CancelledError) as raised:
         async with await mock.join() as client:
             await client.submit_step(*batches[0])
             raise asyncio.CancelledError
     assert "step 1, the first pending step" in caplog.text
+    assert "step 1, the first pending step" in raised.value.__notes__[0]
 
 
 async def test_trainer_runs_ahead_of_the_commits_and_returns_after_them(mock, batches):

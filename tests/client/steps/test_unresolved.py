@@ -4,16 +4,21 @@ import asyncio
 import contextlib
 import os
 import shutil
+import struct
 import sys
 
 import pytest
 import torch
+import xxhash
+import zstandard
 
 from cutlayer import (
+    AmbiguousStepError,
     AsyncClient,
     ConfigurationError,
     FormatVersionError,
     OutcomeUnknownError,
+    StepConflictError,
     StepExpiredError,
 )
 from cutlayer.client.state import StateDirectory
@@ -21,6 +26,7 @@ from cutlayer.client.steps import file as step_file
 from cutlayer.client.steps import unresolved as unresolved_steps
 from cutlayer.client.steps.file import StepFile, StepKey
 from cutlayer.client.steps.unresolved import UnresolvedSteps
+from cutlayer.protocol.formats import frames
 from cutlayer.protocol.records import MAX_PENDING_STEPS
 from tests.client.mock_cluster import apply_then_hold, read_then_hold
 from tests.client.test_async_client import interrupt_step
@@ -112,7 +118,7 @@ async def test_deliberate_repetitions_all_train(mock):
 
 @pytest.mark.parametrize(
     ("ending", "expected"),
-    [("pass", (3, False)), ("os.kill(os.getpid(), 9)", (2, True)), ("1 / 0", (2, True))],
+    [("client.close()", (3, False)), ("os.kill(os.getpid(), 9)", (2, True)), ("1 / 0", (2, True))],
 )
 async def test_last_acknowledged_step_is_repeated_only_after_a_crash(mock, ending, expected):
     arguments = ("-c", PROGRAM_SOURCE + ending, (await mock.join()).state.path)
@@ -120,6 +126,66 @@ async def test_last_acknowledged_step_is_repeated_only_after_a_crash(mock, endin
     restarted = mock.open_client()
     assert await send_batch(restarted) == expected
     assert await send_batch(restarted) == (expected[0] + 1, False)
+
+
+@pytest.mark.parametrize("ending", ["pass", "sys.exit(1)", "del client"])
+@pytest.mark.parametrize("step_id", [2, 3], ids=["resend", "new_step"])
+async def test_last_step_of_a_client_that_was_left_open_needs_its_id(mock, ending, step_id):
+    arguments = ("-c", PROGRAM_SOURCE + ending, (await mock.join()).state.path)
+    await (await asyncio.create_subprocess_exec(sys.executable, *arguments)).wait()
+    restarted = mock.open_client()
+    with pytest.raises(AmbiguousStepError, match=r"step_id=2 .*last_step_id \+ 1") as raised:
+        await send_batch(restarted)
+    assert (raised.value.step_id, len(mock.attempts)) == (2, 2)
+    assert await send_batch(restarted, step_id=step_id) == (step_id, step_id == 2)
+    assert await send_batch(restarted) == (step_id + 1, False)
+
+
+async def test_close_in_the_handler_that_ends_a_loop_drops_no_batch(mock):
+    await send_batch(client := await mock.join())
+    try:
+        next(iter([]))
+    except StopIteration:
+        await client.close()
+    with pytest.raises(AmbiguousStepError):
+        await send_batch(client)
+
+
+async def test_finished_step_stays_finished_after_a_power_loss(mock, monkeypatch):
+    def record_sync(descriptor):
+        synced_contents.append(os.pread(descriptor, 1 << 20, 0))
+
+    synced_contents = []
+    monkeypatch.setattr(step_file, "_sync_data", record_sync)
+    async with await mock.join() as client:
+        await send_batch(client)
+    client.state.steps_file.write_bytes(synced_contents[-1])
+    assert await send_batch(mock.open_client()) == (2, False)
+
+
+async def test_unfinished_step_is_recognized_under_another_compression(mock, monkeypatch):
+    batch = (torch.randn(8, 64, 16, 16).relu(), torch.zeros(8, dtype=torch.int64))
+    client = await mock.join(wire_format="int4")
+    await interrupt_step(mock, client, batch, apply_then_hold)
+    parameters = zstandard.ZstdCompressionParameters(compression_level=1, write_checksum=True)
+    monkeypatch.setattr(frames, "MATCH_CODING", parameters)
+    monkeypatch.setattr(frames, "ENTROPY_CODING", parameters)
+    with pytest.raises(AmbiguousStepError, match="Zstandard"):
+        await client.train_step(*batch)
+    with pytest.raises(StepConflictError):
+        await client.train_step(*batch, step_id=1)
+    assert len(mock.ledger) == 1
+    await client.train_step(*batch, step_id=2)
+    assert (await client.train_step(*batch)).step_id == 3
+
+
+async def test_record_of_release_0_5_0_is_repeated(mock):
+    async with await mock.join() as client:
+        await send_batch(client)
+    fields = struct.pack(">Q16sIId16x", 1, mock.ledger[0], 3, 1, 1.0)
+    header = b"cutlayer steps, format_version 1\n".ljust(64, b"\0")
+    client.state.steps_file.write_bytes(header + fields + xxhash.xxh3_64_digest(fields))
+    assert await send_batch(mock.open_client()) == (1, True)
 
 
 async def test_close_during_an_exception_keeps_the_last_step(mock):
@@ -171,16 +237,19 @@ async def test_concurrent_windows_are_stored_and_a_torn_slot_loses_no_other(tmp_
     def record_window(first_step_id):
         steps = UnresolvedSteps(state)
         for step_id in range(first_step_id, first_step_id + MAX_PENDING_STEPS):
-            steps.record_send(StepKey(step_id, bytes(16)))
+            steps.record_send(StepKey(step_id, bytes(16)), b"", 0)
+
+    def list_step_ids():
+        return sorted(key.step_id for key in StepFile(state.steps_file).read_records())
 
     state, step_ids = StateDirectory(tmp_path), list(range(1, 3 * MAX_PENDING_STEPS + 1))
     first_ids = step_ids[::MAX_PENDING_STEPS]
     await asyncio.gather(*(asyncio.to_thread(record_window, each) for each in first_ids))
-    assert UnresolvedSteps(state).list_step_ids(bytes(16)) == step_ids
+    assert list_step_ids() == step_ids
     content = bytearray(state.steps_file.read_bytes())
     content[step_file.SLOT_SIZE] ^= 1
     state.steps_file.write_bytes(content[:-1])
-    assert len(UnresolvedSteps(state).list_step_ids(bytes(16))) == len(step_ids) - 2
+    assert len(list_step_ids()) == len(step_ids) - 2
 
 
 async def test_step_that_cannot_be_recorded_is_not_sent(mock):

@@ -18,9 +18,11 @@ import filelock
 import xxhash
 
 from cutlayer.protocol.errors import FormatVersionError
+from cutlayer.protocol.tensors import CONTENT_DIGEST_SIZE
 from cutlayer.system.files import write_atomically
 
-_FIELDS = struct.Struct(">Q16sIId16x")
+# Releases before 0.6.0 write zeros in the last two fields, and ignore them.
+_FIELDS = struct.Struct(f">Q16sIId{CONTENT_DIGEST_SIZE}s?")
 _CHECKSUM_SIZE = 8
 SLOT_SIZE = _FIELDS.size + _CHECKSUM_SIZE
 _EMPTY_SLOT = bytes(SLOT_SIZE)
@@ -47,11 +49,16 @@ class StepKey(NamedTuple):
 
 
 class StepRecord(NamedTuple):
-    """`process_id` and `process_start_time` identify the process that last sent the step."""
+    """`process_id` and `process_start_time` identify the process that last sent the step.
+
+    With `is_ambiguous`, a call with the same payload must have a step ID.
+    """
 
     state: StepState
     process_id: int
     process_start_time: float
+    content_digest: bytes = b""
+    is_ambiguous: bool = False
 
 
 class StepFile:
@@ -132,5 +139,5 @@ class StepFile:
 def _parse_slot(slot: bytes) -> tuple[StepKey, StepRecord] | None:
     if xxhash.xxh3_64_digest(slot[: _FIELDS.size]) != slot[_FIELDS.size :]:
         return None
-    step_id, digest, state, *process = _FIELDS.unpack_from(slot)
-    return StepKey(step_id, digest), StepRecord(StepState(state), *process)
+    step_id, digest, state, *other_fields = _FIELDS.unpack_from(slot)
+    return StepKey(step_id, digest), StepRecord(StepState(state), *other_fields)

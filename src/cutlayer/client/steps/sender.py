@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import dataclasses
 import enum
+import functools
 import math
 import operator
 import sys
@@ -23,7 +24,7 @@ from cutlayer.client.steps.window_step import PendingStepsError, WindowStep
 from cutlayer.protocol import errors
 from cutlayer.protocol.api import MAX_STEP_ID, BatchResult
 from cutlayer.protocol.releases import LABEL_COUNTS_HEADER, RELEASES_PATH, Release
-from cutlayer.protocol.tensors import compute_batch_digest, decode_batch
+from cutlayer.protocol.tensors import compute_batch_digest, compute_content_digest, decode_batch
 from cutlayer.transport.call import Call, limit_call
 from cutlayer.transport.connection import BadReplyError, Reply, Request, decode_message
 
@@ -35,11 +36,17 @@ class SendMode(enum.Enum):
 
     A PIPELINED step has a `step_id`, and lets the next call start before its gradient arrives.
     Its caller may not know that the preceding step has failed, so it then raises StepGapError.
+    A STARTED step is an ACKNOWLEDGED one whose result goes to a future, which may never be read.
     """
 
     ACKNOWLEDGED = enum.auto()
+    STARTED = enum.auto()
     PENDING = enum.auto()
     PIPELINED = enum.auto()
+
+    @property
+    def waits_for_commit(self) -> bool:
+        return self in (SendMode.ACKNOWLEDGED, SendMode.STARTED)
 
 
 @dataclass(frozen=True)
@@ -48,6 +55,7 @@ class _StepSubmission:
 
     batch: EncodedBatch
     digest: bytes
+    content_digest: bytes
     mode: SendMode
     needs_synced_record: bool
     call: Call
@@ -99,32 +107,40 @@ class BatchSender:
     ) -> AsyncPendingStep:
         if step_id is not None:
             step_id = _check_step_id(step_id)
-        self._records.confirm_results()
-        digest = compute_batch_digest(batch.body)
+        digest, content_digest = (
+            compute_batch_digest(batch.body),
+            compute_content_digest(batch.body),
+        )
+        self._records.record_call(digest)
         # After a power loss, a program that names its pending steps finds them in the ledger.
-        needs_sync = step_id is None or mode is SendMode.ACKNOWLEDGED
-        async with self._limit_call("the step", timeout) as call:
+        needs_sync = step_id is None or mode.waits_for_commit
+        async with self._limit_call(digest, timeout) as call:
             step = _StepSubmission(
-                batch, digest, mode, needs_sync, call, contextlib.AsyncExitStack()
+                batch, digest, content_digest, mode, needs_sync, call, contextlib.AsyncExitStack()
             )
             self._find_unresolved_step(step, step_id)
             async with step.held_lock:
                 await step.held_lock.enter_async_context(self._channel.lock)
                 try:
                     if step_id is not None:
-                        return await self._send_numbered_step(step, step_id)
-                    return await self._send_next_step(step)
+                        result = await self._send_numbered_step(step, step_id)
+                    else:
+                        result = await self._send_next_step(step)
                 except (errors.InvalidRequestError, errors.AuthenticationError) as error:
                     if call.may_be_applied:
                         self._report_unknown_outcome(batch, call, error)
                     raise
+        if mode is not SendMode.STARTED:
+            self._records.record_return(StepKey(result.step_id, digest))
+        return result
 
     @contextlib.asynccontextmanager
-    async def _limit_call(self, description: str, timeout: float | None) -> AsyncIterator[Call]:
+    async def _limit_call(self, digest: bytes, timeout: float | None) -> AsyncIterator[Call]:
         """Like `limit_call`, but an error of the pending steps takes precedence."""
         self.was_last_step_cancelled = False
+        create_error = functools.partial(self._window.create_timeout_error, digest=digest)
         try:
-            async with limit_call(description, timeout, self._window.create_timeout_error) as call:
+            async with limit_call("the step", timeout, create_error) as call:
                 yield call
         except asyncio.CancelledError:
             self.was_last_step_cancelled = True
@@ -134,10 +150,7 @@ class BatchSender:
 
     def _find_unresolved_step(self, step: _StepSubmission, step_id: int | None) -> int | None:
         """Return the ID of the step that `step` repeats, and set its call's `may_be_applied`."""
-        step_ids = (
-            each for each in self._records.list_step_ids(step.digest) if step_id in (None, each)
-        )
-        repeated_id = next(step_ids, None)
+        repeated_id = self._records.find_repeated_id(step.digest, step.content_digest, step_id)
         step.call.may_be_applied = repeated_id is not None
         return repeated_id
 
@@ -159,6 +172,7 @@ class BatchSender:
                 result = await self._send_numbered_step(step, step_id)
                 if call.may_be_applied:
                     return result
+                self._records.record_return(StepKey(step_id, step.digest))
             except errors.StepConflictError:
                 pass
             except errors.StepExpiredError:
@@ -174,7 +188,7 @@ class BatchSender:
         call.description = f"step {step_id}"
         is_pipelined = step.mode is SendMode.PIPELINED
         is_old_id = step.mode is SendMode.PENDING and step_id < self._window.next_step_id
-        waits_for_commit = step.mode is SendMode.ACKNOWLEDGED or is_old_id
+        waits_for_commit = step.mode.waits_for_commit or is_old_id
         if waits_for_commit:
             await self._window.wait_until_empty(call)
         else:
@@ -183,9 +197,15 @@ class BatchSender:
         await self._check_size(batch, call)
         if is_pipelined:
             await step.held_lock.aclose()
-        return await self._window.submit(
-            WindowStep(key, batch, waits_for_commit, step.needs_synced_record, is_pipelined), call
+        window_step = WindowStep(
+            key,
+            step.content_digest,
+            batch,
+            waits_for_commit,
+            step.needs_synced_record,
+            is_pipelined,
         )
+        return await self._window.submit(window_step, call)
 
     def _report_unknown_outcome(
         self, batch: EncodedBatch, call: Call, error: errors.CutlayerError

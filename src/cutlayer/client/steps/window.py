@@ -15,6 +15,7 @@ from msgspec.structs import replace
 
 from cutlayer.client.session import Session
 from cutlayer.client.steps.acknowledged import was_acknowledged
+from cutlayer.client.steps.file import StepKey
 from cutlayer.client.steps.pending_step import AsyncPendingStep, PendingStep, StepResult
 from cutlayer.client.steps.stream import StepStream
 from cutlayer.client.steps.unresolved import UnresolvedSteps
@@ -32,6 +33,7 @@ from cutlayer.protocol.records import MAX_PENDING_STEPS, find_short_digest
 from cutlayer.transport.call import Call, limit_call, logger
 from cutlayer.transport.channel import Attempt, is_refusal
 from cutlayer.transport.connection import Request, decode_message
+from cutlayer.transport.finalization import add_exit_check, remove_exit_check
 
 _MAX_MOVE_DELAY_SECONDS = 1.0
 _OUTLIER_FACTOR = 3.0
@@ -96,8 +98,8 @@ class StepWindow:
         if error := self._take_unreported_error():
             raise PendingStepsError(error)
 
-    def create_timeout_error(self, call: Call) -> errors.CutlayerError:
-        """Return the error of a `call` that timed out. Later calls repeat the steps it lists."""
+    def create_timeout_error(self, call: Call, digest: bytes | None = None) -> errors.CutlayerError:
+        """Return the error of a `call` that timed out. `digest` is that of its step, if any."""
         if not (step_ids := self.pending_step_ids):
             return call.create_timeout_error()
         error = errors.OutcomeUnknownError(
@@ -107,7 +109,7 @@ class StepWindow:
             "repeat this call unchanged"
         )
         error.unknown_step_ids = self.timed_out_step_ids = step_ids
-        self._records.record_unknown_outcomes(step.key for step in self._steps if step.is_returned)
+        self._records.record_timeout((step.key for step in self._steps if step.is_returned), digest)
         return error
 
     async def submit(self, step: WindowStep, call: Call) -> AsyncPendingStep:
@@ -119,7 +121,9 @@ class StepWindow:
         self.raise_unreported_error()
         if step.is_pipelined and self._last_submitted_id != step.key.step_id - 1:
             raise create_gap_error(step.key.step_id - 1)
-        step.is_repeat = step.may_be_applied = self._records.record_send(step.key)
+        step.is_repeat = step.may_be_applied = self._records.record_send(
+            step.key, step.content_digest, self._session.last_step_id
+        )
         self._logs_delays, step.call_timeout = call.is_warning_due, call.timeout
         try:
             await self._send_until_answered(step)
@@ -132,7 +136,7 @@ class StepWindow:
         call.may_be_applied = step.may_be_applied or not step.outcome.done()
         gradient, step.gradient, step.is_returned = step.gradient, None, True
         assert gradient is not None
-        wait = functools.partial(self._wait_for_result, step.outcome, gradient, step.loss)
+        wait = functools.partial(self._wait_for_result, step.key, step.outcome, gradient, step.loss)
         seconds = time.monotonic() - step.submitted_at
         return PendingStep(step.key.step_id, gradient, step.loss, wait, seconds)
 
@@ -155,8 +159,19 @@ class StepWindow:
             self._fail_steps(errors.UnavailableError(f"{message} ({call.describe_failures()})"))
             if self._task and self._task.cancel():
                 await asyncio.wait([self._task])
+        remove_exit_check(self._check_abandoned_steps)
         if error := self._take_unreported_error():
             raise error
+
+    def _check_abandoned_steps(self) -> None:
+        """Raise for the steps of a client that is still open at the process's exit."""
+        if error := self._take_unreported_error():
+            raise error
+        steps = [step for step in self._steps.copy() if step.is_returned]
+        if any(step.key.step_id not in self.timed_out_step_ids for step in steps):
+            for step in steps:
+                step.may_be_applied = True
+            raise create_failure(errors.UnavailableError("the process has ended"), steps)
 
     async def _send_until_answered(self, step: WindowStep) -> None:
         if step.needs_synced_record:
@@ -184,10 +199,15 @@ class StepWindow:
             call.failures_by_server |= self._call.failures_by_server
 
     async def _wait_for_result(
-        self, outcome: Outcome, gradient: torch.Tensor, loss: float, timeout: float | None
+        self,
+        key: StepKey,
+        outcome: Outcome,
+        gradient: torch.Tensor,
+        loss: float,
+        timeout: float | None,
     ) -> StepResult:
         result = await self._wait_for_acknowledgement(outcome, timeout)
-        self._records.record_report(result.step_id)
+        self._records.record_report(key)
         return StepResult(result.step_id, result.version, gradient, loss, result.duplicate)
 
     async def _wait_for_acknowledgement(
@@ -207,6 +227,7 @@ class StepWindow:
         return result
 
     async def _send_steps(self) -> None:
+        add_exit_check(self._check_abandoned_steps)
         try:
             while self._steps:
                 step = self._steps[0]
@@ -228,6 +249,9 @@ class StepWindow:
         except Exception as error:
             logger.exception("cannot send the pending steps")
             self._fail_steps(errors.CutlayerError(repr(error)))
+        finally:
+            if not (self._steps or self._unreported_error):
+                remove_exit_check(self._check_abandoned_steps)
 
     async def _run_attempt(self, attempt: Attempt) -> None:
         """Return once the first step is acknowledged."""
@@ -301,7 +325,7 @@ class StepWindow:
         step = self._steps.popleft()
         step.may_be_applied |= not result.duplicate
         self._session.observe_result(replace(result, move_to=None))
-        self._records.record_commit(step.key, is_duplicate=result.duplicate)
+        self._records.record_commit(step.key)
         step.outcome.set_result(result)
         step.is_answered.set()
 

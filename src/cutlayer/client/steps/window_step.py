@@ -31,6 +31,7 @@ class WindowStep:
     """
 
     key: StepKey
+    content_digest: bytes
     batch: EncodedBatch
     waits_for_commit: bool
     needs_synced_record: bool
