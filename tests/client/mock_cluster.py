@@ -15,6 +15,7 @@ from cutlayer.deployment.directories import ServerDirectory
 from cutlayer.protocol import api, errors
 from cutlayer.protocol.invitation import digest_secret
 from cutlayer.protocol.records import MAX_PENDING_STEPS, ServerAddress
+from cutlayer.protocol.settings import SettingsReply
 from cutlayer.protocol.tensors import decode_batch, encode_gradient, encode_tensor
 from cutlayer.server.setup.initialize import create_cluster_directory
 from tests.client.mock_stream import MockStream
@@ -145,6 +146,7 @@ class MockCluster:
             application.router.add_get("/v1/ca", self._handle_ca)
             application.router.add_get("/v1/session", self._handle_session)
             application.router.add_get("/v1/admin/status", self._handle_status)
+            application.router.add_get("/v1/admin/settings", self._handle_settings)
             application.router.add_post("/v1/join", self._handle_join)
             application.router.add_post("/v1/renew", self._handle_renew)
             application.router.add_post("/v1/predictions", self._handle_prediction)
@@ -201,6 +203,9 @@ class MockCluster:
         can_commit = request.match_info["index"] not in self.unavailable_indexes
         problem = "" if can_commit else "no majority"
         return create_json_response(api.StatusReply(can_commit, problem, 1, 0, 0, (), ()))
+
+    async def _handle_settings(self, request):
+        return create_json_response(SettingsReply(self.version, {}))
 
     async def _handle_ca(self, request):
         return web.Response(body=self.server_directory.server_ca_file.read_bytes())
