@@ -1,5 +1,6 @@
 """Batches that share a pass get the results of separate passes on the same weights."""
 
+import json
 import math
 import random
 from dataclasses import replace
@@ -11,6 +12,7 @@ from msgspec import structs
 from torch import nn
 from torch.nn.utils import prune
 
+from cutlayer.model.graph import build_graph_module
 from cutlayer.protocol.errors import InvalidBatchError
 from cutlayer.tail.bound_module import BoundModule
 from cutlayer.tail.cpu import convolution, winograd
@@ -115,8 +117,70 @@ class GradientNormalizingTail(LinearTail):
         return rows
 
 
+class LargeBatchMixingTail(LinearTail):
+    def transform_rows(self, rows):
+        return rows + rows.flip(0) if len(rows) >= 100 else rows
+
+
+class LateMixingTail(LinearTail):
+    call_count = 0
+
+    def transform_rows(self, rows):
+        self.call_count += 1
+        return rows + rows.flip(0) if self.call_count > 1000 else rows
+
+
+def build_linear(*layers):
+    return nn.Sequential(*layers, nn.Flatten(), nn.Linear(144, 3))
+
+
 def build_shared_statistics():
-    return nn.Sequential(nn.BatchNorm2d(4, affine=False, track_running_stats=False), LinearTail())
+    return build_linear(nn.BatchNorm2d(4, affine=False, track_running_stats=False))
+
+
+def build_softmax_over_rows():
+    return build_linear(nn.Softmax(dim=0))
+
+
+def build_mixing_hook():
+    tail = build_linear()
+    tail.register_forward_hook(lambda _, __, rows: rows.flip(0) if len(rows) >= 100 else rows)
+    return tail
+
+
+def build_graph(*operations):
+    """Each of `operations` is a name, a target and arguments, in which a string is a name."""
+
+    def convert_argument(value):
+        if isinstance(value, list):
+            return list(map(convert_argument, value))
+        return {"name": value} if isinstance(value, str) else value
+
+    operations = [
+        {"name": name, "target": target, "arguments": convert_argument(arguments)}
+        for name, target, *arguments in operations
+    ]
+    return build_graph_module(json.dumps({"layers": {}, "tensors": {}, "operations": operations}))
+
+
+def build_row_wise_graph():
+    return build_linear(build_graph(("output", "roll.default", "<input>", [1], [1])))
+
+
+def build_graph_that_mixes_later_rows():
+    graph = build_graph(
+        ("first", "slice.Tensor", "<input>", 0, 0, 8),
+        ("later", "slice.Tensor", "<input>", 0, 8),
+        ("rolled", "roll.default", "later", [1], [0]),
+        ("output", "cat.default", ["first", "rolled"]),
+    )
+    return build_linear(graph)
+
+
+def build_weighted_sum():
+    tail = nn.Sequential(nn.Flatten(), nn.Linear(144, 1, bias=False))
+    nn.init.zeros_(tail[1].weight)
+    return tail
 
 
 def build_mixed_layers():
@@ -139,11 +203,12 @@ def compute_in_place_loss(outputs, labels):
 GROUPED_TAILS = [
     "sample_tails:build_batch_norm_without_buffers",  # That layer runs once for each batch.
     *(f"sample_tails:build_{name}" for name in ("plain", "batch_norm", "in_place")),
-    *(f"{__name__}:{name}" for name in ("build_mixed_layers", "LinearTail")),
+    *(f"{__name__}:{name}" for name in ("build_mixed_layers", "build_row_wise_graph")),
 ]
 UNGROUPED_TAILS = [
     "sample_tails:build_spectral_norm",
-    *(f"{__name__}:build_{name}" for name in ("shared_statistics", "pruned_bias")),
+    *(f"{__name__}:build_{name}" for name in ("shared_statistics", "pruned_bias", "mixing_hook")),
+    *(f"{__name__}:build_{name}" for name in ("softmax_over_rows", "graph_that_mixes_later_rows")),
     *(f"sample_tails:{name}Tail" for name in ("RunningMaximum", "Irregular")),
     *(f"{__name__}:{tail.__name__}" for tail in LinearTail.__subclasses__()),
     HOOKED_TAILS[0],
@@ -296,7 +361,7 @@ def test_invalid_batch_fails_alone(invalid_batch, precision, index):
 
 def test_sum_rule_counts_each_batch_of_a_pass_exactly_once(pass_sizes):
     harness = create_harness(
-        "sample_tails:WeightedSumTail",
+        f"{__name__}:build_weighted_sum",
         loss="sample_tails:compute_linear_loss",
         rule="sum",
         learning_rate=1.0,
@@ -307,4 +372,4 @@ def test_sum_rule_counts_each_batch_of_a_pass_exactly_once(pass_sizes):
     pass_sizes.clear()
     harness.merge([train_group(harness, steps)[1].numpy()])
     assert pass_sizes == [3]
-    assert torch.equal(harness.export()["counts"], torch.ones(144))
+    assert torch.equal(harness.export()["1.weight"], torch.ones(1, 144))

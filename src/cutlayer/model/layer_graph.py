@@ -1,6 +1,7 @@
 """Traces how a tail's matrix layers and layers with running statistics are connected."""
 
 import contextlib
+import operator
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 from functools import partial
@@ -11,6 +12,7 @@ from torch import Tensor, nn
 from torch.autograd.graph import Node
 from torch.utils._pytree import tree_leaves
 
+from cutlayer.model.attributes import preserve_attributes
 from cutlayer.model.layout import MATRIX_LAYERS
 from cutlayer.model.normalization import find_running_statistics
 
@@ -47,7 +49,7 @@ def replace_tensors(tail: nn.Module, tensors: Mapping[str, Tensor]) -> Iterator[
             path, _, attribute = name.rpartition(".")
             owner = tail.get_submodule(path)
             table: Any = owner._parameters if attribute in owner._parameters else owner._buffers
-            stack.callback(table.update, {attribute: table[attribute]})
+            stack.callback(operator.setitem, table, attribute, table[attribute])
             table[attribute] = tensor
         yield
 
@@ -59,14 +61,11 @@ def run_with_hook(tail: nn.Module, inputs: Tensor, hook: LayerHook) -> list[Tens
         return hook(name, arguments[0], output)
 
     norms = find_running_statistics(tail)
-    with contextlib.ExitStack() as stack:
+    with preserve_attributes(tail), contextlib.ExitStack() as stack:
         for name, layer in tail.named_modules():
-            stack.callback(setattr, layer, "training", layer.training)
             if isinstance(layer, MATRIX_LAYERS) or layer in norms:
                 stack.enter_context(layer.register_forward_hook(partial(call_hook, name)))
-        buffers = tail.named_buffers(remove_duplicate=False)
-        with replace_tensors(tail, {name: buffer.clone() for name, buffer in buffers}):
-            outputs = tail.eval()(inputs)
+        outputs = tail.eval()(inputs)
     return [leaf for leaf in tree_leaves(outputs) if isinstance(leaf, Tensor)]
 
 

@@ -1,8 +1,9 @@
 """Building the user's tail, and the layout of its state in one flat float32 array."""
 
 import math
+import random
 from collections.abc import Iterator, Mapping
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -28,8 +29,12 @@ EXPORT_FORMAT_KEY, EXPORT_FORMAT_VERSION = "export_format", "2"
 @contextmanager
 def use_fixed_seed() -> Iterator[None]:
     """A tail built in the block has the same state outside its `state_dict` in every process."""
-    with torch.random.fork_rng(devices=[]):
+    with torch.random.fork_rng(devices=[]), ExitStack() as stack:
+        stack.callback(random.setstate, random.getstate())
+        stack.callback(np.random.set_state, np.random.get_state())
         torch.default_generator.manual_seed(0)
+        random.seed(0)
+        np.random.seed(0)
         yield
 
 

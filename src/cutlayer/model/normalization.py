@@ -9,6 +9,7 @@ from collections.abc import Sequence
 
 import torch
 from torch import Tensor, nn
+from torch.autograd.graph import Node
 from torch.nn.modules.batchnorm import _BatchNorm, _NormBase
 
 CALIBRATION_INPUT_RMS = math.sqrt(0.5)  # The root mean square of rectified standard normal values.
@@ -33,6 +34,30 @@ def uses_batch_statistics(module: nn.Module) -> bool:
     return any(
         isinstance(layer, _BatchNorm) and layer.running_var is None for layer in module.modules()
     )
+
+
+def correct_batch_norm_gradients(outputs: Sequence[Tensor]) -> None:
+    """Make the next backward pass from `outputs` right for BatchNorm and InstanceNorm on a CPU.
+
+    If an axis has size 1, as with one row, PyTorch 2.13 can mistake the memory format of the
+    layer's input or gradient. Its general kernel reads the strides, and runs for a gradient that is
+    not contiguous in any format.
+    """
+
+    def spread_gradient(gradients: tuple[Tensor | None, ...]) -> tuple[Tensor | None, ...]:
+        gradient, *others = gradients
+        if gradient is not None and gradient.is_cpu and gradient.ndim > 3 and 1 in gradient.shape:
+            gradient = gradient.new_empty(*gradient.shape, 2)[..., 0].copy_(gradient)
+        return gradient, *others
+
+    nodes, visited = {output.grad_fn for output in outputs}, set[Node | None]()
+    while nodes:
+        visited |= nodes
+        for node in filter(None, nodes):
+            if "BatchNorm" in node.name():
+                node.register_prehook(spread_gradient)
+        nodes = {parent for node in filter(None, nodes) for parent, _ in node.next_functions}
+        nodes -= visited
 
 
 def compute_row_rms(rows: Tensor) -> Tensor:

@@ -1,7 +1,7 @@
 """A tail whose tensors are views of one flat array."""
 
-from collections.abc import Sequence
-from contextlib import AbstractContextManager, nullcontext, suppress
+from collections.abc import Iterator, Mapping, Sequence
+from contextlib import AbstractContextManager, contextmanager, nullcontext, suppress
 from functools import partial
 from pathlib import Path
 
@@ -10,17 +10,21 @@ import torch
 from torch import Tensor, nn
 from torch.utils._pytree import tree_leaves, tree_map_only
 
+from cutlayer.model.attributes import preserve_attributes
 from cutlayer.model.graph import GraphModule
 from cutlayer.model.input_scaling import InputScaler
-from cutlayer.model.layer_graph import find_redundant_biases
+from cutlayer.model.layer_graph import find_redundant_biases, replace_tensors
 from cutlayer.model.layout import MATRIX_LAYERS, FlatArray, Layout, build_tail, use_fixed_seed
-from cutlayer.model.normalization import find_running_statistics
+from cutlayer.model.normalization import correct_batch_norm_gradients, find_running_statistics
 from cutlayer.protocol.task import Task, TaskSettings
-from cutlayer.tail.buffers import find_buffer_updates, find_owner, restore_buffers
+from cutlayer.tail.buffers import BufferUpdates, find_buffer_updates, find_owner
 from cutlayer.tail.cpu.functions import run_operations
 from cutlayer.tail.cpu.layers import Bfloat16Layers, Float32Layers
 from cutlayer.tail.cpu.small_images import SmallImageGuard
 from cutlayer.tail.segments import Segments
+from cutlayer.tail.standard_layers import has_only_standard_layers
+
+_EXTRA_STATE = "_extra_state"
 
 
 class BoundModule:
@@ -31,35 +35,54 @@ class BoundModule:
 
     No batch changes a buffer: a module that would update one from its batch stays in evaluation
     mode. Only the updates of `merged_buffer_names`, which depend on no batch, outlast a pass.
+
+    Unless the tail `is_standard`, its code may change anything, so each pass belongs in a block of
+    `preserve_buffers`. With `is_plain`, all passes use float32 and PyTorch's own layers.
     """
 
-    def __init__(self, task: Task, task_directory: Path, device: torch.device) -> None:
+    def __init__(
+        self, task: Task, task_directory: Path, device: torch.device, is_plain: bool = False
+    ) -> None:
         build_module = use_fixed_seed()(partial(build_tail, task, task_directory))
-        with use_fixed_seed():
-            self.module = build_module()
-            self._frozen_modules = set(find_running_statistics(self.module))
-            names = [
-                name
-                for name, _ in self.module.named_buffers(remove_duplicate=False)
-                if find_owner(self.module, name)[0] not in self._frozen_modules
-            ]
-            updates = find_buffer_updates(build_module, names, task.task.activation_shape)
+        self.module, self.is_plain = build_module(), is_plain
+        self.is_standard = has_only_standard_layers(self.module)
+        updates = BufferUpdates()
+        if not self.is_standard:
+            with use_fixed_seed():
+                updates = find_buffer_updates(build_module, task.task.activation_shape)
+        self._frozen_modules = set(find_running_statistics(self.module))
         self._frozen_modules |= {
             find_owner(self.module, name)[0] for name in updates.batch_dependent
         }
-        self.merged_buffer_names = updates.batch_independent
-        # A buffer outside the state_dict that depends on no batch is the tail's own cache.
-        cache_names = updates.batch_independent - self.module.state_dict().keys()
-        self._buffer_names = [name for name in names if name not in cache_names]
+        self.frozen_names = [
+            name for name, each in self.module.named_modules() if each in self._frozen_modules
+        ]
+        self.merged_buffer_names = {
+            name
+            for name in updates.batch_independent
+            if find_owner(self.module, name)[0] not in self._frozen_modules
+        }
+        # An unmerged adapter gives the same outputs, and replay can train it in evaluation mode.
+        for module in map(self.module.get_submodule, updates.merging_modules):
+            vars(module)["train"] = partial(nn.Module.train, module)
+        self.written_names = updates.parameters | updates.merged_parameters
+        self._written_parameters = set(map(self.module.get_parameter, updates.parameters))
+        self._counters = [find_owner(self.module, name) for name in updates.counters]
+        self._channels_last_weights = [
+            weight
+            for weight in self.module.parameters()
+            if is_plain and weight.ndim == 4 and weight.stride(1) < weight.stride(3)
+        ]
         self.input_scaler = InputScaler(self.module, task.task.activation_shape)
         self.layout = layout = Layout(self.module)
         self.flat = torch.from_numpy(layout.flatten_state(self.module.state_dict())).to(device)
         if device.type != "cpu":
             _configure_cudnn(self.module)
         self.module.to(device)
+        self._initial_counts = self._read_counters()
         # Batch statistics cancel these. Frozen ones would divide their steps by a small deviation.
         redundant_names = find_redundant_biases(self.module, self.input_scaler.graph)
-        self._redundant_biases = {
+        self.redundant_biases = {
             parameter
             for name, parameter in self.module.named_parameters()
             if name in redundant_names
@@ -67,20 +90,25 @@ class BoundModule:
         self._is_training: bool | None = None
         self.parameters = [self.module.get_parameter(entry.names[0]) for entry in layout.parameters]
         self._may_change_inputs = not _starts_with_matrix_layer(self.module)
-        self._uses_bfloat16 = uses_bfloat16(task.task, device)
+        self.is_bfloat16 = uses_bfloat16(task.task, device) and not is_plain
         self.buffers = self.flat[layout.buffer_span]
         self._buffer_views: list[tuple[nn.Module, str, Tensor]] = []
-        self._byte_entries = [entry for entry in layout.entries if entry.dtype != torch.float32]
-        for entry in layout.entries:
+        self._extra_entries = [
+            entry for entry in layout.constants if entry.names[0].endswith(_EXTRA_STATE)
+        ]
+        entries = [entry for entry in layout.entries if entry not in self._extra_entries]
+        self._byte_entries = [entry for entry in entries if entry.dtype != torch.float32]
+        for entry in entries:
             tensor = entry.read(self.flat)
             for name in entry.names:
                 owner, attribute = find_owner(self.module, name)
                 getattr(owner, attribute).data = tensor
                 if name in self.merged_buffer_names and entry in layout.buffers:
                     self._buffer_views.append((owner, attribute, getattr(owner, attribute)))
-        is_packed = self._uses_bfloat16 and device.type == "cpu"
-        self._layers = Bfloat16Layers(self.module) if is_packed else None
-        self._chains = self._layers or (Float32Layers(self.module) if self.flat.is_cpu else None)
+        is_packed = self.is_bfloat16 and device.type == "cpu"
+        self._layers = Bfloat16Layers(self.module, not self.is_standard) if is_packed else None
+        has_chains = self.flat.is_cpu and not is_plain
+        self._chains = self._layers or (Float32Layers(self.module) if has_chains else None)
         self.packed_weights = self._layers.packed_weights if self._layers else {}
         self._needs_packing = True
         self._split_layers = [
@@ -91,10 +119,13 @@ class BoundModule:
         ]
         self.input_dtype, self._input_format = torch.float32, torch.contiguous_format
         self._guard: AbstractContextManager[object] = nullcontext()
+        self._constant_outputs: set[int] = set()
+        if task.task.has_custom_loss and not self.is_standard:
+            self._find_constant_outputs(task.task.activation_shape)
         if self._layers:
-            if self._layers.is_channels_last:
-                self._choose_memory_format(self._layers, task.task.activation_shape)
-            self._guard_small_images(task.task.activation_shape)
+            self._guard = guard = SmallImageGuard()
+            self._choose_memory_format(self._layers, task.task.activation_shape)
+            self._guard = guard if guard.is_needed else nullcontext()
         elif isinstance(self._chains, Float32Layers):
             self._chains.probe_tail(partial(self._can_differentiate, task.task.activation_shape))
 
@@ -108,6 +139,9 @@ class BoundModule:
         for entry in self._byte_entries:
             for name in entry.names:
                 getattr(*find_owner(self.module, name)).data = entry.read(self.flat)
+        for entry in self._extra_entries:
+            for name in entry.names:
+                find_owner(self.module, name)[0].set_extra_state(entry.read(self.flat).clone())
 
     def forward(self, activations: Tensor, *, training: bool, in_float32: bool = False) -> Tensor:
         """Run the tail. `activations` stay unchanged, even if its first layer works in place.
@@ -128,8 +162,8 @@ class BoundModule:
             self.module.train(training)
             for module in self._frozen_modules:
                 module.training = False
-        is_bfloat16 = self._uses_bfloat16 and not in_float32
-        if is_bfloat16 and self._layers and self._needs_packing:
+        is_bfloat16 = self.is_bfloat16 and not in_float32
+        if is_bfloat16 and self._layers and self._needs_packing and self.is_standard:
             self._layers.pack_weights()
             self._needs_packing = False
         if isinstance(self._chains, Float32Layers):
@@ -137,6 +171,8 @@ class BoundModule:
         if self._chains:
             self._chains.segments = segments
             chain = None if in_float32 else self._chains.find_leading_chain(batches)
+        for weight in self._channels_last_weights:  # They decide where `flatten` returns a view.
+            weight.data = weight.data.contiguous(memory_format=torch.channels_last)
         with torch.autocast(self.flat.device.type, torch.bfloat16, enabled=is_bfloat16):
             if chain and self._chains:
                 operations, layers = chain
@@ -149,9 +185,9 @@ class BoundModule:
                     outputs = layer(outputs)
         self._rebind_buffers()
         if is_bfloat16:
-            outputs = tree_map_only(Tensor, lambda tensor: tensor.float().contiguous(), outputs)
+            outputs = tree_map_only(Tensor, _convert_output, outputs)
         if not training:
-            outputs = _concatenate_outputs(outputs, sum(row_counts))
+            outputs = self.concatenate_outputs(outputs, sum(row_counts))
         if len(batches) == 1:
             return [outputs], segments
         # A custom loss may change its argument in place.
@@ -167,11 +203,12 @@ class BoundModule:
         """
         parameters = self.parameters if segments else []
         segments = segments or Segments()
-        weights: list[Tensor] = [each for each in parameters if each not in self._redundant_biases]
+        weights: list[Tensor] = [each for each in parameters if each not in self.redundant_biases]
         weights += [self.packed_weights[each] for each in weights if each in self.packed_weights]
         stacks = [segments.stacks[each] for each in weights if each in segments.stacks]
         leaves, gradients = [*inputs, *weights, *stacks], {}
         if (losses := [loss for loss in losses if loss.requires_grad]) and leaves:
+            correct_batch_norm_gradients(losses)
             results = torch.autograd.grad(losses, leaves, allow_unused=True)
             gradients = dict(zip(leaves, results, strict=True))
         if segments.count > 1 and any(gradients.get(each) is not None for each in weights):
@@ -198,9 +235,58 @@ class BoundModule:
         ]
         return input_gradients, list(map(combine_stacks, parameters))
 
-    def preserve_buffers(self) -> AbstractContextManager[None]:
-        """Undo the block's changes to buffers, also to those outside the `state_dict`."""
-        return restore_buffers(self.module, self._buffer_names)
+    @contextmanager
+    def preserve_buffers(self) -> Iterator[None]:
+        """Undo the block's changes to the module, except to its counts of the passes."""
+        if self.is_standard and not self._channels_last_weights:
+            yield
+            return
+        self._is_training = None
+        with preserve_attributes(self.module, self._written_parameters):
+            yield
+            counts = self._read_counters()
+        self._write_counters(counts)
+
+    def reset_counters(self) -> None:
+        self._write_counters(self._initial_counts)
+
+    def replace_state(self, state: Mapping[str, Tensor]) -> AbstractContextManager[None]:
+        """Within the block, compute on `state`. Extra state is constant, and so the same in it."""
+        tensors = {name: each for name, each in state.items() if not name.endswith(_EXTRA_STATE)}
+        return replace_tensors(self.module, tensors)
+
+    def concatenate_outputs(self, outputs: object, row_count: int) -> Tensor:
+        """Return a tensor as it is. Of a tuple or dict, flatten and join the tensors with rows."""
+        if isinstance(outputs, Tensor):
+            return outputs
+        columns = [
+            leaf.reshape(row_count, -1)
+            for index, leaf in enumerate(tree_leaves(outputs))
+            if _has_rows(leaf, row_count) and index not in self._constant_outputs
+        ]
+        if not columns:
+            raise TypeError(
+                f"the tail returned {type(outputs).__name__}; return a tensor, or a tuple or dict "
+                "of tensors with one row per sample"
+            )
+        return torch.cat(columns, dim=1)
+
+    def _read_counters(self) -> list[object]:
+        values = (getattr(owner, attribute) for owner, attribute in self._counters)
+        return list(map(_copy_count, values))
+
+    def _write_counters(self, counts: Sequence[object]) -> None:
+        for (owner, attribute), count in zip(self._counters, counts, strict=True):
+            setattr(owner, attribute, _copy_count(count))
+
+    def _find_constant_outputs(self, shape: tuple[int, ...]) -> None:
+        """A matrix with one row for each class has as many as the batch for one size only."""
+        for row_count in (2, 3):
+            with suppress(Exception), self.preserve_buffers(), use_fixed_seed(), torch.no_grad():
+                outputs = self.module.eval()(torch.rand(row_count, *shape).to(self.flat.device))
+                for index, leaf in enumerate(tree_leaves(outputs)):
+                    if not _has_rows(leaf, row_count):
+                        self._constant_outputs.add(index)
 
     def _join_batches(self, batches: Sequence[Tensor], is_bfloat16: bool) -> Tensor:
         dtype = self.input_dtype if is_bfloat16 else torch.float32
@@ -209,36 +295,34 @@ class BoundModule:
             batch.to(self.flat.device, dtype).contiguous(memory_format=memory_format)
             for batch in batches
         ]
-        return torch.cat(parts) if len(parts) > 1 or self._may_change_inputs else parts[0]
+        inputs = torch.cat(parts) if len(parts) > 1 or self._may_change_inputs else parts[0]
+        if memory_format == torch.contiguous_format and 1 in inputs.shape[1:]:
+            # `contiguous` keeps the stride of an axis of size 1, by which layers choose a format.
+            return inputs.clone(memory_format=memory_format)
+        return inputs
 
     def _choose_memory_format(self, layers: Bfloat16Layers, shape: tuple[int, ...]) -> None:
         """Use channels-last tensors, unless the tail fails on them, as a call of `view` does."""
-        if len(shape) == 3:
+        if layers.is_channels_last and len(shape) == 3:
             self._input_format = torch.channels_last
             if _starts_with_matrix_layer(self.module):
                 self.input_dtype = torch.bfloat16
         if not self._can_differentiate(shape):
             self.input_dtype, self._input_format = torch.float32, torch.contiguous_format
             layers.disable_channels_last()
+            self._can_differentiate(shape)  # The guard must see every convolution.
 
     def _can_differentiate(self, shape: tuple[int, ...]) -> bool:
         activations = torch.zeros(2, *shape, requires_grad=True)
         try:
-            with self.preserve_buffers(), use_fixed_seed():
-                for training in (True, False):
+            for training in (True, False):
+                with self.preserve_buffers(), use_fixed_seed():
                     leaves = tree_leaves(self.forward(activations, training=training))
                     sums = [leaf.sum() for leaf in leaves if isinstance(leaf, Tensor)]
                     self.differentiate(sums, [activations])
         except Exception:
             return False
         return True
-
-    def _guard_small_images(self, shape: tuple[int, ...]) -> None:
-        guard = SmallImageGuard()
-        with suppress(Exception), self.preserve_buffers(), use_fixed_seed(), torch.no_grad(), guard:
-            self.forward(torch.zeros(2, *shape), training=True)
-        if guard.is_needed:
-            self._guard = guard
 
     def _rebind_buffers(self) -> None:
         """Move buffers that the forward pass replaced by assignment back into `flat`."""
@@ -266,21 +350,16 @@ def _configure_cudnn(tail: nn.Module) -> None:
         torch.backends.cudnn.enabled = False
 
 
-def _concatenate_outputs(outputs: object, row_count: int) -> Tensor:
-    """Return a tensor as it is. Of a tuple or dict, flatten and join the tensors that have rows."""
-    if isinstance(outputs, Tensor):
-        return outputs
-    columns = [
-        leaf.reshape(row_count, -1)
-        for leaf in tree_leaves(outputs)
-        if isinstance(leaf, Tensor) and leaf.shape[:1] == (row_count,)
-    ]
-    if not columns:
-        raise TypeError(
-            f"the tail returned {type(outputs).__name__}; return a tensor, or a tuple or dict of "
-            "tensors with one row per sample"
-        )
-    return torch.cat(columns, dim=1)
+def _convert_output(tensor: Tensor) -> Tensor:
+    return (tensor.float() if tensor.is_floating_point() else tensor).contiguous()
+
+
+def _has_rows(output: object, row_count: int) -> bool:
+    return isinstance(output, Tensor) and output.shape[:1] == (row_count,)
+
+
+def _copy_count(count: object) -> object:
+    return count.detach().clone() if isinstance(count, Tensor) else count
 
 
 def _starts_with_matrix_layer(module: nn.Module) -> bool:

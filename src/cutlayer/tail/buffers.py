@@ -1,18 +1,33 @@
-"""Finds out which of a tail's buffers a forward pass updates, and whether from its batch."""
+"""Finds the buffers, parameters and counters that a tail changes by itself."""
 
 import contextlib
-from collections.abc import Callable, Iterator, Sequence
+import zlib
+from collections.abc import Callable, Iterable, Sequence, Set
 from typing import NamedTuple
 
+import numpy as np
 import torch
 from torch import Tensor, nn
 
+_NOISE_PERIOD = 10_007
+
 
 class BufferUpdates(NamedTuple):
-    """Names of updated buffers. Spectral normalization's, for one, depend on no batch."""
+    """The names of what training passes change.
 
-    batch_dependent: set[str]
-    batch_independent: set[str]
+    Attributes:
+        batch_dependent, batch_independent: buffers. Spectral normalization's depend on no batch.
+        parameters: those that a pass writes, as a weight constraint does.
+        counters: numbers and buffers outside the `state_dict` that advance with every pass.
+        merged_parameters, merging_modules: what `train(False)` writes, as in LoRA, and where.
+    """
+
+    batch_dependent: Set[str] = frozenset()
+    batch_independent: Set[str] = frozenset()
+    parameters: Set[str] = frozenset()
+    counters: Set[str] = frozenset()
+    merged_parameters: Set[str] = frozenset()
+    merging_modules: Set[str] = frozenset()
 
 
 def find_owner(module: nn.Module, name: str) -> tuple[nn.Module, str]:
@@ -21,41 +36,76 @@ def find_owner(module: nn.Module, name: str) -> tuple[nn.Module, str]:
     return module.get_submodule(path), attribute
 
 
-@contextlib.contextmanager
-def restore_buffers(module: nn.Module, names: Sequence[str]) -> Iterator[None]:
-    """Undo the block's changes to these buffers, whether made in place or by assignment."""
-    buffers = {name: module.get_buffer(name) for name in names}
-    values = {name: buffer.clone() for name, buffer in buffers.items()}
-    try:
-        yield
-    finally:
-        for name, buffer in buffers.items():
-            buffer.data.copy_(values[name])
-            setattr(*find_owner(module, name), buffer)
+def perturb_parameters(parameters: Iterable[Tensor], seed: int) -> None:
+    """Change each value by up to a quarter, and replace zeros, which hide other layers."""
+    generator = np.random.default_rng(seed)
+    for parameter in parameters:
+        period = generator.random(min(_NOISE_PERIOD, parameter.numel()), np.float32) - 0.5
+        noise = torch.from_numpy(np.resize(period, parameter.shape)).to(parameter.device)
+        values = parameter.data
+        values.add_(noise.mul_(values.where(values != 0, 0.1)), alpha=0.5)
 
 
 def find_buffer_updates(
-    build_module: Callable[[], nn.Module], names: Sequence[str], activation_shape: Sequence[int]
+    build_module: Callable[[], nn.Module], activation_shape: Sequence[int]
 ) -> BufferUpdates:
-    """Compare the buffers `names` of equal modules after training passes on different batches."""
+    """Compare the states of equal modules after training passes on different batches."""
 
-    def read_buffers(*batches: Tensor) -> dict[str, bytes]:
+    def record_states(batch: Tensor) -> tuple[nn.Module, list[dict[str, object]]]:
         module = build_module()
-        # A tail may reject random activations. The buffers that it did not reach stay constant.
-        with contextlib.suppress(Exception), torch.no_grad():
-            for batch in batches:
-                module(batch)
-        return {name: _encode_tensor(module.get_buffer(name)) for name in names}
+        perturb_parameters((each for each in module.parameters() if each.requires_grad), seed=0)
+        states = [_read_state(module)]
+        for _ in range(2):
+            # A tail may reject random activations. What it did not reach stays constant.
+            with contextlib.suppress(Exception), torch.no_grad():
+                module(batch.clone())
+            states.append(_read_state(module))
+        return module, states
 
-    if not names:
-        return BufferUpdates(set(), set())
-    initial = read_buffers()
-    first = read_buffers(torch.rand(2, *activation_shape))
-    second = read_buffers(torch.randn(3, *activation_shape) * 100)
-    dependent = {name for name in names if first[name] != second[name]}
-    updated = {name for name in names if first[name] != initial[name]}
-    return BufferUpdates(dependent, updated - dependent)
+    def list_changes(old: dict[str, object], new: dict[str, object]) -> set[str]:
+        return {name for name in old.keys() | new.keys() if old.get(name) != new.get(name)}
+
+    initial, first, second = record_states(torch.rand(2, *activation_shape))[1]
+    module, others = record_states(torch.randn(3, *activation_shape) * 100)
+    dependent = list_changes(first, others[1]) | list_changes(second, others[2])
+    updated, advanced = list_changes(initial, first), list_changes(first, second)
+    buffer_names = {name for name, _ in module.named_buffers(remove_duplicate=False)}
+    parameter_names = {name for name, _ in module.named_parameters(remove_duplicate=False)}
+    stored_names = module.state_dict().keys()
+    module.eval()
+    evaluated = _read_state(module)
+    with contextlib.suppress(Exception), torch.no_grad():
+        module(torch.rand(2, *activation_shape))
+    written = updated | dependent | list_changes(evaluated, _read_state(module))
+    merged = list_changes(others[2], evaluated) & parameter_names
+    return BufferUpdates(
+        batch_dependent=dependent & buffer_names,
+        batch_independent=(updated - dependent) & buffer_names,
+        parameters=written & parameter_names,
+        counters=(updated & advanced & initial.keys()) - dependent - stored_names,
+        merged_parameters=merged,
+        merging_modules={_find_train_method(module, name) for name in merged},
+    )
 
 
-def _encode_tensor(tensor: Tensor) -> bytes:
-    return tensor.detach().to_dense().contiguous().view(-1).view(torch.uint8).numpy().tobytes()
+def _read_state(module: nn.Module) -> dict[str, object]:
+    """Return the numbers among the attributes, and a checksum of each parameter and buffer."""
+    state: dict[str, object] = {
+        f"{path}.{attribute}".removeprefix("."): repr(value)
+        for path, owner in module.named_modules()
+        for attribute, value in vars(owner).items()
+        if type(value) in (int, float)
+    }
+    for list_tensors in (module.named_parameters, module.named_buffers):
+        for name, tensor in list_tensors(remove_duplicate=False):
+            values = tensor.detach().to_dense().contiguous().view(-1).view(torch.uint8)
+            state[name] = zlib.crc32(values.numpy().data)
+    return state
+
+
+def _find_train_method(module: nn.Module, name: str) -> str:
+    """Name the innermost module around the parameter `name` that overrides `train`."""
+    while name := name.rpartition(".")[0]:
+        if type(module.get_submodule(name)).train is not nn.Module.train:
+            break
+    return name

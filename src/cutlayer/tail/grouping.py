@@ -1,9 +1,11 @@
-"""Decides whether batches may share a pass through a tail."""
+"""Decides whether batches may share a pass through a tail.
+
+No probe covers every branch of a user's code, so only a tail of standard layers may. Its operations
+are fixed, and the probe finds those that are configured to mix rows, such as `Softmax(dim=0)`.
+"""
 
 import logging
 import math
-import pickle
-import random
 from collections.abc import Callable, Sequence
 from contextlib import ExitStack
 from typing import Any, NamedTuple
@@ -20,11 +22,6 @@ MAX_GROUP_SIZE = 8
 MAX_GRADIENT_BYTES = 192 << 20
 """A pass holds one gradient of the whole tail for each batch. This bounds their total size."""
 MAX_RELATIVE_ERROR = 1e-4
-PROBE_SEED_COUNT = 10
-
-_VALUE_READERS = {"item", "tolist", "equal", "allclose", "is_nonzero", "__contains__"} | {
-    f"__{name}__" for name in ("bool", "int", "float", "index", "array")
-}
 
 logger = logging.getLogger(__name__)
 
@@ -36,15 +33,16 @@ class GroupLimits(NamedTuple):
     allows_replay: bool = False
 
 
-class _ValueReadGuard(TorchFunctionMode):
-    """Rejects a tail that can branch on a tensor's values, since no probe covers all branches."""
+class _EmptyTensorGuard(TorchFunctionMode):
+    """Rejects a slice of rows that only a larger pass than the probe's has."""
 
     def __torch_function__(
         self, func: Callable[..., Any], types: Any, args: Any = (), kwargs: Any = None
     ) -> Any:
-        if func.__name__ in _VALUE_READERS:
-            raise ValueError(f"it reads a tensor's values with {func.__name__}")
-        return func(*args, **kwargs or {})
+        result = func(*args, **kwargs or {})
+        if isinstance(result, Tensor) and not result.numel():
+            raise ValueError(f"its {func.__name__} depends on the number of rows")
+        return result
 
 
 def find_group_limits(model: BoundModule, activation_shape: Sequence[int]) -> GroupLimits:
@@ -52,8 +50,7 @@ def find_group_limits(model: BoundModule, activation_shape: Sequence[int]) -> Gr
     # The gradient of a packed weight is bfloat16.
     gradient_bytes = model.flat.nbytes - sum(each.nbytes for each in model.packed_weights.values())
     max_size = min(MAX_GROUP_SIZE, MAX_GRADIENT_BYTES // max(1, gradient_bytes))
-    has_hooks = any(parameter._backward_hooks for parameter in model.parameters)
-    if max_size < 2 or model.merged_buffer_names or has_hooks:
+    if max_size < 2 or not model.is_standard or model.is_plain:
         return GroupLimits()
     devices = [model.flat.device] if model.flat.is_cuda else []
     initial_weights = model.flat.cpu().numpy().copy()
@@ -81,7 +78,7 @@ def _probe_tail(model: BoundModule, activation_shape: Sequence[int]) -> bool:
         torch.manual_seed(0)
         index = [each is rows for each in batches].index(True)
         with model.preserve_buffers():
-            with _ValueReadGuard():
+            with _EmptyTensorGuard():
                 outputs, segments = model.forward_group(batches, training=training)
             losses = [each.sum() + each.square().sum() for each in outputs]
             input_gradients, stacks = model.differentiate(losses, [rows], segments)
@@ -89,31 +86,20 @@ def _probe_tail(model: BoundModule, activation_shape: Sequence[int]) -> bool:
         return [outputs[index].detach(), *gradients, torch.rand(1, device=model.flat.device)]
 
     rows.requires_grad_()
-    random_states = _encode_random_states()
     expected = compute_results(other_rows, rows, other_rows[:1])
     # NaN crosses zero weights, and large values cross comparisons.
     for changed in (other_rows * math.nan, (other_rows - 0.5) * 1e12):
         if not all(map(torch.equal, compute_results(changed, rows, changed[:1]), expected)):
             raise ValueError("its rows interact")
     evaluated = compute_results(other_rows, rows, other_rows[:1], training=False)
-    if _encode_random_states() != random_states:
-        raise ValueError("it can branch on random numbers from Python or NumPy")
     # Dropout draws other masks for other shapes, so this comparison uses evaluation mode.
     alone = _evaluate_in_float32(model, rows)[0]
     error = torch.dist(_evaluate_in_float32(model, other_rows, rows)[1], alone)
     if not error <= MAX_RELATIVE_ERROR * torch.linalg.vector_norm(alone):
         raise ValueError("its outputs depend on the number or the order of the rows")
     torch.manual_seed(0)
-    if torch.equal(expected[-1], torch.rand_like(expected[-1])):  # The tail drew no random number.
-        return all(map(torch.equal, evaluated, expected))
-    # A random choice of partners, as in mixup, can spare `rows` under one seed.
-    for seed in range(1, PROBE_SEED_COUNT):
-        torch.manual_seed(seed)
-        with model.preserve_buffers(), torch.no_grad():
-            outputs, _ = model.forward_group([other_rows * math.nan, rows], training=True)
-        if outputs[1].isnan().any():
-            raise ValueError("its rows interact")
-    return False
+    is_deterministic = torch.equal(expected[-1], torch.rand_like(expected[-1]))
+    return is_deterministic and all(map(torch.equal, evaluated, expected))
 
 
 def _evaluate_in_float32(model: BoundModule, *batches: Tensor) -> list[Tensor]:
@@ -128,7 +114,3 @@ def _evaluate_in_float32(model: BoundModule, *batches: Tensor) -> list[Tensor]:
             if isinstance(layer, MATRIX_LAYERS):
                 hooks.enter_context(layer.register_forward_hook(check_first_axis))
         return model.forward_group(batches, training=False, in_float32=True)[0]
-
-
-def _encode_random_states() -> bytes:
-    return pickle.dumps((random.getstate(), np.random.get_state()))

@@ -12,7 +12,6 @@ import torch
 from msgspec.structs import replace
 from torch import Tensor
 
-from cutlayer.model.layer_graph import replace_tensors
 from cutlayer.model.losses import LabelCounts, create_builtin_loss
 from cutlayer.protocol.errors import InvalidBatchError
 from cutlayer.protocol.releases import FINDING_OFFSETS_KEY
@@ -59,5 +58,5 @@ def _load_release(model: BoundModule, path: Path) -> Iterator[dict[str, str]]:
     with safetensors.safe_open(path, "pt") as file:
         names, metadata = file.keys(), file.metadata()
         state = {name: file.get_tensor(name).to(model.flat.device) for name in names}
-    with model.preserve_buffers(), replace_tensors(model.module, state):
+    with model.replace_state(state), model.preserve_buffers():
         yield metadata

@@ -2,7 +2,7 @@
 
 import itertools
 import math
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass, replace
 from pathlib import Path
@@ -23,6 +23,7 @@ from cutlayer.protocol.task import Task
 from cutlayer.protocol.tensors import Batch
 from cutlayer.tail.allocation import convert_allocation_failure
 from cutlayer.tail.bound_module import BoundModule
+from cutlayer.tail.comparison import bind_verified_tail
 from cutlayer.tail.cpu import kernels
 from cutlayer.tail.cpu.workspace import reserve_huge_pages
 from cutlayer.tail.grouping import GroupLimits, find_group_limits
@@ -79,9 +80,17 @@ class Replica:
 
     Not thread-safe. All arguments and results are on the CPU, whatever `device` is. A lack of
     memory raises torch.OutOfMemoryError on every device.
+
+    `problem` says how the tail differs from its export on weights near `initial_state`, if it does.
     """
 
-    def __init__(self, task: Task, task_directory: Path, device: str = "cpu") -> None:
+    def __init__(
+        self,
+        task: Task,
+        task_directory: Path,
+        device: str = "cpu",
+        initial_state: Mapping[str, Tensor] | None = None,
+    ) -> None:
         self._device = _parse_device(device)
         self._predicts_in_float32 = task.task.precision != "bfloat16"
         self._task_directory = task_directory
@@ -90,12 +99,14 @@ class Replica:
         self._merge_weight = 1.0
         self.should_group_batches = False
         reserve_huge_pages()
-        self._local = BoundModule(task, task_directory, self._device)
+        self._local, self.problem = bind_verified_tail(
+            task, task_directory, self._device, initial_state
+        )
         flat = self._local.flat
         self.has_one_instance = flat.is_cpu and flat.nbytes > MAX_DUPLICATED_BYTES
         self.committed = self._local
         if not self.has_one_instance:
-            self.committed = BoundModule(task, task_directory, self._device)
+            self.committed = BoundModule(task, task_directory, self._device, self._local.is_plain)
         self.layout = self._local.layout
         self.input_dtype = self._local.input_dtype
         self.group_limits = GroupLimits()

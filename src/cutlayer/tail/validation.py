@@ -4,17 +4,16 @@ import contextlib
 import inspect
 import logging
 import warnings
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from pathlib import Path
 
 import torch
 from torch import Tensor
 from torch.utils._pytree import tree_leaves
 
-from cutlayer.model.layout import FlatArray
 from cutlayer.protocol.errors import ConfigurationError
 from cutlayer.protocol.task import Task, TaskSettings, import_function
-from cutlayer.tail.bound_module import BoundModule
+from cutlayer.tail.comparison import bind_verified_tail
 from cutlayer.tail.segments import Segments
 
 ROW_COUNT = 3
@@ -22,17 +21,17 @@ ROW_COUNT = 3
 logger = logging.getLogger(__name__)
 
 
-def validate_task(task: Task, task_directory: Path, weights: FlatArray) -> None:
-    """Raise ConfigurationError if the tail with `weights`, or the loss, cannot serve a batch."""
+def validate_task(task: Task, task_directory: Path, state: Mapping[str, Tensor]) -> None:
+    """Raise ConfigurationError if the tail with `state`, or the loss, cannot serve a batch."""
     settings = task.task
     row_count = min(ROW_COUNT, settings.max_batch_size)
     generator = torch.Generator().manual_seed(0)
     activations = torch.rand(row_count, *settings.activation_shape, generator=generator)
     with report_tail_failure(settings, "to load"):
-        tail = BoundModule(task, task_directory, torch.device("cpu"))
-        tail.load(weights)
-    with report_tail_failure(settings, "to predict"), torch.no_grad():
-        predictions = tail.forward(activations, training=False)
+        tail, problem = bind_verified_tail(task, task_directory, torch.device("cpu"), state)
+        tail.load(tail.layout.flatten_state(state))
+    with report_tail_failure(settings, "to predict"), torch.no_grad(), tail.preserve_buffers():
+        predictions = tail.forward(activations, training=False).clone()
     with report_tail_failure(settings, "in training mode"):
         outputs = tail.forward(activations.requires_grad_(), training=True)
     tensors = [leaf for leaf in tree_leaves(outputs) if isinstance(leaf, Tensor)]
@@ -48,6 +47,8 @@ def validate_task(task: Task, task_directory: Path, weights: FlatArray) -> None:
         _check_logits(settings, outputs, row_count, "training")
     with report_tail_failure(settings, "in its backward pass"):
         tail.differentiate([tensor.sum() for tensor in tensors], [activations], Segments())
+    if problem:
+        raise ConfigurationError(problem)
 
 
 @contextlib.contextmanager

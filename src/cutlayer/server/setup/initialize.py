@@ -154,9 +154,10 @@ def _build_initial_weights(task: Task, task_directory: Path, weights_directory: 
     else:
         with report_tail_failure(task.task, "to predict"):
             calibrate_statistics(tail, task.task.activation_shape)
-    weights = layout.flatten_state(state)
-    validate_task(task, task_directory, weights)
-    return safetensors.torch.save(layout.build_state_dict(weights, batch_count=0))
+            tail.train()  # In evaluation mode, LoRA's weights include its adapters.
+    state = layout.build_state_dict(layout.flatten_state(state), batch_count=0)
+    validate_task(task, task_directory, state)
+    return safetensors.torch.save(state)
 
 
 def _write_admin_directory(

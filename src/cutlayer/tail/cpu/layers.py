@@ -34,12 +34,14 @@ class Bfloat16Layers(ChainBuilder):
 
     `packed_weights` maps a float32 parameter to its copy, which receives the layer's gradient.
     While `is_channels_last`, convolutions and GroupNorm return channels-last tensors.
+    With `packs_on_use`, a layer first renews its copy, since the tail may have written the weight.
     """
 
     dtype = torch.bfloat16
 
-    def __init__(self, module: nn.Module) -> None:
+    def __init__(self, module: nn.Module, packs_on_use: bool = False) -> None:
         super().__init__(module)
+        self.packs_on_use = packs_on_use
         self.packed_weights: dict[Tensor, Tensor] = {}
         self.is_channels_last = any(type(layer) is nn.Conv2d for layer in self.standard_layers)
         forwards: dict[type, Callable[[Any, Tensor], Tensor]] = {
@@ -77,6 +79,12 @@ class Bfloat16Layers(ChainBuilder):
                 requires_grad=layer.weight.requires_grad,
             )
 
+    def _get_packed_weight(self, layer: nn.Linear | nn.Conv2d) -> Tensor | None:
+        packed = self.packed_weights.get(layer.weight)
+        if packed is not None and self.packs_on_use and torch.is_autocast_enabled("cpu"):
+            pack_weight(layer.weight, packed)
+        return packed
+
     def _is_supported(self, inputs: Tensor) -> bool:
         return (
             torch.is_autocast_enabled("cpu")
@@ -90,7 +98,7 @@ class Bfloat16Layers(ChainBuilder):
 
     # The argument is named `input` as in PyTorch, since a tail may pass it by keyword.
     def _run_linear(self, layer: nn.Linear, input: Tensor) -> Tensor:
-        packed = self.packed_weights.get(layer.weight)
+        packed = self._get_packed_weight(layer)
         if packed is None or not self._is_supported(input):
             return nn.Linear.forward(layer, input)
         if self.segments.count > 1 and input.ndim == 2:
@@ -98,7 +106,7 @@ class Bfloat16Layers(ChainBuilder):
         return self.segments.map_function(_apply_linear, input, packed, layer.bias)
 
     def _run_convolution(self, layer: nn.Conv2d, input: Tensor) -> Tensor:
-        packed = self.packed_weights.get(layer.weight)
+        packed = self._get_packed_weight(layer)
         if packed is None or not self._is_supported_image(input, packed.shape[2]):
             return nn.Conv2d.forward(layer, input)
         if is_winograd_faster(layer, input, self.dtype):
@@ -130,11 +138,11 @@ class Bfloat16Layers(ChainBuilder):
         return self.take_operations(layers, len(inputs), inputs.shape[1])
 
     def _create_linear_map(self, layer: nn.Linear) -> LayerOperation | None:
-        packed = self.packed_weights.get(layer.weight)
+        packed = self._get_packed_weight(layer)
         return None if packed is None else LinearMap(layer, packed, self.segments)
 
     def _create_convolution(self, layer: nn.Conv2d) -> LayerOperation | None:
-        packed = self.packed_weights.get(layer.weight)
+        packed = self._get_packed_weight(layer)
         if packed is None or is_winograd_candidate(layer):
             return None
         return Convolution(layer, packed, self.segments, self._workspace)

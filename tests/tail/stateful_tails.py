@@ -1,0 +1,202 @@
+"""Tails that are not a pure function of their `state_dict`, for (4, 6, 6) activations."""
+
+import random
+from types import SimpleNamespace
+
+import numpy as np
+import torch
+from torch import nn
+from torch.nn import functional
+
+
+class TwoLayerTail(nn.Module):
+    def __init__(self):
+        super().__init__()
+        self.hidden, self.output = nn.Linear(144, 16), nn.Linear(16, 3)
+
+    def forward(self, activations):
+        return self.output(self.compute_features(activations.flatten(1)).tanh())
+
+    def compute_features(self, rows):
+        return self.hidden(rows)
+
+
+class AdapterTail(TwoLayerTail):
+    """Like LoRA, it folds a trained product into a frozen weight for evaluation."""
+
+    def __init__(self):
+        super().__init__()
+        self.hidden.requires_grad_(False)
+        self.down, self.up = nn.Parameter(torch.randn(2, 144)), nn.Parameter(torch.zeros(16, 2))
+        self.is_folded = False
+
+    def train(self, mode=True):
+        if mode == self.is_folded:
+            self.hidden.weight.data.addmm_(self.up.data, self.down.data, alpha=-1 if mode else 1)
+            self.is_folded = not mode
+        return super().train(mode)
+
+    def compute_features(self, rows):
+        return self.hidden(rows) + (0 if self.is_folded else rows @ self.down.T @ self.up.T)
+
+
+class CachingTail(TwoLayerTail):
+    def __init__(self):
+        super().__init__()
+        self.cache = {}
+
+    def compute_features(self, rows):
+        weight = 2 * self.hidden.weight
+        return rows @ (weight if self.training else self.cache.setdefault("weight", weight)).T
+
+
+class MaxNormTail(TwoLayerTail):
+    def compute_features(self, rows):
+        self.hidden.weight.data = self.hidden.weight.data.renorm(2, 0, 0.3)
+        return self.hidden(rows)
+
+
+class MaskedTail(TwoLayerTail):
+    def compute_features(self, rows):
+        self.hidden.weight.data[:, ::2] = 0
+        return self.hidden(rows)
+
+
+class ShrinkingTail(TwoLayerTail):
+    """Each pass would change its weight again."""
+
+    def compute_features(self, rows):
+        self.hidden.weight.data *= 0.5
+        return self.hidden(rows)
+
+
+class PermutingTail(TwoLayerTail):
+    def __init__(self):
+        super().__init__()
+        self.orders = np.random.permutation(16).tolist(), random.sample(range(144), 144)
+
+    def compute_features(self, rows):
+        return self.hidden(rows[:, self.orders[1]])[:, self.orders[0]]
+
+
+class LazyMeanTail(TwoLayerTail):
+    mean = None
+
+    def compute_features(self, rows):
+        features = self.hidden(rows if self.mean is None else rows - self.mean)
+        if self.training:
+            self.mean = rows.detach().mean(dim=0)
+        return features
+
+
+class LazyBufferTail(TwoLayerTail):
+    def __init__(self):
+        super().__init__()
+        self.register_buffer("mean", None, persistent=False)
+
+    compute_features = LazyMeanTail.compute_features
+
+
+class InPlaceMeanTail(TwoLayerTail):
+    def __init__(self):
+        super().__init__()
+        self.means = [torch.zeros(144)]
+
+    def compute_features(self, rows):
+        features = self.hidden(rows - self.means[0])
+        self.means[0] += rows.detach().mean(dim=0)
+        return features
+
+
+class ExtraStateTail(TwoLayerTail):
+    temperature = 2.0
+
+    def get_extra_state(self):
+        return torch.tensor(self.temperature)
+
+    def set_extra_state(self, state):
+        self.temperature = float(state)
+
+    def compute_features(self, rows):
+        return self.hidden(rows) / self.temperature
+
+
+def build_scripted_layer():
+    return nn.Sequential(nn.Flatten(), torch.jit.script(nn.Linear(144, 8)), nn.Linear(8, 3))
+
+
+class WarmUpTail(TwoLayerTail):
+    def __init__(self):
+        super().__init__()
+        self.step_count = 0
+
+    def compute_features(self, rows):
+        self.step_count += self.training
+        return self.hidden(rows) * (self.step_count if self.training else 1)
+
+
+class CenterTail(TwoLayerTail):
+    """Its outputs have a matrix with one row for each class, and integers."""
+
+    def forward(self, activations):
+        logits = super().forward(activations)
+        return logits, self.output.weight, logits.argmax(dim=1)
+
+
+def compute_center_loss(outputs, labels):
+    logits, centers, classes = outputs
+    return functional.cross_entropy(logits, labels) + centers[classes].square().mean()
+
+
+class RareViewTail(nn.Conv2d):
+    """`view` fails on a channels-last tensor, and only large batches reach it."""
+
+    def __init__(self):
+        super().__init__(4, 4, 1)
+        self.convolution, self.output = nn.Conv2d(4, 4, 1), nn.Linear(144, 3)
+
+    def forward(self, activations):
+        images = self.convolution(activations)
+        return self.output(images.view(len(images), -1) if len(images) > 16 else images.flatten(1))
+
+
+def build_channels_last():
+    """The dropout may work in place only because `Flatten` copies a channels-last tensor."""
+    layers = nn.Conv2d(4, 4, 3), nn.ReLU(), nn.Flatten(), nn.Dropout(0.1, inplace=True)
+    tail = nn.Sequential(nn.Identity(), *layers, nn.Linear(64, 3))
+    return tail.to(memory_format=torch.channels_last)
+
+
+def build_shared_memory():
+    encoder, decoder = nn.Linear(144, 8), nn.Linear(8, 144)
+    decoder.weight = nn.Parameter(encoder.weight.t())
+    return nn.Sequential(nn.Flatten(), encoder, decoder, nn.Linear(144, 3))
+
+
+class UnseededSigns(nn.Module):
+    def __init__(self):
+        super().__init__()
+        self.signs = torch.tensor(np.random.default_rng().choice([-1, 1], (4, 6, 6)))
+
+    def forward(self, activations):
+        return activations * self.signs
+
+
+def build_unseeded():
+    return nn.Sequential(nn.Tanh(), UnseededSigns(), TwoLayerTail())
+
+
+class HiddenPeak(nn.Module):
+    """Its state is in an object that no module knows."""
+
+    def __init__(self):
+        super().__init__()
+        self.state = SimpleNamespace(peak=10.0)
+
+    def forward(self, activations):
+        self.state.peak = max(self.state.peak, activations.max().item())
+        return activations / self.state.peak
+
+
+def build_hidden_state():
+    return nn.Sequential(HiddenPeak(), TwoLayerTail())

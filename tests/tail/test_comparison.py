@@ -1,0 +1,178 @@
+"""A replica computes what a newly built module computes on the export, or reports the cause."""
+
+import pytest
+import torch
+from msgspec import structs
+from torch import nn
+from torch.nn import functional
+
+from cutlayer import ConfigurationError
+from cutlayer.model.layout import build_tail, use_fixed_seed
+from cutlayer.protocol.task import Task, TaskSettings
+from cutlayer.protocol.tensors import Batch
+from cutlayer.tail.cpu.operations import LinearMap
+from cutlayer.tail.released import compute_release_outputs
+from cutlayer.tail.validation import validate_task
+from tests.tail.harness import TASK_DIRECTORY, Harness, create_batch, create_replay_batch
+from tests.tail.test_grouping import create_harness, train_group
+from tests.tail.test_released import write_release
+
+STATEFUL_TAILS = [
+    *("AdapterTail", "CachingTail", "MaxNormTail", "MaskedTail", "ShrinkingTail", "PermutingTail"),
+    *("LazyMeanTail", "LazyBufferTail", "InPlaceMeanTail", "ExtraStateTail"),
+    "build_scripted_layer",
+]
+
+
+def load_export(harness):
+    with use_fixed_seed():
+        tail = build_tail(harness.task, TASK_DIRECTORY)
+    tail.load_state_dict(harness.export())
+    return tail
+
+
+def assert_step_matches_export(harness, batch, tolerance, copy_count=1):
+    inputs = batch.activations.clone(memory_format=torch.contiguous_format).requires_grad_()
+    outputs = load_export(harness)(torch.cat([inputs] * copy_count))
+    loss = functional.cross_entropy(outputs, batch.labels.repeat(copy_count))
+    [expected] = torch.autograd.grad(loss, inputs)
+    assert harness.train(batch)[0].gradient.dist(expected) <= tolerance * expected.norm()
+
+
+@pytest.mark.parametrize(("precision", "tolerance"), [("float32", 1e-5), ("bfloat16", 0.03)])
+@pytest.mark.parametrize("tail", STATEFUL_TAILS)
+@pytest.mark.filterwarnings("ignore:.*torch.jit.script")
+def test_steps_predictions_and_releases_equal_the_export(tail, precision, tolerance, tmp_path):
+    harness = create_harness(f"stateful_tails:{tail}", precision, rule="sum", learning_rate=0.1)
+    replica, batch = harness.replica, create_batch()
+    assert not (replica.problem or replica.committed.is_plain)
+    first_path = write_release(harness, tmp_path / "first")
+    first_outputs = load_export(harness).eval()(batch.activations)
+    for seed in range(3):
+        harness.merge([harness.train(create_batch(32, seed), create_replay_batch())[1]])
+        expected = load_export(harness).eval()(batch.activations)
+        for _ in range(2):
+            assert replica.predict(batch.activations).dist(expected) <= tolerance * expected.norm()
+            outputs = compute_release_outputs(replica, first_path, batch.activations)
+            torch.testing.assert_close(outputs, first_outputs)
+        assert_step_matches_export(harness, batch, tolerance)
+        harness.rebase()
+    outputs = compute_release_outputs(
+        replica, write_release(harness, tmp_path / "last"), batch.activations
+    )
+    torch.testing.assert_close(outputs, expected)
+
+
+def test_replay_trains_an_adapter():
+    harness = create_harness("stateful_tails:AdapterTail")
+    _, slot = train_group(harness, [], create_replay_batch())
+    [entry] = [entry for entry in harness.layout.parameters if entry.names == ("up",)]
+    assert slot[entry.span].any()
+
+
+def test_extra_state_comes_from_the_weights():
+    harness = create_harness("stateful_tails:ExtraStateTail")
+    state = harness.export() | {"_extra_state": torch.tensor(5.0)}
+    harness.state = harness.rule.create_state(harness.layout.flatten_state(state))
+    harness.rebase()
+    assert_step_matches_export(harness, create_batch(), 1e-5)
+
+
+def test_count_of_the_passes_advances():
+    harness = create_harness("stateful_tails:WarmUpTail", local_learning_rate=0.0)
+    assert not harness.replica.problem
+    assert len({harness.train(create_batch())[0].loss for _ in range(3)}) == 3
+
+
+@pytest.mark.parametrize("precision", ["float32", "bfloat16"])
+def test_outputs_keep_their_types_and_predictions_have_only_rows(precision):
+    loss = "stateful_tails:compute_center_loss"
+    harness = create_harness("stateful_tails:CenterTail", precision, loss=loss)
+    for row_count in (2, 3, 4):
+        batch = create_batch(row_count)
+        assert harness.replica.predict(batch.activations).shape == (row_count, 4)
+        assert harness.train(batch)[0].gradient.any()
+
+
+class Tokens(nn.Module):
+    def forward(self, images):
+        return functional.gelu(images.flatten(2).mT).contiguous()
+
+
+def build_instance_norm():
+    return nn.Sequential(
+        *(nn.Conv2d(4, 8, 3), nn.InstanceNorm2d(8, affine=True), nn.GELU()),
+        *(nn.Conv2d(8, 8, 3), nn.Flatten(), nn.Linear(32, 3)),
+    )
+
+
+def build_batch_norm_before_tokens():
+    norm = nn.BatchNorm2d(8).eval()
+    norm.train = lambda mode=True: norm  # The plain module then keeps its statistics too.
+    return nn.Sequential(nn.Conv2d(4, 8, 3), norm, Tokens(), nn.Flatten(), nn.Linear(128, 3))
+
+
+@pytest.mark.parametrize(("precision", "tolerance"), [("float32", 1e-5), ("bfloat16", 0.05)])
+@pytest.mark.parametrize("tail", ["build_instance_norm", "build_batch_norm_before_tokens"])
+def test_one_row_gets_the_gradient_of_two_copies(tail, precision, tolerance):
+    harness = create_harness(f"{__name__}:{tail}", precision)
+    assert not harness.replica.committed.is_plain
+    assert_step_matches_export(harness, create_batch(1), tolerance, copy_count=2)
+
+
+class OneChannelTail(nn.Conv2d):
+    def __init__(self):
+        super().__init__(1, 3, 2)
+
+    def forward(self, activations):
+        return super().forward(activations).view(len(activations), -1)[:, :3]
+
+
+def test_one_channel_with_channels_last_strides_can_be_viewed():
+    harness = Harness(Task(TaskSettings(f"{__name__}:OneChannelTail", (1, 4, 4), 3)))
+    activations = torch.rand(2, 4, 4, 1).permute(0, 3, 1, 2)
+    output, _ = harness.train(Batch(activations, torch.tensor([0, 1]), "int4", b""))
+    assert output.gradient.any()
+
+
+def test_wrong_kernel_is_replaced_by_plain_float32(monkeypatch):
+    def negate_input_gradient(*arguments):
+        input_gradient, *others = compute_gradients(*arguments)
+        return input_gradient if input_gradient is None else -input_gradient, *others
+
+    compute_gradients = LinearMap.compute_gradients
+    monkeypatch.setattr(LinearMap, "compute_gradients", negate_input_gradient)
+    harness = create_harness("sample_tails:build_plain")
+    assert not harness.replica.problem
+    assert_step_matches_export(harness, create_batch(), 1e-5)
+
+
+@pytest.mark.parametrize("precision", ["float32", "bfloat16"])
+@pytest.mark.parametrize("tail", ["RareViewTail", "build_channels_last"])
+def test_tail_that_depends_on_memory_formats_trains(tail, precision):
+    harness = create_harness(f"stateful_tails:{tail}", precision)
+    validate_task(harness.task, TASK_DIRECTORY, harness.export())
+    assert harness.train(create_batch(32))[0].gradient.any()
+
+
+@pytest.mark.parametrize(
+    ("tail", "expected_message"),
+    [
+        ("build_shared_memory", "'1.weight'. If it shares memory"),
+        ("build_unseeded", r"the layer '1' \(UnseededSigns\)"),
+        ("build_hidden_state", r"the layer '0' \(HiddenPeak\)"),
+    ],
+)
+def test_tail_that_differs_from_its_export_is_refused_but_still_starts(tail, expected_message):
+    harness = create_harness(f"stateful_tails:{tail}")
+    with pytest.raises(ConfigurationError, match=expected_message):
+        validate_task(harness.task, TASK_DIRECTORY, harness.export())
+    assert "another function than its export" in harness.replica.problem
+    assert harness.train(create_batch())[0].gradient.any()
+
+
+def test_reference_tail_keeps_bfloat16_and_shared_passes():
+    settings = TaskSettings("cutlayer.reference.model:build_tail", (64, 16, 16), 10)
+    replica = Harness(Task(structs.replace(settings, precision="bfloat16"))).replica
+    assert replica.committed.is_bfloat16
+    assert replica.group_limits == (8, True)
