@@ -378,3 +378,28 @@ def test_invalid_arguments_send_nothing(ledger, options):
     with pytest.raises(ConfigurationError):
         train(ledger, **options)
     assert ledger.batches == []
+
+
+@pytest.mark.parametrize("has_max_sample_count", [True, False])
+def test_older_copy_counts_the_missing_epochs_in_the_grown_set(
+    ledger, tmp_path, has_max_sample_count
+):
+    train(ledger, range(8), epochs=2)
+    shutil.copytree(ledger.state_directory, tmp_path / "copy")
+    train(ledger, range(40), epochs=4)
+    ledger.state_directory = tmp_path / "copy"
+    if not has_max_sample_count:  # Release 0.5.0 wrote none.
+        path = ledger.state_directory / "training/schedule.safetensors"
+        header, _ = tensor_file.read_tensor_file(path, dict)
+        tensor_file.write_tensor_file(path, header | {"max_sample_count": None}, {})
+    summary = train(ledger, range(40), epochs=5)
+    assert (summary.completed_epochs, summary.trained_samples) == (5, 40)
+    assert CheckpointStore(ledger.state_directory).is_record_incomplete()
+
+
+@pytest.mark.parametrize("fault", ["before commit", "after commit", "in flight"])
+def test_crashes_and_new_samples_leave_the_record_complete(ledger, fault):
+    crash(ledger, 8, fault)
+    crash(ledger, 11, fault, samples=range(5, 50))
+    train(ledger, range(20), epochs=3)
+    assert not CheckpointStore(ledger.state_directory).is_record_incomplete()

@@ -7,6 +7,7 @@ import pytest
 
 from cutlayer import PendingStep, StepConflictError
 from cutlayer.clinic import schedule
+from cutlayer.clinic.checkpoint import CheckpointStore
 from tests.clinic.test_trainer import CrashError, LedgerClient, train
 
 
@@ -77,6 +78,7 @@ def find_wrong_counts(directory, seed, crash_count, removed_share):
             train(ledger, samples, epochs=1, batch_size=generator.choice([4, 4, 7]))
         except CrashError:
             assert not is_last
+    assert not CheckpointStore(ledger.state_directory).is_record_incomplete()
     counts = Counter(ledger.list_samples())
     return {each for each in counts if counts[each] > 1} | constant_samples - counts.keys()
 

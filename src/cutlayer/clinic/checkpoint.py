@@ -8,6 +8,7 @@ from pathlib import Path
 import filelock
 import msgspec
 import torch
+import xxhash
 from torch import nn
 
 from cutlayer.clinic.head_rules import OptimizerName, estimate_checkpoint_bytes
@@ -21,11 +22,13 @@ from cutlayer.clinic.tensor_file import (
     read_tensor_file,
     write_tensor_file,
 )
-from cutlayer.clinic.thresholds import Thresholds
+from cutlayer.clinic.thresholds import LabelExamples, Thresholds, estimate_distinct_labels
+from cutlayer.protocol.api import SessionReply
 from cutlayer.protocol.errors import ConfigurationError
 from cutlayer.protocol.records import InputScaling
 from cutlayer.system.files import write_atomically
 
+MAX_INTERRUPTED_STEP_COUNT = 2
 _SPARE_BYTES = 256 << 10
 """For the header's label counts, and for the client's records of its steps."""
 
@@ -45,13 +48,37 @@ class Checkpoint(msgspec.Struct, frozen=True):
     input_scaling: InputScaling | None = None
     is_scaling_current: bool = False
     optimizer: OptimizerName = "adam"
+    label_examples: LabelExamples = ()
+
+
+class HeadOrigin(msgspec.Struct, frozen=True):
+    """What the head trained on before it came into this state directory.
+
+    If `is_incomplete`, `trained_ids` may not reveal every trained patient. `unknown_digest` is
+    that of a checkpoint of whose training nothing is known.
+    """
+
+    trained_ids: frozenset[int] = frozenset()
+    is_incomplete: bool = False
+    unknown_digest: str = ""
+
+
+class UnrecordedSteps(msgspec.Struct, frozen=True):
+    """The ledger had `sample_count` samples, of which the schedule had planned only some.
+
+    The head in this state directory is thus not that of the releases that existed then.
+    """
+
+    sample_count: int
+    release_digests: frozenset[str]
 
 
 class _ThresholdsHeader(msgspec.Struct, frozen=True):
-    """`thresholds` fit the head as it was after `step_id`."""
+    """`thresholds` fit the head of `step_id`. Release 0.5.0 wrote no `head_digest`."""
 
     step_id: int
     thresholds: Thresholds
+    head_digest: str = ""
 
 
 class _HeadHeader(msgspec.Struct, frozen=True):
@@ -74,6 +101,13 @@ def load_initial_head(
     return head
 
 
+def _compute_head_digest(head: nn.Module) -> str:
+    digest = xxhash.xxh3_128()
+    for _, tensor in sorted(head.state_dict().items()):
+        digest.update(tensor.cpu().flatten().contiguous().view(torch.uint8).numpy().tobytes())
+    return digest.hexdigest()
+
+
 class CheckpointStore:
     """The `training` subdirectory of a state directory. Every write is atomic."""
 
@@ -82,6 +116,8 @@ class CheckpointStore:
         self._head_path = self._directory / "head.safetensors"
         self._schedule_path = self._directory / "schedule.safetensors"
         self._thresholds_path = self._directory / "thresholds.safetensors"
+        self._origin_path = self._directory / "origin.safetensors"
+        self._unrecorded_steps_path = self._directory / "unrecorded-steps.safetensors"
         self._opt_out_path = self._directory / "no-report-scores"
 
     @contextlib.contextmanager
@@ -147,15 +183,24 @@ class CheckpointStore:
         write_atomically(path, os.urandom(byte_count))  # A file system may compress zeros.
         path.unlink()
 
-    def read_thresholds(self, step_id: int) -> Thresholds | None:
-        """Return None unless they were fitted for the head of `step_id`."""
+    def read_thresholds(self, step_id: int, head: nn.Module) -> Thresholds | None:
+        """Return None unless they were fitted for `head` as it was after `step_id`."""
         if not self._thresholds_path.exists():
             return None
         header, _ = read_tensor_file(self._thresholds_path, _ThresholdsHeader)
-        return header.thresholds if header.step_id == step_id else None
+        if header.step_id == step_id and header.head_digest in ("", _compute_head_digest(head)):
+            return header.thresholds
+        return None
 
-    def save_thresholds(self, step_id: int, thresholds: Thresholds) -> None:
-        write_tensor_file(self._thresholds_path, _ThresholdsHeader(step_id, thresholds), {})
+    def save_thresholds(self, step_id: int, head: nn.Module, thresholds: Thresholds) -> None:
+        header = _ThresholdsHeader(step_id, thresholds, _compute_head_digest(head))
+        write_tensor_file(self._thresholds_path, header, {})
+
+    def count_distinct_labels(self, checkpoint: Checkpoint) -> tuple[int, ...]:
+        """Return the label counts with each image counted once, for the default thresholds."""
+        if checkpoint.label_examples or not checkpoint.description.task.is_multilabel:
+            return tuple(map(len, checkpoint.label_examples))
+        return estimate_distinct_labels(checkpoint.label_counts, len(self.read_trained_ids()))
 
     def update_report_consent(self, reports_scores: bool | None) -> bool:
         """Store `reports_scores` unless it is None, and return whether scores may be reported."""
@@ -175,6 +220,52 @@ class CheckpointStore:
         write_tensor_file(self._schedule_path, schedule, {})
 
     def read_trained_ids(self) -> frozenset[int]:
-        """Return the ID of every sample that was ever scheduled for training."""
+        """Return the ID of every sample that was ever scheduled for training the head."""
         schedule = self.read_schedule()
-        return schedule.known_ids if schedule else frozenset()
+        return self.read_origin().trained_ids.union(schedule.known_ids if schedule else ())
+
+    def read_origin(self) -> HeadOrigin:
+        if not self._origin_path.exists():
+            return HeadOrigin()
+        return read_tensor_file(self._origin_path, HeadOrigin)[0]
+
+    def save_origin(self, origin: HeadOrigin) -> None:
+        write_tensor_file(self._origin_path, origin, {})
+
+    def read_unrecorded_steps(self) -> UnrecordedSteps | None:
+        """Return what `compare_with_ledger` last found, if it has ever found unplanned steps."""
+        if not self._unrecorded_steps_path.exists():
+            return None
+        return read_tensor_file(self._unrecorded_steps_path, UnrecordedSteps)[0]
+
+    def is_record_incomplete(self) -> bool:
+        """Return whether `read_trained_ids` may miss patients that trained the head or the tail."""
+        return self.read_origin().is_incomplete or self._unrecorded_steps_path.exists()
+
+    def compare_with_ledger(self, session: SessionReply) -> int:
+        """Return how many of the ledger's samples no run of this state directory has planned.
+
+        An older copy of the directory has such samples, as has a client that sent other steps.
+        """
+        sample_count = max(0, session.sample_count - self._get_max_sample_count(session))
+        stored = self.read_unrecorded_steps()
+        if sample_count and not (stored and stored.sample_count == session.sample_count):
+            digests = frozenset(release.digest for release in session.releases)
+            self._directory.mkdir(mode=0o700, exist_ok=True)
+            steps = UnrecordedSteps(session.sample_count, digests)
+            write_tensor_file(self._unrecorded_steps_path, steps, {})
+        return sample_count
+
+    def _get_max_sample_count(self, session: SessionReply) -> int:
+        if (schedule := self.read_schedule()) is None:
+            return 0
+        if schedule.max_sample_count is not None:
+            return schedule.max_sample_count
+        # With a schedule of release 0.5.0, only the head's lag tells an old copy from a crash.
+        checkpoint = self.read_checkpoint()
+        step_count = session.last_step_id - (checkpoint.step_id if checkpoint else 0)
+        if step_count > MAX_INTERRUPTED_STEP_COUNT:
+            sample_count = session.sample_count * step_count // session.last_step_id
+            if 2 * sample_count > len(schedule.sample_ids):
+                return session.sample_count - sample_count
+        return session.sample_count

@@ -56,6 +56,7 @@ class Classifier:
     run_tail: Callable[[Tensor], Tensor]
     label_counts: Sequence[int]
     get_tail_name: Callable[[], str] = str
+    distinct_label_counts: Sequence[int] = ()
 
     def predict(self, images: Tensor) -> Tensor:
         """Return each image's probability of each class or finding, as (N, class_count).
@@ -82,6 +83,13 @@ class Classifier:
         if not is_unlabeled.all():
             logits[:, is_unlabeled] = math.nan
         return logits
+
+    def complete_thresholds(self, fitted_values: Sequence[float | None]) -> list[float]:
+        """Return a threshold for each finding: its entry of `fitted_values`, or the default."""
+        finding_count = self.description.task.class_count
+        return complete_thresholds(
+            fitted_values, self.label_counts, finding_count, self.distinct_label_counts
+        )
 
     def predict_dataset(self, dataset: Dataset[Any]) -> tuple[Tensor, Tensor]:
         """Return the probabilities and the labels of a dataset of (image, label) pairs."""
@@ -123,7 +131,7 @@ class Classifier:
         """`is_fitted` marks the images on which the thresholds `fitted_values` were fitted."""
         names = self.description.class_names
         if self.description.is_multilabel:
-            thresholds = complete_thresholds(fitted_values, self.label_counts, len(names))
+            thresholds = self.complete_thresholds(fitted_values)
             evaluation = predictions.score_findings(names, thresholds, is_fitted)
         else:
             evaluation = predictions.score_classes(names)

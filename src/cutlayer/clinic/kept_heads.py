@@ -53,10 +53,24 @@ class KeptHeads:
         """Return whether the head has not changed since `release` was created.
 
         After `recover` the ledger can lack the head's last steps, and then proves nothing.
+        In an older copy of the state directory, the head lacks steps that the ledger has.
         """
         if checkpoint.step_id > self.session.last_step_id or self.session.state == "left":
             return False
-        return self.description.clinic.freeze_head or not has_later_step(self.session, release)
+        if self.description.clinic.freeze_head:
+            return True
+        if has_later_step(self.session, release):
+            return False
+        store = CheckpointStore(self.client.state_directory)
+        store.compare_with_ledger(self.session)
+        unrecorded_steps = store.read_unrecorded_steps()
+        return not (unrecorded_steps and release.digest in unrecorded_steps.release_digests)
+
+    def keep_matching_heads(self, head: nn.Module, checkpoint: Checkpoint) -> None:
+        """Call this before the thresholds of `head` are replaced."""
+        releases = (each for each in self.session.releases if not self._get_path(each).exists())
+        matching = [each for each in releases if self.is_head_matching(each, checkpoint)]
+        self.keep_head(matching, head, checkpoint)
 
     def list_matching_releases(
         self, checkpoint: Checkpoint, previous: SessionReply, start_version: int
@@ -79,23 +93,31 @@ class KeptHeads:
         store = CheckpointStore(self.client.state_directory)
         for release in releases:
             if not self._get_path(release).exists():
-                header = self.create_header(release, head, checkpoint.update_count)
-                if not has_later_step(self.session, release):
-                    header = header.replace_thresholds(store.read_thresholds(checkpoint.step_id))
+                header = self.create_header(release, head, checkpoint)
+                thresholds = store.read_thresholds(checkpoint.step_id, head)
+                if thresholds and not (
+                    has_later_step(self.session, release)
+                    or thresholds.is_newer_than(release.version)
+                ):
+                    header = header.replace_thresholds(thresholds)
                 self.save_head(header, head)
                 _logger.info("Kept a copy of the head for %s", release.tail_name)
 
-    def create_header(self, release: Release, head: nn.Module, update_count: int) -> KeptHeader:
+    def create_header(
+        self, release: Release, head: nn.Module, checkpoint: Checkpoint | None
+    ) -> KeptHeader:
         """Describe the clinic's current head and state."""
+        store = CheckpointStore(self.client.state_directory)
         pinned = PinnedRelease.from_session(self.session, release)
         model = ModelHeader(
             replace(self.description, task=pinned.task),
             pinned.label_counts,
-            CheckpointStore(self.client.state_directory).read_trained_ids(),
+            store.read_trained_ids(),
             list_layer_types(head),
             release.tail_name,
+            distinct_label_counts=store.count_distinct_labels(checkpoint) if checkpoint else (),
         )
-        return KeptHeader(model, pinned, update_count)
+        return KeptHeader(model, pinned, checkpoint.update_count if checkpoint else 0)
 
     def build_head(self, release: Release, own_function: str | None) -> nn.Module:
         """Build a head that can take the weights of `load_head`."""
@@ -146,7 +168,12 @@ class KeptHeads:
         model = header.model
         run_tail = functools.partial(self.client.predict, release=header.pinned)
         return Classifier(
-            model.description, head, run_tail, model.label_counts, lambda: model.tail_name
+            model.description,
+            head,
+            run_tail,
+            model.label_counts,
+            lambda: model.tail_name,
+            model.count_distinct_labels(),
         )
 
     def _get_path(self, release: Release) -> Path:

@@ -21,7 +21,7 @@ from cutlayer.clinic.models import build_head, build_tail, load_weights
 from cutlayer.clinic.running_statistics import discard_initial_statistics
 from cutlayer.clinic.task_description import TaskDescription
 from cutlayer.clinic.tensor_file import read_safetensors, read_tensor_file, write_tensor_file
-from cutlayer.clinic.thresholds import Thresholds
+from cutlayer.clinic.thresholds import Thresholds, estimate_distinct_labels
 from cutlayer.model.input_scaling import InputScaler
 from cutlayer.model.layout import EXPORT_FORMAT_KEY, EXPORT_FORMAT_VERSION, INPUT_GAIN_KEY
 from cutlayer.protocol.errors import ConfigurationError, FormatVersionError
@@ -44,6 +44,13 @@ class ModelHeader(msgspec.Struct, frozen=True):
     layer_types: tuple[str, ...] = ()
     tail_name: str = UNKNOWN_TAIL_NAME
     thresholds: Thresholds | None = None
+    distinct_label_counts: tuple[int, ...] = ()
+
+    def count_distinct_labels(self) -> tuple[int, ...]:
+        """Return `label_counts` with each image counted once, for the default thresholds."""
+        if self.distinct_label_counts or not self.description.task.is_multilabel:
+            return self.distinct_label_counts
+        return estimate_distinct_labels(self.label_counts, len(self.trained_ids))
 
 
 @dataclass(frozen=True)
@@ -82,6 +89,7 @@ class OfflineModel:
             lambda activations: self.adjust_outputs(self.tail(activations)),
             header.label_counts,
             lambda: header.tail_name,
+            header.count_distinct_labels(),
         )
 
     def adjust_outputs(self, outputs: torch.Tensor) -> torch.Tensor:

@@ -11,7 +11,6 @@ from torch import Tensor, nn
 from cutlayer.clinic.offline_model import OfflineModel
 from cutlayer.clinic.scans.dataset import MIN_DEVIATION, preprocess_pixels
 from cutlayer.clinic.scans.images import REDUCING_GAP, WHITE, resize_image
-from cutlayer.clinic.thresholds import complete_thresholds
 from cutlayer.protocol.errors import ConfigurationError
 
 FORMAT_KEY, FORMAT_VERSION = "cutlayer_format", "1"
@@ -37,7 +36,7 @@ class _WholeModel(nn.Module):
         self.thresholds: list[float] = []
         if self.is_multilabel:
             values = header.thresholds.values if header.thresholds else ()
-            self.thresholds = complete_thresholds(values, header.label_counts, zeros.numel())
+            self.thresholds = classifier.complete_thresholds(values)
 
     def forward(self, images: Tensor) -> tuple[Tensor, Tensor]:
         logits = self.tail(self.head(self._preprocess_images(images)))

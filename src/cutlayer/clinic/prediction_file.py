@@ -9,7 +9,7 @@ from pathlib import Path
 from torch import Tensor
 
 from cutlayer.clinic.classifier import Classifier
-from cutlayer.clinic.thresholds import Thresholds, complete_thresholds
+from cutlayer.clinic.thresholds import Thresholds
 from cutlayer.system.files import write_atomically
 
 _FORMULA_PREFIXES = ("=", "+", "-", "@")
@@ -28,7 +28,7 @@ def write_predictions(
     limits: list[float] = []
     if classifier.description.is_multilabel:
         values = thresholds.values if thresholds else ()
-        limits = complete_thresholds(values, classifier.label_counts, len(class_names))
+        limits = classifier.complete_thresholds(values)
     output = io.StringIO()
     writer = csv.writer(output, quoting=csv.QUOTE_NONNUMERIC)
     writer.writerow(map(_escape_formula, ["image", "prediction", *class_names, "tail"]))

@@ -47,7 +47,8 @@ class Schedule(msgspec.Struct, frozen=True):
     `skipped_ids` were trained in `first_epoch` under an earlier schedule. `retired_ids` were in
     an earlier schedule and are not in this one. At most one of `fences` can commit. Only release
     0.3.0 wrote `leading_ids`, which come first in `first_epoch`, and `uncertain_ids`, which may
-    have been trained in it.
+    have been trained in it. No step that this state directory has planned takes the ledger past
+    `max_sample_count`, which release 0.5.0 did not write.
     """
 
     sample_ids: frozenset[int]
@@ -58,6 +59,7 @@ class Schedule(msgspec.Struct, frozen=True):
     leading_ids: tuple[int, ...] = ()
     uncertain_ids: frozenset[int] = frozenset()
     fences: tuple[Fence, ...] = ()
+    max_sample_count: int | None = None
 
     @property
     def known_ids(self) -> frozenset[int]:
@@ -96,6 +98,15 @@ class Schedule(msgspec.Struct, frozen=True):
         skipped_ids = self._get_skipped_ids(position.epoch).union(trained_ids)
         retired_ids = (self.retired_ids | self.sample_ids) - sample_ids
         return Schedule(sample_ids, sample_count, position.epoch, skipped_ids, retired_ids)
+
+    def skip_unrecorded_steps(self, sample_ids: frozenset[int], sample_count: int) -> "Schedule":
+        """Assume that the steps past `sample_count`, which are unknown, trained `sample_ids`.
+
+        Epochs are counted in the larger set, so that the count errs toward more training.
+        """
+        if len(sample_ids) > len(self.sample_ids):
+            return self.continue_with(sample_ids, max(sample_count, self.first_sample_count))
+        return replace(self, retired_ids=self.retired_ids | (sample_ids - self.sample_ids))
 
     def add_fence(self, fence: Fence, digest: bytes) -> "Schedule":
         return replace(self, fences=(*self.fences, replace(fence, digest=digest)))

@@ -1,16 +1,19 @@
 """The probability from which each finding is predicted."""
 
 import itertools
+import re
 from collections.abc import Sequence
 from dataclasses import dataclass
 
 import msgspec
 import numpy as np
-from numpy.typing import NDArray
+from numpy.typing import ArrayLike, NDArray
 
 Floats = NDArray[np.float64]
 Flags = NDArray[np.bool_]
 Indices = NDArray[np.intp]
+LabelExamples = tuple[frozenset[int], ...]
+"""For each entry of the label counts, the IDs of up to MIN_PATIENT_COUNT of its samples."""
 
 MIN_PATIENT_COUNT = 10
 """A finding needs this many patients with it, and as many without, for a threshold or a score."""
@@ -27,19 +30,50 @@ class Thresholds(msgspec.Struct, frozen=True):
     image_ids: frozenset[int]
     tail: str
 
+    def is_newer_than(self, version: int) -> bool:
+        """Return whether `tail`, as LatestTail names it, includes a version after `version`."""
+        return any(int(number) > version for number in re.findall(r"\d+", self.tail))
+
 
 def complete_thresholds(
-    fitted_values: Sequence[float | None], label_counts: Sequence[int], finding_count: int
+    fitted_values: Sequence[float | None],
+    label_counts: Sequence[int],
+    finding_count: int,
+    distinct_label_counts: Sequence[int] = (),
 ) -> list[float]:
     """Give each finding without a fitted value its frequency in training, or 0.5 if it was rare.
 
     For calibrated probabilities, that frequency maximizes sensitivity plus specificity.
+    `label_counts` count an image once in each epoch, and `distinct_label_counts` only once.
     """
     positives, negatives = np.reshape(label_counts or [0] * 2 * finding_count, (2, -1))
     is_supported = np.minimum(positives, negatives) >= MIN_PATIENT_COUNT
+    if distinct_label_counts:
+        is_supported &= np.reshape(distinct_label_counts, (2, -1)).min(0) >= MIN_PATIENT_COUNT
     defaults = np.where(is_supported, positives / np.maximum(1, positives + negatives), 0.5)
     pairs = itertools.zip_longest(fitted_values, defaults)
     return [float(default if value is None else value) for value, default in pairs]
+
+
+def add_label_examples(
+    examples: LabelExamples, sample_ids: Sequence[int], labels: ArrayLike
+) -> LabelExamples:
+    """`labels` has a row for each of `sample_ids`, and a column for each finding."""
+    columns = np.asarray(labels).T
+    masks, ids = np.concatenate([columns == 1, columns == 0]), np.array(sample_ids, np.int64)
+    return tuple(
+        known_ids
+        if len(known_ids) >= MIN_PATIENT_COUNT
+        else frozenset(sorted(known_ids.union(ids[mask].tolist()))[:MIN_PATIENT_COUNT])
+        for known_ids, mask in zip(examples or [frozenset()] * len(masks), masks, strict=True)
+    )
+
+
+def estimate_distinct_labels(label_counts: Sequence[int], image_count: int) -> tuple[int, ...]:
+    """Divide `label_counts` by the number of epochs, for files of release 0.5.0 and earlier."""
+    sample_count = np.reshape(label_counts, (2, -1)).sum(0).max() if label_counts else 0
+    epoch_count = max(1, sample_count / image_count) if image_count else 1
+    return tuple(round(count / epoch_count) for count in label_counts)
 
 
 @dataclass(frozen=True)

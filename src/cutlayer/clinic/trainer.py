@@ -16,7 +16,7 @@ from torch.utils.data import DataLoader, Dataset
 from tqdm import tqdm
 
 from cutlayer.client.client import Client
-from cutlayer.clinic.checkpoint import Checkpoint, CheckpointStore
+from cutlayer.clinic.checkpoint import MAX_INTERRUPTED_STEP_COUNT, Checkpoint, CheckpointStore
 from cutlayer.clinic.classifier import Classifier, LatestTail
 from cutlayer.clinic.head_rules import (
     OptimizerName,
@@ -31,6 +31,7 @@ from cutlayer.clinic.schedule import Fence, Schedule, compute_sample_ids, split_
 from cutlayer.clinic.scoring import Evaluation
 from cutlayer.clinic.step_pipeline import StepPipeline
 from cutlayer.clinic.task_download import fetch_description, load_public_weights
+from cutlayer.clinic.thresholds import add_label_examples
 from cutlayer.clinic.whitened_muon import WhitenedMuon
 from cutlayer.protocol.api import SessionReply
 from cutlayer.protocol.errors import ConfigurationError
@@ -38,7 +39,6 @@ from cutlayer.protocol.releases import find_release
 
 MIN_CHECKPOINT_INTERVAL_SECONDS = 2.0
 MAX_CHECKPOINT_BYTES_PER_SECOND = 1 << 20
-_MAX_INTERRUPTED_STEP_COUNT = 2
 
 _logger = logging.getLogger("cutlayer.client")
 
@@ -58,6 +58,7 @@ class _Plan(msgspec.Struct, frozen=True):
 
     schedule: Schedule
     batches: list[list[int]]
+    sample_ids_by_batch: list[list[int]]
     fence: Fence | None
 
 
@@ -109,6 +110,7 @@ class Trainer:
         *,
         batch_size: int | None = None,
         sample_keys: Sequence[str] | None = None,
+        sample_ids: Sequence[int] | None = None,
         worker_count: int = 0,
         between_epochs: Callable[[TrainingSummary], None] | None = None,
     ) -> TrainingSummary:
@@ -117,6 +119,7 @@ class Trainer:
         It waits out any outage. After a crash, the next call continues where the servers' ledger
         says, so no sample is trained twice in an epoch. `sample_keys` name the samples (default:
         their indices); pass them if rows can be inserted, removed or reordered between runs.
+        `sample_ids` replace the hashes of those keys, as `cutlayer train` needs for renamed files.
         `worker_count` is the DataLoader's number of processes. `between_epochs` is called after
         each epoch but the last, while no step is pending.
         """
@@ -125,7 +128,7 @@ class Trainer:
             batch_size = self._description.default_batch_size
         self._check_arguments(size, batch_size, sample_keys)
         keys = range(size) if sample_keys is None else sample_keys
-        sample_ids = compute_sample_ids(map(str, keys))
+        sample_ids = compute_sample_ids(map(str, keys)) if sample_ids is None else sample_ids
         summary = TrainingSummary()
         with self._store.lock(), self._client.use_task_wire_format(), self._resume_training():
             initial_checkpoint = self._checkpoint
@@ -133,7 +136,7 @@ class Trainer:
             try:
                 for session in self._generate_sessions():
                     previous_epoch = summary.completed_epochs
-                    plan = self._plan_epoch(session, sample_ids, batch_size, summary)
+                    plan = self._plan_epoch(session, sample_ids, batch_size, epochs, summary)
                     if summary.completed_epochs >= epochs:
                         break
                     if not summary.trained_steps:
@@ -175,8 +178,11 @@ class Trainer:
         """Pair the head with the latest tail, or `release` with the head that is kept for it."""
         session, tail = self._client.get_session(), LatestTail(self._client)
         if release is None:
-            counts = session.label_counts
-            return Classifier(self._description, self.head, tail, counts, tail.get_name)
+            counts, distinct = (
+                session.label_counts,
+                self._store.count_distinct_labels(self._checkpoint),
+            )
+            return Classifier(self._description, self.head, tail, counts, tail.get_name, distinct)
         heads, head = KeptHeads(self._client, session, self._description), copy.deepcopy(self.head)
         header = heads.require_head(find_release(session.releases, release), head)
         return heads.create_classifier(header, head)
@@ -221,8 +227,9 @@ class Trainer:
     def _plan_epoch(
         self,
         session: SessionReply,
-        sample_ids: list[int],
+        sample_ids: Sequence[int],
         batch_size: int,
+        epochs: int,
         summary: TrainingSummary,
     ) -> _Plan:
         """Read the ledger into `summary`, store the schedule, and return the next batches."""
@@ -234,7 +241,7 @@ class Trainer:
                 self._checkpoint, input_scaling=scaling, is_scaling_current=True
             )
         lost_update_count = session.last_step_id - self._checkpoint.step_id
-        if not summary.trained_steps and lost_update_count > _MAX_INTERRUPTED_STEP_COUNT:
+        if not summary.trained_steps and lost_update_count > MAX_INTERRUPTED_STEP_COUNT:
             _logger.warning(
                 "the head's checkpoint is from step %d, and the servers have applied step %d; "
                 "the batches in between are not sent again",
@@ -242,8 +249,11 @@ class Trainer:
                 session.last_step_id,
             )
         id_set = frozenset(sample_ids)
-        stored = (self._store.read_schedule() or Schedule(id_set)).follow_ledger(session, id_set)
-        self._store.save_schedule(stored)
+        unrecorded_count = self._store.compare_with_ledger(session)
+        previous = self._store.read_schedule() or Schedule(id_set)
+        stored = previous.follow_ledger(session, id_set)
+        if unrecorded_count:
+            stored = stored.skip_unrecorded_steps(id_set, session.sample_count - unrecorded_count)
         is_changed = stored.sample_ids != id_set
         schedule = stored.continue_with(id_set, session.sample_count) if is_changed else stored
         epoch = schedule.get_position(session.sample_count).epoch
@@ -253,9 +263,16 @@ class Trainer:
             scheduled_id = stored.list_remaining_ids(session.sample_count)[0]
             next_ids = sorted(next_ids, key=scheduled_id.__eq__)[:batch_size]
             fence = Fence(session.last_step_id + 1, session.sample_count, epoch, tuple(next_ids))
+        planned_count = session.sample_count + (len(next_ids) if epoch < epochs else 0)
+        max_count = max(planned_count, previous.max_sample_count or 0)
+        stored = msgspec.structs.replace(stored, max_sample_count=max_count)
+        self._store.save_schedule(stored)
         index_by_id = {sample_id: index for index, sample_id in enumerate(sample_ids)}
         indices = [index_by_id[sample_id] for sample_id in next_ids]
-        return _Plan(stored, split_into_batches(indices, batch_size), fence)
+        batches, ids_by_batch = (
+            split_into_batches(each, batch_size) for each in (indices, next_ids)
+        )
+        return _Plan(stored, batches, ids_by_batch, fence)
 
     def _save_fence(self, plan: _Plan, digest: bytes) -> None:
         assert plan.fence
@@ -283,7 +300,7 @@ class Trainer:
             contextlib.closing(pipeline.run_steps(progress, first_step_id, record_digest)) as steps,
         ):
             for activations, labels, step in steps:
-                self._count_labels(labels)
+                self._count_labels(labels, plan.sample_ids_by_batch[step.step_id - first_step_id])
                 if is_trainable:
                     torch.autograd.backward(activations, step.gradient)
                 self._update_head(step.step_id)
@@ -306,10 +323,17 @@ class Trainer:
                 100 * pipeline.wait_seconds / seconds,
             )
 
-    def _count_labels(self, labels: Tensor) -> None:
+    def _count_labels(self, labels: Tensor, sample_ids: Sequence[int]) -> None:
         if not self._description.has_custom_loss:
             loss = self._description.create_loss()
             self._label_counts = loss.add_label_counts(self._label_counts, labels.long())
+            if self._description.is_multilabel:
+                examples = add_label_examples(
+                    self._checkpoint.label_examples, sample_ids, labels.long().cpu()
+                )
+                self._checkpoint = msgspec.structs.replace(
+                    self._checkpoint, label_examples=examples
+                )
 
     def _update_head(self, step_id: int) -> None:
         update_count = self._checkpoint.update_count + 1
@@ -321,6 +345,7 @@ class Trainer:
             update_count,
             input_scaling=self._checkpoint.input_scaling,
             optimizer=self._checkpoint.optimizer,
+            label_examples=self._checkpoint.label_examples,
         )
         if time.monotonic() >= self._next_save_at:
             self._save_checkpoint()

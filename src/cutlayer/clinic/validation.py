@@ -121,7 +121,7 @@ class Validator:
             time.monotonic() - started_at,
         )
         if is_final and thresholds:
-            store.save_thresholds(self._trainer.step_id, thresholds)
+            store.save_thresholds(self._trainer.step_id, self._trainer.head, thresholds)
             _logger.info("fitted the thresholds on %d held-out images", len(samples))
         if self._reports_scores and (is_final or time.monotonic() >= self._next_report_at):
             self._send_report(evaluation)

@@ -2,6 +2,7 @@
 
 import csv
 import inspect
+import shutil
 
 import numpy as np
 import onnxruntime
@@ -63,7 +64,8 @@ def predict(dataset, *options):
 
 def read_threshold(client):
     store = CheckpointStore(client.state_directory)
-    return store.read_thresholds(store.read_checkpoint().step_id).values[1]
+    trainer = Trainer(client)
+    return store.read_thresholds(trainer.step_id, trainer.head).values[1]
 
 
 def get_probabilities(rows):
@@ -215,7 +217,7 @@ def test_state_that_a_leave_erased_is_not_pinned(cluster, client, trainer):
     with pytest.raises(AuthenticationError, match="has left"):
         heads.require_head(release, trainer.head)
     with pytest.raises(AuthenticationError, match="has left"):
-        heads.create_header(release, trainer.head, 1)
+        heads.create_header(release, trainer.head, None)
     assert not (client.state_directory / "releases").exists()
 
 
@@ -227,3 +229,51 @@ def test_evaluation_does_not_undo_a_concurrent_finetune(cluster, client, trainer
     heads.save_head(finetuned, trainer.head)
     heads.save_thresholds(evaluated, trainer.head, Thresholds((0.5,) * 10, frozenset(), ""))
     assert heads.require_head(release, trainer.head) == finetuned
+
+
+def test_release_keeps_its_thresholds_when_evaluate_fits_a_later_tail(cluster, dataset, client):
+    run("train", *dataset, "--holdout", 0.4, "--epochs", 1)
+    threshold = read_threshold(client)
+    run_admin(cluster, "release", "evaluated")
+    with Client(*cluster.join_clients(["other"])) as other_client:
+        for _ in range(3):
+            other_client.train_step(torch.rand(32, 64, 16, 16), torch.rand(32, 10).round())
+    assert run_json("evaluate", *dataset)["findings"]["1"]["threshold"] != threshold
+    evaluation = run_json("evaluate", *dataset, "--release", "evaluated")
+    assert evaluation["findings"]["1"]["threshold"] == threshold
+
+
+@pytest.mark.parametrize("version_offset", [0, 1])
+def test_thresholds_of_a_later_tail_are_not_copied(cluster, client, trainer, version_offset):
+    run_admin(cluster, "release", f"offset-{version_offset}")
+    heads, release = open_heads(client)
+    tail_name = f"versions 0 to {release.version + version_offset}"
+    thresholds = Thresholds((0.5,) * 10, frozenset(), tail_name)
+    store = CheckpointStore(client.state_directory)
+    store.save_thresholds(trainer.step_id, trainer.head, thresholds)
+    expected = None if version_offset else thresholds
+    assert heads.require_head(release, trainer.head).model.thresholds == expected
+
+
+def test_thresholds_of_another_head_with_the_same_step_id_are_not_read(client, trainer):
+    store, thresholds = CheckpointStore(client.state_directory), Thresholds((), frozenset(), "")
+    store.save_thresholds(trainer.step_id, trainer.head, thresholds)
+    assert store.read_thresholds(trainer.step_id, Trainer(client).head) == thresholds
+    next(trainer.head.parameters()).data += 1
+    assert store.read_thresholds(trainer.step_id, trainer.head) is None
+
+
+def test_head_of_an_older_state_copy_matches_no_earlier_release(cluster, dataset, tmp_path):
+    directory, train = dataset[1] / "training", ["train", *dataset, "--no-validate", "--epochs"]
+    run(*train, 1)
+    shutil.copytree(directory, tmp_path / "copy")
+    run(*train, 2)
+    run_admin(cluster, "release", "before-restore")
+    shutil.rmtree(directory)
+    shutil.copytree(tmp_path / "copy", directory)
+    command = ["predict", *dataset[:4], "--output", tmp_path / "out.csv", "--release"]
+    assert "no head for release" in run(*command, "before-restore", exit_code=1).stderr
+    run_admin(cluster, "release", "after-restore")
+    assert run_json(*train, 2)["trained_steps"] == 0
+    assert "no head for release" in run(*command, "before-restore", exit_code=1).stderr
+    run(*command, "after-restore")

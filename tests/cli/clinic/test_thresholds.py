@@ -4,6 +4,7 @@ import csv
 import importlib.resources
 
 from cutlayer.bench.cluster.local import LocalCluster
+from cutlayer.clinic.tensor_file import read_tensor_file, write_tensor_file
 from tests.cli.clinic.test_training import run, run_json
 from tests.scan_files import write_scans
 
@@ -41,3 +42,37 @@ def test_predict_uses_the_thresholds_of_its_own_head_and_names_its_tail(tmp_path
     rows, messages = predict("--model", model)
     assert f"held-out images, with {rows[0]['tail']}" in messages
     assert [row["prediction"] for row in rows] == ["No Finding", "edema"] * 60
+
+
+def remove_header_field(path, name):
+    header, sections = read_tensor_file(path, dict)
+    del header[name]
+    write_tensor_file(path, header, sections)
+
+
+def test_default_threshold_counts_an_image_once_in_any_number_of_epochs(tmp_path):
+    task_file = importlib.resources.files("cutlayer.reference") / "multilabel_task.toml"
+    images, labels = write_scans(tmp_path, 40, ("No Finding", "edema"))
+    labels.write_text(labels.read_text().replace("edema", "edema|hernia", 4))
+    model, tail = tmp_path / "model", tmp_path / "tail"
+
+    def check_thresholds(*options):
+        findings = run_json("evaluate", *dataset, "--all", *options)["findings"]
+        assert (findings["hernia"]["threshold"], findings["edema"]["threshold"]) == (0.5, 0.25)
+
+    labels.write_text("No Finding".join(labels.read_text().rsplit("edema", 10)))
+    with LocalCluster(tmp_path / "cluster", 1, task_file) as cluster:
+        (state,) = cluster.join_clients(["clinic"])
+        dataset = ["--state", state, "--images", images, "--labels", labels]
+        run("train", *dataset, "--epochs", 3, "--holdout", 0, "--no-augment")
+        check_thresholds()
+        run("release", "spring", "--admin", cluster.admin_directory)
+        check_thresholds("--release", "spring")
+        run("export", tail, "--admin", cluster.admin_directory)
+        run("finetune", *dataset, "--tail-weights", tail, "--holdout", 0, "--output", model)
+        check_thresholds("--model", model)
+        # Release 0.5.0 wrote neither field.
+        remove_header_field(state / "training/head.safetensors", "label_examples")
+        check_thresholds()
+        remove_header_field(model, "distinct_label_counts")
+        check_thresholds("--model", model)

@@ -2,6 +2,7 @@
 
 import contextlib
 import functools
+import itertools
 import math
 from collections.abc import Callable
 from dataclasses import dataclass
@@ -15,7 +16,12 @@ from torch import nn
 from cutlayer.cli.clinic import input as clinic_input
 from cutlayer.cli.clinic.input import EXISTING_FILE, DatasetSource
 from cutlayer.cli.clinic.scores import format_evaluation
-from cutlayer.cli.clinic.training import OFFLINE_TIMEOUT_SECONDS, load_description, split_samples
+from cutlayer.cli.clinic.training import (
+    OFFLINE_TIMEOUT_SECONDS,
+    load_description,
+    select_scored_samples,
+    split_samples,
+)
 from cutlayer.cli.options import proxy_option
 from cutlayer.client.client import Client
 from cutlayer.clinic import offline_model
@@ -26,9 +32,9 @@ from cutlayer.clinic.models import build_tail, list_layer_types
 from cutlayer.clinic.offline_model import ModelHeader, OfflineModel
 from cutlayer.clinic.scans.dataset import ScanDataset
 from cutlayer.clinic.scans.predicted_samples import PredictedSamples
-from cutlayer.clinic.scans.training_record import TrainingRecord
 from cutlayer.clinic.schedule import compute_sample_ids
 from cutlayer.clinic.task_download import fetch_description, load_public_weights, load_release
+from cutlayer.clinic.thresholds import add_label_examples
 from cutlayer.model.normalization import find_running_statistics
 from cutlayer.protocol.errors import CutlayerError
 from cutlayer.protocol.public_files import compute_file_digest
@@ -56,16 +62,22 @@ class _Finetuning:
         with self.source.open(state, description) as (inventory, cache):
             self.source.require_samples(inventory, description)
             samples, _ = split_samples(state, inventory.samples, self.holdout, save=self.epochs > 0)
-            fitted_ids = compute_sample_ids(sample.key for sample in samples) if self.epochs else ()
+            sample_ids = compute_sample_ids(sample.key for sample in samples)
+            distinct_counts = header.count_distinct_labels()
+            if description.is_multilabel and (self.epochs or not header.label_counts):
+                # These images may be those of the earlier training, so the counts do not add up.
+                examples = add_label_examples((), sample_ids, [each.label for each in samples])
+                pairs = itertools.zip_longest(map(len, examples), distinct_counts, fillvalue=0)
+                distinct_counts = tuple(map(max, pairs))
             header = replace(
                 header,
                 label_counts=fit_head(ScanDataset(samples, cache, description.clinic)),
-                trained_ids=header.trained_ids.union(fitted_ids),
+                trained_ids=header.trained_ids.union(sample_ids if self.epochs else ()),
+                distinct_label_counts=distinct_counts,
                 thresholds=None if self.epochs else header.thresholds,
             )
             # A low score reveals a tail that belongs to another network.
-            record = TrainingRecord(state)
-            if held_out := record.select_untrained(inventory.samples, header.trained_ids):
+            if held_out := select_scored_samples(state, inventory.samples, header.trained_ids):
                 predicted = PredictedSamples(create_classifier(header), held_out, cache)
                 header = replace(header, thresholds=header.thresholds or predicted.fit_thresholds())
                 click.echo("On the held-out patients:")
@@ -176,10 +188,11 @@ def _fit_to_release(
 ) -> OfflineModel | None:
     """Without the release's `tail`, the servers compute the gradients."""
     store = CheckpointStore(run.state)
+    store.compare_with_ledger(heads.session)
     head = heads.build_head(release, head_function).to(device)
     if not (kept := heads.load_head(release, head)):
         checkpoint = store.load_head(head)
-        kept = heads.create_header(release, head, checkpoint.update_count if checkpoint else 0)
+        kept = heads.create_header(release, head, checkpoint)
         run.require_trained_head(kept.update_count)
         if not checkpoint and (digest := heads.session.public_files.head_weights):
             load_public_weights(heads.client, digest, head, math.inf)
@@ -227,8 +240,14 @@ def _fit_to_export(
                 "pass a new export as --tail-weights while the servers are reachable",
                 err=True,
             )
-    trained_ids, layer_types = store.read_trained_ids(), list_layer_types(head)
-    header = ModelHeader(description, checkpoint.label_counts, trained_ids, layer_types, tail_name)
+    header = ModelHeader(
+        description,
+        checkpoint.label_counts,
+        store.read_trained_ids(),
+        list_layer_types(head),
+        tail_name,
+        distinct_label_counts=store.count_distinct_labels(checkpoint),
+    )
     model = OfflineModel(header, head.to(device), tail)
     return run.fit_offline_model(model, checkpoint.update_count, input_scaling)
 

@@ -1,6 +1,7 @@
 """The commands that use a trained head: `evaluate` and `predict`. They train nothing."""
 
 import contextlib
+import dataclasses
 import functools
 import itertools
 from collections import Counter
@@ -43,12 +44,16 @@ release_option = click.option(
 
 @dataclass(frozen=True)
 class _OpenModel:
-    """`trained_ids` are the head's samples. `save_thresholds` is None if they must not change."""
+    """`trained_ids` are the head's samples. `save_thresholds` is None if they must not change.
+
+    `unrecorded_count` is the number of the ledger's samples that `trained_ids` cannot account for.
+    """
 
     classifier: Classifier
     trained_ids: frozenset[int]
     thresholds: Thresholds | None
     save_thresholds: Callable[[Thresholds], None] | None = None
+    unrecorded_count: int = 0
 
 
 @click.command("evaluate")
@@ -87,9 +92,22 @@ def evaluate_command(
         source.require_samples(inventory, classifier.description)
         samples = inventory.samples
         if not includes_trained:
+            if opened.unrecorded_count:
+                raise click.ClickException(
+                    f"the trained patients are unknown: the servers have applied "
+                    f"{opened.unrecorded_count} samples of this clinic of which --state {state} "
+                    "has no record, as happens with an older copy of it; use the latest copy, or "
+                    "first run `cutlayer train` with the rows and the --holdout of the missing runs"
+                )
             samples = TrainingRecord(state).select_untrained(samples, opened.trained_ids)
             skipped_count = len(inventory.samples) - len(samples)
             click.echo(f"{skipped_count} images of training patients are left out", err=True)
+            if CheckpointStore(state).is_record_incomplete():
+                click.echo(
+                    "The record of the training is incomplete, so every patient counts as trained "
+                    "unless `train` has held it out; for a separate test set, pass --all",
+                    err=True,
+                )
         if not samples:
             raise click.ClickException(
                 f"every patient in {source.labels} was trained on; pass other --labels, or --all"
@@ -229,18 +247,34 @@ def _open_classifier(
         raise click.ClickException(f"--state {state} has no trained head; run `cutlayer train`")
     with clinic_input.connect(state, proxy=proxy) as (client, session):
         description = fetch_description(client, session)
+        unrecorded_count = store.compare_with_ledger(session)
         if release is not None:
-            yield _open_release(KeptHeads(client, session, description), release, head, device)
+            opened = _open_release(KeptHeads(client, session, description), release, head, device)
+            yield dataclasses.replace(opened, unrecorded_count=unrecorded_count)
             return
         head_module = store.build_head(description, head)
         checkpoint = store.load_head(head_module.to(device))
         assert checkpoint
-        latest = LatestTail(client)
+
+        def save_thresholds(thresholds: Thresholds) -> None:
+            heads = KeptHeads(client, client.get_session(), description)
+            heads.keep_matching_heads(head_module, checkpoint)
+            store.save_thresholds(checkpoint.step_id, head_module, thresholds)
+
+        latest, distinct_counts = LatestTail(client), store.count_distinct_labels(checkpoint)
         yield _OpenModel(
-            Classifier(description, head_module, latest, session.label_counts, latest.get_name),
+            Classifier(
+                description,
+                head_module,
+                latest,
+                session.label_counts,
+                latest.get_name,
+                distinct_counts,
+            ),
             store.read_trained_ids(),
-            store.read_thresholds(checkpoint.step_id),
-            functools.partial(store.save_thresholds, checkpoint.step_id),
+            store.read_thresholds(checkpoint.step_id, head_module),
+            save_thresholds,
+            unrecorded_count,
         )
 
 

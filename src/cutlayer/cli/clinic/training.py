@@ -21,10 +21,10 @@ from cutlayer.client.client import Client
 from cutlayer.clinic.checkpoint import CheckpointStore, load_initial_head
 from cutlayer.clinic.head_rules import OptimizerName, choose_head_optimizer
 from cutlayer.clinic.scans.dataset import ScanDataset
+from cutlayer.clinic.scans.head_import import import_head_record
 from cutlayer.clinic.scans.preview import render_preview
 from cutlayer.clinic.scans.samples import Sample
-from cutlayer.clinic.scans.training_record import TrainingRecord
-from cutlayer.clinic.schedule import compute_sample_ids
+from cutlayer.clinic.scans.training_record import TrainingRecord, UnknownTrainingSetError
 from cutlayer.clinic.task_description import TaskDescription
 from cutlayer.clinic.task_download import fetch_description
 from cutlayer.clinic.trainer import Trainer
@@ -158,6 +158,8 @@ def train_command(
                 "The head starts from random weights; the task has no head_weights", err=True
             )
             optimizer = optimizer or choose_head_optimizer(head_module)
+        import_head_record(state, head_weights)
+        store.compare_with_ledger(session)
         if augment is None:
             augment = description.clinic.augment
         _tune_process_for(head_module)
@@ -170,14 +172,14 @@ def train_command(
         )
         with source.open(state, description) as (inventory, cache):
             source.require_samples(inventory, description)
+            samples, held_out = split_samples(state, inventory.samples, holdout, save=True)
             # Not earlier, and in no other command: an unmounted share would empty the cache.
             cache.remove_deleted_files()
-            samples, held_out = split_samples(state, inventory.samples, holdout, save=True)
             click.echo(f"{len(samples)} training images, {len(held_out)} held out", err=True)
-            sample_keys = [sample.key for sample in samples]
+            sample_ids = TrainingRecord(state).identify_samples(samples)
             # A held-out patient can have a copy of a training image.
-            trained_ids = store.read_trained_ids().union(compute_sample_ids(sample_keys))
-            held_out = TrainingRecord(state).select_untrained(held_out, trained_ids)
+            trained_ids = store.read_trained_ids().union(sample_ids)
+            held_out = select_scored_samples(state, inventory.samples, trained_ids)
             if validate and held_out and report_scores:
                 click.echo(_REPORT_NOTICE, err=True)
             validator = Validator(
@@ -192,7 +194,7 @@ def train_command(
                 ScanDataset(samples, cache, description.clinic, augment=augment),
                 epochs,
                 batch_size=batch_size,
-                sample_keys=sample_keys,
+                sample_ids=sample_ids,
                 between_epochs=validator.validate_epoch,
             )
             validator.validate_run(summary)
@@ -221,6 +223,7 @@ def load_description(state: Path, proxy: str | None) -> TaskDescription:
     """Return the servers' task. Without a server, return it as the checkpoint has it."""
     if (checkpoint := CheckpointStore(state).read_checkpoint()) is None:
         with clinic_input.connect(state, proxy=proxy) as (client, session):
+            CheckpointStore(state).compare_with_ledger(session)
             return fetch_description(client, session)
     try:
         with Client(state, proxy=proxy) as client:
@@ -228,6 +231,7 @@ def load_description(state: Path, proxy: str | None) -> TaskDescription:
     except CutlayerError:
         click.echo("No session with a server; using the settings of the last `train`", err=True)
         return checkpoint.description
+    CheckpointStore(state).compare_with_ledger(session)
     return msgspec.structs.replace(checkpoint.description, task=session.task, clinic=session.clinic)
 
 
@@ -236,6 +240,17 @@ def split_samples(
 ) -> tuple[list[Sample], list[Sample]]:
     trained_ids = CheckpointStore(state).read_trained_ids()
     return TrainingRecord(state).split_samples(samples, holdout, trained_ids, save=save)
+
+
+def select_scored_samples(
+    state: Path, samples: list[Sample], trained_ids: frozenset[int]
+) -> list[Sample]:
+    """Return the untrained patients' samples. If they are unknown, say why and return none."""
+    try:
+        return TrainingRecord(state).select_untrained(samples, trained_ids)
+    except UnknownTrainingSetError as error:
+        click.echo(f"Nothing is scored, because {error}", err=True)
+        return []
 
 
 def _check_dataset(

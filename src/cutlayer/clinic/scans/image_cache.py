@@ -117,6 +117,14 @@ class ImageCache:
                     )
         return results
 
+    def list_file_names(self) -> dict[str, set[str]]:
+        """Return the names of the cached files by digest, those of deleted files included."""
+        names: dict[str, set[str]] = {}
+        with self._translate_errors():
+            for path, digest in self._database.execute("SELECT path, digest FROM images"):
+                names.setdefault(digest, set()).add(os.path.basename(os.fsdecode(path)))
+        return names
+
     def remove_deleted_files(self) -> None:
         """Erase the pixels and the header of every file that no longer exists."""
         with self._translate_errors():

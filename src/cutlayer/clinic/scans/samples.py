@@ -15,7 +15,12 @@ from cutlayer.clinic.scans.images import DecodeFailure
 from cutlayer.clinic.scans.label_rows import LabelFile, LabelRow
 from cutlayer.clinic.scans.label_values import Label, list_class_indices
 from cutlayer.clinic.scans.matching import match_images
-from cutlayer.clinic.scans.patients import PatientIds, assign_patients, normalize_patient_id
+from cutlayer.clinic.scans.patients import (
+    PatientIds,
+    assign_patients,
+    find_ambiguous_id,
+    normalize_patient_id,
+)
 from cutlayer.clinic.scans.problems import Problem, RowError
 from cutlayer.clinic.scans.relocation import Matches
 from cutlayer.protocol.errors import ConfigurationError
@@ -26,7 +31,8 @@ class Sample:
     """A usable image. `digest` is that of its pixels, and `header_id` its DICOM PatientID.
 
     `file_patient` is the patient that it would have without a patient column. `study` is the
-    cell of its row, if that names several images.
+    cell of its row, if that names several images. `ambiguous_id` is a PatientID that may be an
+    anonymizer's. `other_names` are the cached file names of equal pixels, as before a renaming.
     """
 
     name: str
@@ -37,11 +43,13 @@ class Sample:
     header_id: str = ""
     file_patient: str = ""
     study: str = ""
+    ambiguous_id: str = ""
+    other_names: frozenset[str] = frozenset()
 
     @property
     def key(self) -> str:
         """Identifies the image in the schedule."""
-        return f"{self.path.name!a} {self.digest}"
+        return self.format_key(self.path.name)
 
     @property
     def group(self) -> str:
@@ -49,6 +57,9 @@ class Sample:
         if self.patient:
             return f"patient {normalize_patient_id(self.patient)}"
         return f"study {self.study!a}" if self.study else self.key
+
+    def format_key(self, file_name: str) -> str:
+        return f"{file_name!a} {self.digest}"
 
 
 @dataclass(frozen=True)
@@ -90,6 +101,7 @@ def collect_samples(
     matches = _remove_files(matches, other_views)
     rows_by_name, problems = _group_rows(label_file, matches)
     rows = _select_one_row_per_image(label_file, rows_by_name, problems, notes)
+    cached_names = cache.list_file_names()
     results = cache.update([directory.paths[name] for name in rows])
     images: dict[str, CachedImage] = {}
     file_problems = {}
@@ -102,12 +114,20 @@ def collect_samples(
             images[name] = image
     stated_ids = [PatientIds(rows[name].patient, images[name].patient) for name in images]
     file_ids = [PatientIds("", image.patient) for image in images.values()]
-    patients, file_patients = (assign_patients(list(images), ids) for ids in (stated_ids, file_ids))
+    patients = assign_patients(list(images), stated_ids, [rows[name].image for name in images])
+    file_patients = assign_patients(list(images), file_ids)
+    common_id = find_ambiguous_id([image.patient for image in images.values()])
     samples, image_counts = [], Counter(rows[name].image for name in images)
     for name, ids, (file_patient, _) in zip(images, patients, file_patients, strict=True):
         row, path, digest = rows[name], directory.paths[name], images[name].digest
         study = row.image if image_counts[row.image] > 1 else ""
-        samples.append(Sample(name, path, row.label, digest, *ids, file_patient, study))
+        ambiguous_id = common_id if images[name].patient and not ids.patient else ""
+        other_names = frozenset(cached_names.get(digest, ())) - {path.name}
+        samples.append(
+            Sample(
+                name, path, row.label, digest, *ids, file_patient, study, ambiguous_id, other_names
+            )
+        )
     if label_file.possible_patient_headers and not all(sample.patient for sample in samples):
         raise ConfigurationError(
             f"images have no patient ID, and columns {label_file.possible_patient_headers} may "

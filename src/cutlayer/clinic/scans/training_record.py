@@ -4,6 +4,7 @@ Short patient IDs can be guessed from their hashes, so these stay in the state d
 enter a model file.
 """
 
+from collections import defaultdict
 from collections.abc import Sequence, Set
 from dataclasses import replace
 from pathlib import Path
@@ -11,21 +12,98 @@ from pathlib import Path
 import filelock
 import msgspec
 
+from cutlayer.clinic.checkpoint import CheckpointStore
+from cutlayer.clinic.scans.patients import normalize_patient_id
 from cutlayer.clinic.scans.samples import Sample, split_by_patient
-from cutlayer.clinic.schedule import compute_sample_id
+from cutlayer.clinic.schedule import compute_sample_id, compute_sample_ids
 from cutlayer.clinic.tensor_file import read_tensor_file, write_tensor_file
+from cutlayer.protocol.errors import ConfigurationError
+
+
+class UnknownTrainingSetError(ConfigurationError):
+    """No patient is known to be untrained."""
 
 
 class RelatedIds(msgspec.Struct, frozen=True):
-    """For each sample ID, the hashes of the sample's pixels and patient.
+    """For each sample ID, the hashes of the sample's pixels and patient. No entry is ever removed.
 
     `is_held_out` overrides the split for the hashes of patients whose IDs have changed.
-    `held_out_ids` are the samples of the latest holdout. Release 0.4.0 wrote neither.
+    `held_out_ids` has the hashes of every sample that was ever held out. Release 0.5.0 wrote only
+    the sample IDs of the latest holdout there, and release 0.4.0 wrote neither field.
     """
 
     by_sample_id: dict[int, frozenset[int]]
     is_held_out: dict[int, bool] = {}
     held_out_ids: frozenset[int] = frozenset()
+
+    def merge(self, newer: "RelatedIds") -> "RelatedIds":
+        by_sample_id = dict(self.by_sample_id)
+        for sample_id, ids in newer.by_sample_id.items():
+            by_sample_id[sample_id] = ids.union(by_sample_id.get(sample_id, ()))
+        return RelatedIds(
+            by_sample_id,
+            self.is_held_out | newer.is_held_out,
+            self.held_out_ids | newer.held_out_ids,
+        )
+
+    def identify_samples(self, samples: Sequence[Sample], *known_id_sets: Set[int]) -> list[int]:
+        """Return the sample IDs. A renamed file gets the ID that its pixels had before.
+
+        An ID of an earlier set of `known_id_sets` has priority, and no ID is returned twice.
+        """
+        own_ids = compute_sample_ids(sample.key for sample in samples)
+        assigned_ids: dict[int, int] = {}
+        for known_ids in known_id_sets:
+            for index, own_id in enumerate(own_ids):
+                if own_id in known_ids:
+                    assigned_ids.setdefault(index, own_id)
+            free_ids = defaultdict(list)
+            for sample_id in sorted(known_ids - set(assigned_ids.values()), reverse=True):
+                for related_id in self.by_sample_id.get(sample_id, ()):
+                    free_ids[related_id].append(sample_id)
+            for index, sample in enumerate(samples):
+                if index not in assigned_ids and (ids := free_ids.get(_compute_pixel_id(sample))):
+                    assigned_ids[index] = ids.pop()
+        return [assigned_ids.get(index, own_id) for index, own_id in enumerate(own_ids)]
+
+    def select_untrained(self, samples: Sequence[Sample], trained_ids: Set[int]) -> list[Sample]:
+        known_ids = set(trained_ids).union(*(self.by_sample_id.get(i, ()) for i in trained_ids))
+        trained_groups = {
+            sample.group
+            for sample in samples
+            if not known_ids.isdisjoint(map(compute_sample_id, _list_lookup_keys(sample)))
+        }
+        # An image without a patient can belong to any patient of its row.
+        trained_studies = {each.study for each in samples if each.group in trained_groups} - {""}
+        return [
+            sample
+            for sample in samples
+            if sample.group not in trained_groups
+            and (sample.patient or sample.study not in trained_studies)
+        ]
+
+    def compute_overrides(
+        self, samples: Sequence[Sample], fraction: float, trained_ids: Set[int]
+    ) -> dict[int, bool]:
+        """Return `is_held_out`, with the entries that keep regrouped `samples` in their part."""
+        overrides, untrained = dict(self.is_held_out), self.select_untrained(samples, trained_ids)
+        for sample in untrained:
+            group_id = _compute_group_id(sample)
+            if _compute_pixel_id(sample) in self.held_out_ids and group_id not in self.held_out_ids:
+                overrides[group_id] = True
+        sample_ids = self.identify_samples(samples, trained_ids)
+        if any(
+            _compute_group_id(sample) not in self.by_sample_id.get(sample_id, ())
+            for sample, sample_id in zip(samples, sample_ids, strict=True)
+            if sample_id in trained_ids
+        ):
+            earlier_ids = self.held_out_ids or _find_holdout_of_files(samples, fraction)
+            trained_groups = set(map(_compute_group_id, set(samples).difference(untrained)))
+            overrides |= dict.fromkeys(trained_groups, False)
+            for sample in untrained:
+                if not earlier_ids.isdisjoint(_compute_key_ids(sample)):
+                    overrides[_compute_group_id(sample)] = True
+        return overrides
 
 
 class TrainingRecord:
@@ -33,57 +111,78 @@ class TrainingRecord:
 
     def __init__(self, state_directory: Path) -> None:
         self._path = state_directory / "related-ids.safetensors"
+        self._lock = filelock.FileLock(self._path.with_suffix(".lock"), mode=0o600)
+        self._store = CheckpointStore(state_directory)
 
     def split_samples(
         self, samples: Sequence[Sample], fraction: float, trained_ids: Set[int], *, save: bool
     ) -> tuple[list[Sample], list[Sample]]:
-        """Return the training and the held-out samples. With `save`, add the former.
+        """Return the training and the held-out samples. With `save`, add both.
 
-        New or respelled patient IDs move no patient to the other part.
+        New or respelled patient IDs and new file names move no patient to the other part.
         """
-        with filelock.FileLock(self._path.with_suffix(".lock"), mode=0o600):
+        with self._lock:
             stored = self._read_related_ids()
-            related_ids, overrides = dict(stored.by_sample_id), dict(stored.is_held_out)
-            if any(
-                _compute_group_id(sample) not in related_ids.get(sample_id, ())
-                for sample in samples
-                if (sample_id := compute_sample_id(sample.key)) in trained_ids
-            ):
-                earlier_ids = stored.held_out_ids or _find_holdout_of_files(samples, fraction)
-                untrained = self.select_untrained(samples, trained_ids)
-                trained_groups = set(map(_compute_group_id, set(samples).difference(untrained)))
-                overrides |= dict.fromkeys(trained_groups, False)
-                for sample in untrained:
-                    if compute_sample_id(sample.key) in earlier_ids:
-                        overrides[_compute_group_id(sample)] = True
+            overrides = stored.compute_overrides(samples, fraction, trained_ids)
             held_out_groups = set(map(_compute_group_id, split_by_patient(samples, fraction)[1]))
             training: list[Sample] = []
             held_out: list[Sample] = []
             for sample, group_id in zip(samples, map(_compute_group_id, samples), strict=True):
                 is_held_out = fraction > 0 and overrides.get(group_id, group_id in held_out_groups)
                 (held_out if is_held_out else training).append(sample)
-            for sample in training:
-                sample_id = compute_sample_id(sample.key)
-                related_ids[sample_id] = _compute_ids(sample).union(related_ids.get(sample_id, ()))
-            held_out_ids = frozenset(compute_sample_id(sample.key) for sample in held_out)
-            if save and (updated := RelatedIds(related_ids, overrides, held_out_ids)) != stored:
-                write_tensor_file(self._path, updated, {})
+            if save:
+                related_ids = list(map(_compute_ids, training))
+                by_sample_id: dict[int, frozenset[int]] = {}
+                # `finetune` records the IDs of the current names, and `train` the earlier ones.
+                for known_ids in (frozenset(), trained_ids):
+                    sample_ids = stored.identify_samples(training, known_ids)
+                    by_sample_id.update(zip(sample_ids, related_ids, strict=True))
+                held_out_ids = frozenset[int]().union(*map(_compute_ids, held_out))
+                self._add_related_ids(stored, RelatedIds(by_sample_id, overrides, held_out_ids))
         return training, held_out
+
+    def identify_samples(self, samples: Sequence[Sample]) -> list[int]:
+        """Return the IDs under which the schedule has `samples`, or will have them."""
+        schedule = self._store.read_schedule()
+        return self._read_related_ids().identify_samples(
+            samples,
+            schedule.sample_ids if schedule else frozenset(),
+            self._store.read_trained_ids(),
+        )
 
     def select_untrained(self, samples: Sequence[Sample], trained_ids: Set[int]) -> list[Sample]:
         """Return the samples of the patients of whom no image is among `trained_ids`.
 
-        The file names count too, since they are the usual `sample_keys` of Trainer.
+        If `trained_ids` can be incomplete, only patients that were held out qualify.
+        Raises UnknownTrainingSetError if not even those do.
         """
-        related_ids = self._read_related_ids().by_sample_id
-        known_ids = set(trained_ids).union(*(related_ids.get(i, ()) for i in trained_ids))
-        trained_groups = {
+        if self._store.read_origin().unknown_digest:
+            raise UnknownTrainingSetError(
+                "no score is known to be a held-out one: --head-weights was a checkpoint outside "
+                "its state directory, which records the trained patients; run `cutlayer train` "
+                "once with --head-weights OLD_STATE/training/head.safetensors, or pass a separate "
+                "test set to `cutlayer evaluate --all`"
+            )
+        stored = self._read_related_ids()
+        untrained = stored.select_untrained(samples, trained_ids)
+        if not self._store.is_record_incomplete():
+            return untrained
+        held_out_groups = {
             sample.group
-            for sample in samples
-            if not known_ids.isdisjoint(_compute_ids(sample))
-            or not known_ids.isdisjoint(map(compute_sample_id, (sample.name, sample.path.name)))
+            for sample in untrained
+            if not stored.held_out_ids.isdisjoint(_compute_ids(sample) | _compute_key_ids(sample))
         }
-        return [sample for sample in samples if sample.group not in trained_groups]
+        return [sample for sample in untrained if sample.group in held_out_groups]
+
+    def import_record(self, state_directory: Path) -> None:
+        """Add the record of another state directory, whose head this one continues."""
+        imported = TrainingRecord(state_directory)._read_related_ids()
+        with self._lock:
+            self._add_related_ids(self._read_related_ids(), imported)
+
+    def _add_related_ids(self, stored: RelatedIds, added: RelatedIds) -> None:
+        if (updated := stored.merge(added)) != stored:
+            write_tensor_file(self._path, updated, {})
 
     def _read_related_ids(self) -> RelatedIds:
         if not self._path.exists():
@@ -102,9 +201,36 @@ def _compute_group_id(sample: Sample) -> int:
     return compute_sample_id(sample.group)
 
 
+def _compute_pixel_id(sample: Sample) -> int:
+    return compute_sample_id(f"pixels {sample.digest}")
+
+
+def _compute_key_ids(sample: Sample) -> set[int]:
+    names = (sample.path.name, *sample.other_names)
+    return {compute_sample_id(sample.format_key(name)) for name in names}
+
+
 def _compute_ids(sample: Sample) -> frozenset[int]:
     """Return the IDs that recognize this image or its patient in any later label file."""
-    keys = [sample.key, sample.group, f"pixels {sample.digest}"]
-    if sample.header_id:
-        keys.append(f"header {sample.header_id}")
+    keys = _list_keys(sample)
+    if sample.ambiguous_id:
+        keys.append(f"ambiguous header {sample.ambiguous_id}")
     return frozenset(map(compute_sample_id, keys))
+
+
+def _list_keys(sample: Sample) -> list[str]:
+    keys = [sample.key, sample.group, f"pixels {sample.digest}"]
+    return [*keys, f"header {sample.header_id}"] if sample.header_id else keys
+
+
+def _list_lookup_keys(sample: Sample) -> list[str]:
+    """The file names count too, since they are the usual `sample_keys` of Trainer.
+
+    An ambiguous PatientID matches if the other label file shows that it identifies a patient.
+    """
+    keys = [*_list_keys(sample), sample.name, sample.path.name]
+    if sample.header_id:
+        keys.append(f"ambiguous header {sample.header_id}")
+    if header_id := sample.ambiguous_id:
+        keys += [f"header {header_id}", f"patient {normalize_patient_id(header_id)}"]
+    return keys

@@ -1,0 +1,16 @@
+# Renamed files were trained twice in an epoch
+
+**Found by** an independent test of the clinic's commands, run by a model.
+
+**Symptom.** After an interrupted epoch and a new export under other file names, the epoch had 2,511 samples for 1,796
+images. Without patient IDs, nine tenths of the holdout moved into training.
+
+**Cause.** A sample's ID hashes its file name and its pixels, and an image without a patient is its own group.
+
+**Fix.** An ID of the pixels alone would have redrawn every existing holdout and order. Instead, a file with an unknown ID takes
+a known ID with the same pixels that no other file has. Held-out images are now recorded by their pixels too. 0.5.0 did
+not record those, so their earlier names come from the image cache.
+
+**Cost.** The record grows by two or three hashes for each held-out image.
+
+**Tests.** `test_renamed_files_continue_the_epoch_and_keep_the_holdout` and `test_holdout_of_release_0_5_0_survives_a_renaming`.

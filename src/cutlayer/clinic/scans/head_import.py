@@ -1,0 +1,62 @@
+"""Carries the record of the trained patients along with a head from `--head-weights`."""
+
+from pathlib import Path
+
+import msgspec
+
+from cutlayer.clinic.checkpoint import CheckpointStore, HeadOrigin
+from cutlayer.clinic.scans.training_record import TrainingRecord
+from cutlayer.clinic.tensor_file import read_safetensors, read_tensor_file
+from cutlayer.protocol.public_files import compute_file_digest
+
+
+class _TrainedIdsHeader(msgspec.Struct, frozen=True):
+    """A model file has `trained_ids`, a kept head has `model`, and a checkpoint has neither."""
+
+    trained_ids: frozenset[int] | None = None
+    model: "_TrainedIdsHeader | None" = None
+
+
+def import_head_record(state_directory: Path, head_weights: Path | None) -> None:
+    """Store the origin of a new head. For a trained head, only complete an unknown origin."""
+    store = CheckpointStore(state_directory)
+    with store.lock():
+        stored = store.read_origin()
+        if store.read_checkpoint() and not (
+            head_weights and stored.unknown_digest == _compute_digest(head_weights)
+        ):
+            return
+        origin = _import_origin(state_directory, head_weights) if head_weights else HeadOrigin()
+        # An earlier head has trained the tail too, so its IDs stay.
+        origin = HeadOrigin(
+            origin.trained_ids | stored.trained_ids,
+            origin.is_incomplete or stored.is_incomplete,
+            origin.unknown_digest,
+        )
+        if origin != stored:
+            store.save_origin(origin)
+
+
+def _import_origin(state_directory: Path, path: Path) -> HeadOrigin:
+    if not {"format_version", "header"} <= read_safetensors(path)[0].keys():
+        return HeadOrigin()  # A plain state dict, like the task's own weights, is pretrained.
+    header = read_tensor_file(path, _TrainedIdsHeader)[0]
+    trained_ids = (header.model or header).trained_ids
+    directory = path.resolve().parent
+    source = CheckpointStore(directory.parent)
+    # A model file is not part of a state directory, even if it lies in one.
+    is_state_file = header.trained_ids is None and directory.name in ("training", "releases")
+    if is_state_file and source.read_schedule():
+        TrainingRecord(state_directory).import_record(directory.parent)
+        return HeadOrigin(
+            source.read_trained_ids().union(trained_ids or ()),
+            source.is_record_incomplete(),
+            source.read_origin().unknown_digest,
+        )
+    if trained_ids is None:
+        return HeadOrigin(unknown_digest=_compute_digest(path))
+    return HeadOrigin(trained_ids, is_incomplete=True)
+
+
+def _compute_digest(path: Path) -> str:
+    return compute_file_digest(path.read_bytes())

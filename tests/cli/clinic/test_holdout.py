@@ -1,0 +1,105 @@
+"""`evaluate` scores no trained patient after files, heads or state directories have moved."""
+
+import shutil
+
+import pytest
+from safetensors.torch import save_file
+
+from cutlayer.bench.cluster.local import wait_until
+from cutlayer.clinic import trainer
+from cutlayer.reference.model import build_tail
+from tests.cli.clinic.test_training import read_predictions, run, run_json
+from tests.scan_files import write_scans
+
+
+class Clinic:
+    """The label file has 80 images, each of its own patient."""
+
+    def __init__(self, directory, state):
+        self.state, self._output = state, directory / "scored.csv"
+        self.images, self.labels = write_scans(directory, 80)
+        self.rows = [line.split(",")[:2] for line in self.labels.read_text().splitlines()[1:]]
+        self.write_labels()
+
+    @property
+    def options(self):
+        return ["--state", self.state, "--images", self.images, "--labels", self.labels]
+
+    def write_labels(self, row_count=80, has_patients=False):
+        lines = ["image,label" + ",patient" * has_patients]
+        for index, row in enumerate(self.rows[:row_count]):
+            lines.append(",".join(row) + f",P{index}" * has_patients)
+        self.labels.write_text("\n".join(lines))
+
+    def train(self, epochs, *options):
+        return run_json("train", *self.options, "--holdout", 0.3, "--epochs", epochs, *options)
+
+    def list_scored_names(self):
+        run("evaluate", *self.options, "--output", self._output)
+        return set(read_predictions(self._output))
+
+
+@pytest.fixture
+def clinic(tmp_path, state_directory):
+    return Clinic(tmp_path, state_directory)
+
+
+def interrupt_update(*arguments):
+    raise KeyboardInterrupt
+
+
+def test_renamed_files_continue_the_epoch_and_keep_the_holdout(clinic, client):
+    clinic.train(1)
+    held_out, sample_count = clinic.list_scored_names(), client.get_session().sample_count
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(trainer, "step_head_optimizer", interrupt_update)
+        run("train", *clinic.options, "--holdout", 0.3, "--epochs", 2, exit_code=1)
+    wait_until(lambda: client.get_session().sample_count > sample_count)
+    for row in clinic.rows:
+        row[0] = (clinic.images / row[0]).rename(clinic.images / f"new-{row[0]}").name
+    clinic.write_labels()
+    assert 0 < clinic.train(2)["trained_samples"] < sample_count
+    assert client.get_session().sample_count == 2 * sample_count
+    assert clinic.list_scored_names() == {f"new-{name}" for name in held_out}
+
+
+@pytest.mark.parametrize("source", ["state directory", "model", "copied checkpoint"])
+def test_moved_head_keeps_its_trained_patients_out_of_scores(clinic, cluster, tmp_path, source):
+    clinic.train(1)
+    clinic.write_labels(has_patients=True)
+    clinic.train(2)
+    held_out = clinic.list_scored_names()
+    checkpoint_path = path = clinic.state / "training/head.safetensors"
+    if source == "model":
+        save_file(build_tail().state_dict(), tail := tmp_path / "tail")
+        path = tmp_path / "model"
+        run("finetune", *clinic.options, "--tail-weights", tail, "--epochs", 0, "--output", path)
+    elif source == "copied checkpoint":
+        path = shutil.copy(path, tmp_path)
+    (clinic.state,) = cluster.join_clients([f"moved-{source.split()[0]}"])
+    summary = clinic.train(1, "--head-weights", path)
+    if source == "copied checkpoint":
+        assert summary["curve"] == []
+        assert "OLD_STATE" in run("evaluate", *clinic.options, exit_code=1).stderr
+        run("evaluate", *clinic.options, "--all")
+        clinic.train(1, "--head-weights", checkpoint_path)
+        assert set() < clinic.list_scored_names() <= held_out
+    else:
+        assert clinic.list_scored_names() == held_out
+
+
+def test_older_state_copy_scores_only_patients_that_were_held_out(clinic, tmp_path):
+    clinic.write_labels(20)
+    clinic.train(1)
+    shutil.copytree(clinic.state, tmp_path / "copy")
+    clinic.write_labels()
+    clinic.train(3)
+    held_out = clinic.list_scored_names()
+    shutil.rmtree(clinic.state / "training")
+    shutil.copytree(tmp_path / "copy/training", clinic.state / "training")
+    shutil.copy(tmp_path / "copy/related-ids.safetensors", clinic.state)
+    assert "has no record" in run("evaluate", *clinic.options, exit_code=1).stderr
+    clinic.write_labels(60)  # The other 20 images were trained, and this directory never sees that.
+    clinic.train(3)
+    clinic.write_labels()
+    assert clinic.list_scored_names() == held_out & {name for name, _ in clinic.rows[:60]}
