@@ -42,7 +42,8 @@ class Load(msgspec.Struct):
 class Alive(_WorkerMessage, frozen=True):
     """Sent five times a second by a worker that is ready.
 
-    `clients` have begun a request with batches since the last message.
+    `clients` have begun a request with batches since the last message. `tail_problem` says how the
+    worker's tail differs from its export, if it does.
     """
 
     request_count: int
@@ -50,6 +51,7 @@ class Alive(_WorkerMessage, frozen=True):
     is_overdue: bool
     clients: set[str]
     load: Load
+    tail_problem: str = ""
 
 
 class AdmissionRequest(_WorkerMessage, frozen=True):

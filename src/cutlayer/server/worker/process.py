@@ -11,7 +11,9 @@ import time
 from pathlib import Path
 
 import numpy as np
+import safetensors.torch
 import torch
+from msgspec.structs import replace
 
 from cutlayer.deployment.directories import ServerDirectory
 from cutlayer.protocol.batch_checks import get_label_format
@@ -63,7 +65,10 @@ class Worker:
         directory = ServerDirectory(options.server_directory)
         task = update.task
         code_directory = check_code_copy(task, Path(options.data_directory), update.code_digest)
-        replica = self._replica = Replica(task, code_directory, options.device)
+        initial_state = safetensors.torch.load_file(directory.initial_weights_file)
+        replica = self._replica = Replica(task, code_directory, options.device, initial_state)
+        if replica.problem:
+            logger.error("%s", replica.problem)
         _warm_up(replica, task.task, options.device)
         self._link = NodeLink(channel, options.first_request_id)
         self._queue = ComputeQueue(
@@ -142,7 +147,9 @@ class Worker:
                 os._exit(1)
             self._batches.refuse_waiting_jobs()
             heap_trimmer.trim_if_grown()
-            self._link.send(self._batches.take_report())
+            self._link.send(
+                replace(self._batches.take_report(), tail_problem=self._replica.problem)
+            )
             await asyncio.sleep(ALIVE_SECONDS)
             self._link.add_silence(ALIVE_SECONDS)
 

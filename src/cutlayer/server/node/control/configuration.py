@@ -91,6 +91,9 @@ class Configuration:
         errors = set(list_invalid_values(changed.settings, self._node.layout))
         if errors := errors - set(list_invalid_values(task.settings, self._node.layout)):
             raise InvalidRequestError(". ".join(sorted(errors)))
+        problem = self._node.pool.tail_problem
+        if problem and changed.settings.task.precision != task.settings.task.precision:
+            raise InvalidRequestError(f"task.precision cannot be changed, because {problem}")
         if task.revision <= request.seen_version:
             risks = list(list_risks(version, task.settings, changed.settings, self._node.layout))
             if not request.allow_eviction:

@@ -132,7 +132,10 @@ class Inspection:
             refusal_count=statistics.refusal_count,
             drift=statistics.drift,
             cache=self._get_cache_health(),
-            task_warnings=self._node.task_warnings,
+            task_warnings=(
+                *self._node.task_warnings,
+                *filter(None, [self._node.pool.tail_problem]),
+            ),
             history_problem=self._history.problem,
         )
 

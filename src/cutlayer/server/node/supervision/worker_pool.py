@@ -95,6 +95,7 @@ class WorkerPool:
     ) -> None:
         self.workers: dict[int, WorkerHandle] = {}
         self.responsive: dict[int, WorkerHandle] = {}
+        self.tail_problem = ""
         self.cache_inbox = create_inbox()
         self.forked_processes: list[WorkerProcess] = []
         self._callbacks = callbacks
@@ -241,6 +242,7 @@ class WorkerPool:
         if isinstance(message, Alive):
             worker.is_overdue, worker.load = message.is_overdue, message.load
             worker.unchecked_clients |= message.clients
+            self.tail_problem = self.tail_problem or message.tail_problem
             # Until the successor is ready, this worker may hold the device memory that it needs.
             if worker.is_retiring and message.request_count:
                 worker.retirement_deadline = worker.last_message_at + RETIREMENT_TIMEOUT_SECONDS
