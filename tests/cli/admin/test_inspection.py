@@ -101,3 +101,9 @@ def test_admin_commands_import_no_tensor_library():
     modules = subprocess.check_output([sys.executable, "-c", program], text=True).split()
     assert "aiohttp" in modules
     assert not {"torch", "numpy", "PIL", "pydicom"} & set(modules)
+
+
+def test_an_unmatched_quote_drops_no_names(tmp_path):
+    (tmp_path / "names.csv").write_text('name\nnorth\n"south\neast\nwest\n')
+    with pytest.raises(ConfigurationError, match="line 3 has an unmatched quote"):
+        read_names(tmp_path / "names.csv")

@@ -143,7 +143,16 @@ def test_no_finding_column_makes_blanks_negative(read):
 def test_truncated_last_row_is_not_negative(read):
     content = "image,Edema,Épanchement\na,1\nb,1"
     assert list_problems(read(content, is_multilabel=True)) == [(3, "malformed_row")]
-    assert list_labels(read(content + ",", is_multilabel=True)) == [(1, -1, 0)] * 2
+    assert list_problems(read(content + ",", is_multilabel=True)) == [(3, "malformed_row")]
+    assert list_labels(read(content + ",\n", is_multilabel=True)) == [(1, -1, 0)] * 2
+    label_file = read(content + ",", True, blank="unknown", unreported="unknown")
+    assert list_labels(label_file) == [(1, -1, -1)] * 2
+
+
+@pytest.mark.parametrize("last_row", ["b", "b,", "b,Edema|"])
+def test_truncated_list_of_findings_is_not_used(read, last_row):
+    label_file = read(f"image,label\na,Edema\n{last_row}", True, blank_rows="healthy")
+    assert list_problems(label_file) == [(3, "malformed_row")]
 
 
 def test_second_header_must_have_the_same_columns(read):
@@ -212,6 +221,7 @@ def test_flags_name_the_columns(read):
         (PLAIN, {"patient_column": "mrn"}, "'mrn'"),
         ("image,label,Label\na,0,1\n", {}, "two columns"),
         ('image,label,note\na,0,"5 cm\nb,1,\nc,1,\n', {}, "line 2 has an unmatched quote"),
+        ('image,label\na,0\n"batch two\nb,1\nc,1\n', {}, "line 3 has an unmatched quote"),
         ('image,label,note\na,0,"\nb,1,\nc,1,"\n', {}, "line 2 .* holds the following rows"),
         ('patient,image,label\n",a,0\n\n",b,1\n', {}, "line 2 .* holds the following rows"),
         ('image, note, label\na, ", 0\nb, ", 1\n', {}, "line 2 .* holds the following rows"),

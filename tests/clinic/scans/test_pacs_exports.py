@@ -217,6 +217,22 @@ def test_comparison_reads_ordinary_spellings(read, cell, expected):
     assert bool(read("image;label;age", f"a;Edema;{cell}", conditions=["age>=18"]).rows) == expected
 
 
+def test_a_further_finding_is_selected_with_the_image_above_it(read):
+    lines = ["image,label,age", "a,Edema,50", ",Infiltration,", "b,Edema,60"]
+    label_file = read(*lines, "child,Edema,5", ",Infiltration,", conditions=["age>=18"])
+    assert [(row.image, row.class_indices) for row in label_file.rejected_rows] == [("a", {1})]
+
+
+@pytest.mark.parametrize(
+    ("condition", "expected"),
+    [("scanner=01*", "a"), ("scanner!=01*", "bc"), ("scanner=10*", ""), ("scanner=7|11*", "bc")],
+)
+def test_a_wildcard_matches_a_code_as_written(read, condition, expected):
+    lines = ["image,label,scanner", "a,Edema,0101", "b,Edema,1101", "c,Edema,7.0"]
+    label_file = read(*lines, conditions=[condition], ignored_columns=["scanner"])
+    assert "".join(get_row_labels(label_file)) == expected
+
+
 @pytest.mark.parametrize("cell", ["1,234", "45M", "10+", "40-49", "70 kg"])
 def test_comparison_stops_at_an_ambiguous_cell(read, cell):
     with pytest.raises(ConfigurationError, match="--where 'age>=18'"):

@@ -34,10 +34,10 @@ _WHOLE_NUMBER = re.compile(r"\+?(-?\d{1,9})(?:[.,]0*)?")
 
 
 @functools.lru_cache(maxsize=4096)
-def normalize_text(text: str) -> str:
+def normalize_text(text: str, converts_numbers: bool = True) -> str:
     """Reduce a header or label to what distinguishes it: no case, spacing or number format."""
     text = unicodedata.normalize("NFKC", text).strip().replace("\N{MINUS SIGN}", "-")
-    if number := _WHOLE_NUMBER.fullmatch(text):
+    if converts_numbers and (number := _WHOLE_NUMBER.fullmatch(text)):
         return str(int(number[1]))
     return re.sub(r"[\s_\u200b\ufeff]|(?<=[^\W\d])-(?=\w)", "", text).casefold()
 

@@ -83,7 +83,14 @@ def _select_rows(
     )
     rows, notes = dict(table.rows), []
     for name, is_selected in tests.items():
-        if numbers := [number for number, cells in rows.items() if not is_selected(cells)]:
+        numbers, is_kept = [], True
+        for number, cells in rows.items():
+            # A row without an image cell may hold a further finding of the image above it.
+            if roles.get_cell(cells, "image"):
+                is_kept = is_selected(cells)
+            if not is_kept:
+                numbers.append(number)
+        if numbers:
             notes.append(f"{len(numbers)} rows, such as {numbers[:3]}, are left out by {name}.")
         for number in numbers:
             roles.refuse_other_header(number, rows.pop(number))

@@ -31,12 +31,17 @@ def compile_condition(condition: str, header: Cells) -> Callable[[Cells], bool]:
         raise ConfigurationError(
             f"--where {condition!r}: {len(columns)} columns are named {name!r} among {header[:40]}"
         )
-    pattern = compile_wildcards(*value.split("|"))
+    # A wildcard stands for characters, so it must see a code's leading zeros.
+    patterns = [(compile_wildcards(each), "*" not in each) for each in value.split("|")]
 
     def is_selected(cells: Cells) -> bool:
         cell = cells[columns[0]] if columns[0] < len(cells) else ""
         if relation not in _COMPARISONS:
-            return bool(pattern.fullmatch(normalize_text(cell))) != (relation == "!=")
+            is_match = any(
+                pattern.fullmatch(normalize_text(cell, converts_numbers))
+                for pattern, converts_numbers in patterns
+            )
+            return is_match != (relation == "!=")
         if normalize_text(cell).lstrip("#") in ("", "-", "?", "none", *PLACEHOLDER_KEYS):
             return False
         try:

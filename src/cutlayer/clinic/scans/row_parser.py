@@ -90,8 +90,12 @@ class RowParser:
         return indices
 
     def parse_row(self, number: int, cells: Cells, may_be_truncated: bool) -> LabelRow:
-        if may_be_truncated and len(cells) <= max(self.roles.finding_columns, default=0):
-            raise RowError("malformed_row", "the file ends within this row; copy it again")
+        if may_be_truncated and self._ends_within_labels(cells):
+            raise RowError(
+                "malformed_row",
+                "the file ends within this row; copy it again, or end it with a line break if "
+                "the row is complete",
+            )
         if any(cells[len(self.roles.header) :]):
             raise RowError(
                 "malformed_row",
@@ -123,6 +127,16 @@ class RowParser:
         return LabelRow(
             number, image, label, patient, finding_count, reader, self.roles.get_view(cells)
         )
+
+    def _ends_within_labels(self, cells: Cells) -> bool:
+        """Whether a label may have followed `cells`, which end a file without a line break."""
+        last_column = max([*self.roles.finding_columns, self.roles.label_column or 0])
+        if len(cells) - 1 != last_column:
+            return len(cells) - 1 < last_column
+        if last_column == self.roles.label_column:
+            return not cells[-1] or cells[-1].endswith(("|", ";", ","))
+        is_blank_unknown = self._values[""] == UNKNOWN and self._options.blank_rows != "healthy"
+        return not (cells[-1] or is_blank_unknown)
 
     def _parse_label_cell(self, text: str) -> tuple[Label, int] | None:
         if self._is_multilabel and not text and self._options.blank_rows == "healthy":

@@ -71,7 +71,7 @@ def read_table(
     else:
         text = _decode_text(content, encoding, errors)
         may_be_truncated = not text.endswith(("\r", "\n"))
-        candidates = [(delimiter, _parse_rows(text, delimiter)) for delimiter in _DELIMITERS]
+        candidates = [(each, _parse_rows(text, each, is_header)) for each in _DELIMITERS]
     tables: dict[str, Table] = {}
     widest_row: Cells = []
     for name, cell_rows in candidates:
@@ -154,10 +154,11 @@ def _decode_text(content: bytes, encoding: str, errors: str) -> str:
         raise ConfigurationError(f"{error}; save it as CSV UTF-8 or XLSX") from error
 
 
-def _parse_rows(text: str, delimiter: str) -> Iterator[Cells]:
+def _parse_rows(text: str, delimiter: str, is_header: Callable[[Cells], bool]) -> Iterator[Cells]:
+    """Above the header, an unreadable line without `delimiter` only rules that delimiter out."""
     lines = io.StringIO(text, newline="").readlines()
     reader = csv.reader(lines, delimiter=delimiter, skipinitialspace=True)
-    first_line = 0
+    first_line, has_header = 0, False
     try:
         for cells in reader:
             if reader.line_num > first_line + 1:
@@ -166,9 +167,11 @@ def _parse_rows(text: str, delimiter: str) -> Iterator[Cells]:
                 next(csv.reader(record, delimiter=delimiter, skipinitialspace=True, strict=True))
                 _check_ditto_marks(record, delimiter)
             first_line = reader.line_num
-            yield list(map(str.strip, cells))
+            stripped_cells = list(map(str.strip, cells))
+            has_header = has_header or is_header(stripped_cells)
+            yield stripped_cells
     except csv.Error as error:
-        if delimiter in lines[first_line]:
+        if has_header or delimiter in lines[first_line]:
             raise ConfigurationError(
                 f"line {first_line + 1} has an unmatched quote or an oversized cell ({error})"
             ) from error
