@@ -1,5 +1,6 @@
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from cutlayer.protocol.scores import CacheEvaluation, PairedCounts
 from cutlayer.replay.drop_estimates import estimate_drops
@@ -117,3 +118,32 @@ def test_clients_that_stopped_hours_ago_get_no_blame():
 
     assert assessments["forgotten"].forgotten
     assert [each.harm_share for each in assessments.values()] == [0, 0]
+
+
+def assess_findings(client_count, label_count, drops, seed):
+    """Assess clients whose pooled metric is stable, and whose findings lose `drops`."""
+    generator, evaluations = np.random.default_rng(seed), {}
+    for client in map(str, range(client_count)):
+        class_counts = {}
+        for index, drop in enumerate(drops):
+            lost, gained, _ = generator.multinomial(label_count, [0.03 + drop, 0.03, 0]).tolist()
+            counts = PairedCounts(label_count, label_count - gained, lost, gained)
+            class_counts[f"sensitivity to class {index}"] = counts
+        evaluations[client] = replace(create_evaluation(client), class_counts=class_counts)
+    return assess_clients([ScoreReport(evaluations)], dict.fromkeys(evaluations, 9000)).values()
+
+
+@pytest.mark.parametrize("seed", range(5))
+def test_the_loss_of_one_of_14_findings_is_flagged_and_named(seed):
+    assessments = assess_findings(6, 8, [0.5] + [0] * 13, seed)
+    forgotten = [each for each in assessments if each.forgotten]
+    assert len(forgotten) >= 2
+    assert {metric for each in forgotten for metric in each.cache_scores} == {
+        "accuracy",
+        "sensitivity to class 0",
+    }
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_small_changes_of_single_findings_flag_none_of_600_clients(seed):
+    assert not any(each.forgotten for each in assess_findings(600, 8, [0.05] * 14, seed))

@@ -46,3 +46,18 @@ def test_label_skill_is_zero_for_the_label_frequencies_and_needs_minority_labels
     assert rows.compute_skill(uninformed)[0] == pytest.approx(0, abs=1e-6)
     assert rows.compute_skill(uninformed, 20 * targets)[0] == pytest.approx(1)
     assert LabeledRows(loss, targets[:9], (10, 10, 10)).compute_skill(uninformed[:9])[0] is None
+
+
+def test_each_finding_has_its_own_sensitivity():
+    targets = torch.tensor([[1.0, 0, 0], [1, -1, 0], [0, 1, 0], [0, 1, 0]])
+    rows = LabeledRows(MultilabelLoss(balance_labels=False), targets, (5,) * 6)
+    baseline = 2 * targets - 1
+
+    changes = rows.count_class_changes(
+        baseline, baseline - torch.tensor([0, 2, 2]), ["a", "b", "c"]
+    )
+
+    assert changes == {
+        "sensitivity to a": PairedCounts(2, 2, 0, 0),
+        "sensitivity to b": PairedCounts(2, 2, 2, 0),
+    }

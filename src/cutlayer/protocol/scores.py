@@ -17,6 +17,7 @@ class CacheEvaluation(msgspec.Struct, frozen=True):
 
     `label_skill` is the Brier skill score against the client's label frequencies, or None if its
     rows have too few minority labels. The node sets `sample_count`, the client's total by then.
+    `class_counts` has the positives of each class alone, by the name of that metric.
     """
 
     client: str
@@ -26,6 +27,7 @@ class CacheEvaluation(msgspec.Struct, frozen=True):
     label_skill: float | None = None
     label_skill_error: float = 0.0
     sample_count: int = 0
+    class_counts: dict[str, PairedCounts] = {}
 
 
 class CacheScore(msgspec.Struct, frozen=True):

@@ -28,7 +28,9 @@ class DropEstimate(NamedTuple):
     is_forgotten: bool
 
 
-def estimate_drops(counts: Sequence[PairedCounts]) -> list[DropEstimate]:
+def estimate_drops(
+    counts: Sequence[PairedCounts], min_drop: float = MIN_DROP
+) -> list[DropEstimate]:
     """Return an estimate for each of `counts`, which hold one metric of different clients."""
     likelihoods = _compute_likelihoods(counts)
     posteriors = np.zeros_like(likelihoods)
@@ -38,7 +40,7 @@ def estimate_drops(counts: Sequence[PairedCounts]) -> list[DropEstimate]:
     cumulative = posteriors.cumsum(axis=1)
     lows, highs = (_DROPS[(cumulative >= level).argmax(axis=1)] for level in (0.05, 0.95))
     drops = np.stack([posteriors @ _DROPS, lows, highs], axis=1).round(3).tolist()
-    probabilities = (posteriors @ (_DROPS.round(2) > MIN_DROP)).tolist()
+    probabilities = (posteriors @ (_DROPS.round(2) > min_drop)).tolist()
     estimates = []
     for each, (drop, low, high), probability in zip(counts, drops, probabilities, strict=True):
         correct_count = each.baseline_count - each.lost_count + each.gained_count

@@ -3,12 +3,12 @@
 import math
 import statistics
 from collections import Counter, defaultdict
-from collections.abc import Container, Iterable, Mapping
+from collections.abc import Collection, Container, Iterable, Iterator, Mapping
 
 import msgspec
 
-from cutlayer.protocol.scores import CacheEvaluation, CacheScore
-from cutlayer.replay.drop_estimates import estimate_drops
+from cutlayer.protocol.scores import CacheEvaluation, CacheScore, PairedCounts
+from cutlayer.replay.drop_estimates import DropEstimate, estimate_drops
 
 RECENT_ROWS_SECONDS = 20.0
 """The time constant of the live rows on which a loss is blamed."""
@@ -16,6 +16,8 @@ MIN_JUDGED_SAMPLE_COUNT = 4096
 """Before this many samples, a low skill means only that the client's head is new."""
 MIN_TYPICAL_SKILL = 0.3
 MIN_MISFIT = 0.1
+MIN_CLASS_DROP = 0.2
+"""The sensitivity of one class moves by up to 10 points between merges without any forgetting."""
 
 
 class ScoreReport(msgspec.Struct):
@@ -98,22 +100,46 @@ def assess_clients(
     judged = [e for e in latest.values() if e.sample_count >= MIN_JUDGED_SAMPLE_COUNT]
     for client in _find_suspect_labels(judged):
         assessments[client].labels_suspect = True
-    clients_by_metric = defaultdict(list)
     for client, evaluation in latest.items():
         assessments[client].scored_at = evaluation.scored_at
         assessments[client].label_skill = evaluation.label_skill
-        for metric in evaluation.counts:
-            clients_by_metric[metric].append(client)
-    for metric, clients in clients_by_metric.items():
-        estimates = estimate_drops([latest[client].counts[metric] for client in clients])
-        for client, estimate in zip(clients, estimates, strict=True):
-            assessment = assessments[client]
-            assessment.cache_scores[metric] = estimate.score
-            if estimate.is_forgotten and not assessment.labels_suspect:
-                assessment.forgotten = _has_stable_baseline(latest[client], sample_counts[client])
+    for client, metric, estimate in _estimate_metric_drops(latest.values()):
+        assessment = assessments[client]
+        assessment.cache_scores[metric] = estimate.score
+        if estimate.is_forgotten and not assessment.labels_suspect:
+            assessment.forgotten = _has_stable_baseline(latest[client], sample_counts[client])
     if any(each.forgotten for each in assessments.values()):
         _set_harm_shares(assessments, reports)
     return assessments
+
+
+def _estimate_metric_drops(
+    evaluations: Collection[CacheEvaluation],
+) -> Iterator[tuple[str, str, DropEstimate]]:
+    """Yield clients, metrics and estimates. The metric of a class appears only if it is forgotten.
+
+    The pooled metrics hide the loss of one class among many.
+    """
+    for metric, counts in _group_by_metric({each.client: each.counts for each in evaluations}):
+        for client, estimate in zip(counts, estimate_drops(list(counts.values())), strict=True):
+            yield client, metric, estimate
+    class_counts = {each.client: each.class_counts for each in evaluations}
+    for metric, counts in _group_by_metric(class_counts):
+        if max(each.lost_count - each.gained_count for each in counts.values()) > 1:
+            estimates = estimate_drops(list(counts.values()), MIN_CLASS_DROP)
+            for client, estimate in zip(counts, estimates, strict=True):
+                if estimate.is_forgotten:
+                    yield client, metric, estimate
+
+
+def _group_by_metric(
+    counts_by_client: Mapping[str, Mapping[str, PairedCounts]],
+) -> Iterable[tuple[str, dict[str, PairedCounts]]]:
+    groups: dict[str, dict[str, PairedCounts]] = defaultdict(dict)
+    for client, counts in counts_by_client.items():
+        for metric, each in counts.items():
+            groups[metric][client] = each
+    return groups.items()
 
 
 def _has_stable_baseline(evaluation: CacheEvaluation, sample_count: int) -> bool:

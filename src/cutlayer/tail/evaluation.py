@@ -1,6 +1,7 @@
 """Compares the tail's outputs on a client's held-out rows with those stored at admission."""
 
 import math
+from collections.abc import Sequence
 
 import torch
 from torch import Tensor
@@ -36,15 +37,24 @@ class LabeledRows:
 
     def count_changes(self, baseline_outputs: Tensor, outputs: Tensor) -> dict[str, PairedCounts]:
         """Return the counts of each metric for which the rows have a label."""
-        was_correct, is_correct = (
-            self._decide_labels(self._compute_probabilities(each)) == self._labels
-            for each in (baseline_outputs, outputs)
-        )
-        events = torch.stack([was_correct, was_correct & ~is_correct, is_correct & ~was_correct])
+        events = self._find_events(baseline_outputs, outputs)
         return {
             metric: PairedCounts(int(mask.sum()), *events[:, mask].sum(dim=1).tolist())
             for metric, mask in self._masks.items()
             if mask.any()
+        }
+
+    def count_class_changes(
+        self, baseline_outputs: Tensor, outputs: Tensor, class_names: Sequence[str]
+    ) -> dict[str, PairedCounts]:
+        """Return the counts of the sensitivity of each class of which the rows have a positive."""
+        events = self._find_events(baseline_outputs, outputs) & self._labels
+        counts = torch.cat([self._labels[None], events]).sum(dim=1).T.tolist()
+        names = class_names or [f"class {index}" for index in range(len(counts))]
+        return {
+            f"sensitivity to {name}": PairedCounts(*each)
+            for name, each in zip(names, counts, strict=True)
+            if each[0]
         }
 
     def compute_skill(self, *outputs: Tensor) -> tuple[float | None, float]:
@@ -56,6 +66,14 @@ class LabeledRows:
         errors = [self._compute_squared_errors(self._compute_probabilities(o)) for o in outputs]
         skills = (reference - min(errors, key=lambda each: float(each.sum()))) / reference.mean()
         return float(skills.mean()), float(skills.std()) / math.sqrt(len(skills))
+
+    def _find_events(self, baseline_outputs: Tensor, outputs: Tensor) -> Tensor:
+        """Return masks of the labels that were predicted correctly, were lost, and were gained."""
+        was_correct, is_correct = (
+            self._decide_labels(self._compute_probabilities(each)) == self._labels
+            for each in (baseline_outputs, outputs)
+        )
+        return torch.stack([was_correct, was_correct & ~is_correct, is_correct & ~was_correct])
 
     def _compute_probabilities(self, outputs: Tensor) -> Tensor:
         """Return the probabilities that the client computes from the tail's `outputs`."""

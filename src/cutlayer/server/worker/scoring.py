@@ -102,5 +102,8 @@ class ClientScorer:
                 time.time(),
                 labeled.count_changes(baseline, outputs),
                 *labeled.compute_skill(baseline, outputs),
+                class_counts=labeled.count_class_changes(
+                    baseline, outputs, self.settings.class_names
+                ),
             )
         return evaluation, time.monotonic() - started_at
