@@ -403,3 +403,11 @@ def test_crashes_and_new_samples_leave_the_record_complete(ledger, fault):
     crash(ledger, 11, fault, samples=range(5, 50))
     train(ledger, range(20), epochs=3)
     assert not CheckpointStore(ledger.state_directory).is_record_incomplete()
+
+
+@pytest.mark.parametrize("sample_ids", [[1], [1, 1], [1, 2, 2]])
+def test_sample_ids_must_identify_each_row(ledger, sample_ids):
+    dataset = TensorDataset(torch.zeros(2, 1), torch.arange(2))
+    with pytest.raises(ConfigurationError, match="2 distinct IDs"):
+        create_trainer(ledger).train(dataset, 1, sample_ids=sample_ids)
+    assert ledger.batches == []

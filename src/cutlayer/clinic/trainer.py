@@ -129,6 +129,8 @@ class Trainer:
         self._check_arguments(size, batch_size, sample_keys)
         keys = range(size) if sample_keys is None else sample_keys
         sample_ids = compute_sample_ids(map(str, keys)) if sample_ids is None else sample_ids
+        if not len(set(sample_ids)) == len(sample_ids) == size:
+            raise ConfigurationError(f"sample_ids needs {size} distinct IDs, one for each row")
         summary = TrainingSummary()
         with self._store.lock(), self._client.use_task_wire_format(), self._resume_training():
             initial_checkpoint = self._checkpoint
