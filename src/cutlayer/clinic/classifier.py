@@ -19,6 +19,7 @@ from cutlayer.clinic.scoring import Evaluation, Predictions
 from cutlayer.clinic.task_description import TaskDescription
 from cutlayer.clinic.thresholds import Flags, complete_thresholds
 from cutlayer.model.losses import MultilabelLoss
+from cutlayer.model.normalization import correct_batch_norm_gradients
 from cutlayer.protocol.errors import ConfigurationError
 from cutlayer.protocol.formats.masking import is_relu_output
 
@@ -175,6 +176,7 @@ def run_head(head: nn.Module, images: Tensor, weights: dict[str, Tensor] | None 
         activations: Tensor = functional_call(head, weights, images)
     else:
         activations = head(images)
+    correct_batch_norm_gradients([activations])
     if not activations.is_cpu and is_relu_output(activations):
         return activations.cpu().relu()  # Only a ReLU's direct output gets a masked gradient.
     return activations.cpu()

@@ -24,6 +24,7 @@ from cutlayer.clinic.tensor_file import read_safetensors, read_tensor_file, writ
 from cutlayer.clinic.thresholds import Thresholds, estimate_distinct_labels
 from cutlayer.model.input_scaling import InputScaler
 from cutlayer.model.layout import EXPORT_FORMAT_KEY, EXPORT_FORMAT_VERSION, INPUT_GAIN_KEY
+from cutlayer.model.normalization import correct_batch_norm_gradients
 from cutlayer.protocol.errors import ConfigurationError, FormatVersionError
 from cutlayer.protocol.public_files import compute_file_digest
 from cutlayer.protocol.records import InputScaling
@@ -171,6 +172,7 @@ def finetune_head(
 
     def backpropagate(activations: torch.Tensor, labels: torch.Tensor) -> float:
         batch_loss = loss.compute(tail(activations), labels, counts)
+        correct_batch_norm_gradients([batch_loss])
         torch.autograd.backward(batch_loss)
         return batch_loss.item()
 

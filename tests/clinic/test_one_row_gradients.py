@@ -1,0 +1,40 @@
+"""One row gets the gradient of two copies, whatever memory format reaches a normalization."""
+
+import torch
+from torch import nn
+from torch.utils.data import TensorDataset
+
+from cutlayer.clinic.classifier import run_head
+from cutlayer.clinic.offline_model import finetune_head
+from tests.clinic.test_classifier import describe_task
+from tests.tail.test_comparison import build_batch_norm_before_tokens
+
+
+def test_head_gets_the_right_gradient_from_tokens():
+    torch.manual_seed(0)
+    head, image = build_batch_norm_before_tokens()[:3], torch.randn(1, 4, 6, 6)
+    gradient = torch.randn(1, 16, 8)
+    actual, expected = (
+        torch.autograd.grad(run_head(head, rows), head[0].weight, each)
+        for rows, each in [
+            (image, gradient),
+            (image.repeat(2, 1, 1, 1), gradient.repeat(2, 1, 1) / 2),
+        ]
+    )
+    torch.testing.assert_close(actual, expected)
+
+
+def test_finetuning_gets_the_right_gradient_from_the_tail():
+    def compute_gradient(row_count):
+        torch.manual_seed(0)
+        head, tail, gradients = nn.Conv2d(1, 4, 1), build_batch_norm_before_tokens(), []
+        head.weight.register_hook(lambda gradient: gradients.append(gradient.clone()))
+        images = torch.randn(1, 1, 6, 6).repeat(row_count, 1, 1, 1)
+        dataset = TensorDataset(images, torch.zeros(row_count, dtype=torch.int64))
+        finetune_head(description, head, tail, dataset, epochs=1)
+        return gradients[0]
+
+    description = describe_task(
+        activation_shape=(4, 6, 6), class_count=3, class_names=(), balance_labels=False
+    )
+    torch.testing.assert_close(compute_gradient(1), compute_gradient(2))
