@@ -26,7 +26,7 @@ from cutlayer.clinic.thresholds import LabelExamples, Thresholds, estimate_disti
 from cutlayer.protocol.api import SessionReply
 from cutlayer.protocol.errors import ConfigurationError
 from cutlayer.protocol.records import InputScaling
-from cutlayer.system.files import write_atomically
+from cutlayer.system.files import sync_directory, write_atomically
 
 MAX_INTERRUPTED_STEP_COUNT = 2
 _SPARE_BYTES = 256 << 10
@@ -118,7 +118,7 @@ class CheckpointStore:
         self._thresholds_path = self._directory / "thresholds.safetensors"
         self._origin_path = self._directory / "origin.safetensors"
         self._unrecorded_steps_path = self._directory / "unrecorded-steps.safetensors"
-        self._opt_out_path = self._directory / "no-report-scores"
+        self._consent_path = self._directory / "report-scores"
 
     @contextlib.contextmanager
     def lock(self) -> Iterator[None]:
@@ -205,11 +205,12 @@ class CheckpointStore:
     def update_report_consent(self, reports_scores: bool | None) -> bool:
         """Store `reports_scores` unless it is None, and return whether scores may be reported."""
         if reports_scores:
-            self._opt_out_path.unlink(missing_ok=True)
-        elif reports_scores is not None:
             self._directory.mkdir(mode=0o700, exist_ok=True)
-            write_atomically(self._opt_out_path)
-        return not self._opt_out_path.exists()
+            write_atomically(self._consent_path)
+        elif reports_scores is not None and self._consent_path.exists():
+            self._consent_path.unlink()
+            sync_directory(self._directory)
+        return self._consent_path.exists()
 
     def read_schedule(self) -> Schedule | None:
         if not self._schedule_path.exists():

@@ -23,13 +23,13 @@ from tests.cli.clinic.test_training import run, run_json
 from tests.scan_files import write_scans
 
 
-def test_train_validates_within_its_share_and_reports_unless_declined(
+def test_train_validates_within_its_share_and_reports_only_with_consent(
     cluster, state_directory, client_name, tmp_path, monkeypatch
 ):
     images, labels = write_scans(tmp_path, 200)
     train = ["train", "--state", state_directory, "--images", images, "--labels", labels]
     train += ["--holdout", 0.3, "--epochs"]
-    result = run(*train, 1, "--no-report-scores")
+    result = run(*train, 1)
     assert "HELD-OUT PATIENTS  ACCURACY" in result.stdout
     assert run_json(*train, 2, "--no-validate")["curve"] == []
     assert len(run_json(*train, 3)["curve"]) == 1
@@ -51,6 +51,11 @@ def test_train_validates_within_its_share_and_reports_unless_declined(
         monkeypatch.setattr(Client, method, raise_unavailable)
         result = run(*train, epochs)
         assert "no majority" in result.stderr and f"Epoch {epochs} is complete" in result.stdout
+
+    monkeypatch.undo()
+    run(*train, 18, "--no-report-scores")
+    run(*train, 19)
+    assert get_client_status(cluster, client_name).quality == quality
 
 
 def test_validated_image_takes_no_more_bytes_than_a_trained_one(

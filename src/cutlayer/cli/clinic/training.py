@@ -105,7 +105,8 @@ def _unwind_on_sigterm() -> Iterator[None]:
 @click.option(
     "--report-scores/--no-report-scores",
     default=None,
-    help="Send the aggregate scores to the servers.  [default: the last choice, at first yes]",
+    help="Send the aggregate scores to the servers. A server that records its outputs could "
+    "solve them for the held-out labels.  [default: the last choice, at first no]",
 )
 @clinic_input.device_option
 @click.option("--check", is_flag=True, help="Train nothing: count the samples, write a preview.")

@@ -13,7 +13,7 @@ export function describeQuality({ quality, forgotten, score_metric: metric, time
   if (!metric) {
     return [
       createParagraph("answer", "No held-out scores yet"),
-      createParagraph("muted", "Clinics report them as cutlayer train runs. Until then, see the training loss below."),
+      createParagraph("muted", "Clinics report them if they run cutlayer train with --report-scores. Until then, see the training loss below."),
     ];
   }
   const { mean, min, client_count: clientCount } = quality.scores[metric];
