@@ -5,7 +5,7 @@ import threading
 import time
 from functools import partial, wraps
 from pathlib import Path
-from unittest.mock import DEFAULT, Mock, patch
+from unittest.mock import DEFAULT, AsyncMock, Mock, patch
 
 import numpy as np
 import pytest
@@ -497,3 +497,38 @@ async def test_computations_keep_their_order_while_the_loop_changes_threads(runn
             await asyncio.sleep(0)
             future.cancel()
     assert computed_indexes == list(range(500))
+
+
+def create_overtaken_queue(runner, is_overwritten):
+    """A new version arrives during each load, up to version 100."""
+    harness = Harness(create_task())
+    values = harness.rule.get_weights(harness.state)
+    versions = (Mock(number=number, sample_count=0, restores=()) for number in range(1, 101))
+    link = Mock(
+        stage_times=StageTimes(), version=next(versions), wait_for_version_after=AsyncMock()
+    )
+
+    def read_weights(reference, copy):
+        copy(values)
+        link.version = next(versions, link.version)
+        return not is_overwritten or link.version.number == 100
+
+    slots = np.empty((3, harness.layout.slot_size), np.float32)
+    return ComputeQueue(harness.replica, link, Mock(read=read_weights), slots, runner)
+
+
+@use_runner
+async def test_a_prediction_uses_the_weights_that_it_loaded_while_others_commit(runner):
+    queue = create_overtaken_queue(runner, is_overwritten=False)
+    predict = partial(Replica.predict, activations=create_batch().activations)
+    _, version = await queue.run_committed(8, predict, is_retryable=True)
+    assert version.number == 1
+
+
+@use_runner
+async def test_a_worker_whose_loads_are_always_overwritten_refuses_its_requests(runner):
+    queue, batch = create_overtaken_queue(runner, is_overwritten=True), create_batch()
+    with pytest.raises(UnavailableError, match="faster than this worker"):
+        await queue.run_committed(8, Mock(), is_retryable=True)
+    with pytest.raises(UnavailableError, match="faster than this worker"):
+        await queue.train(PendingRequest(1), "clinic", 1, batch, ())

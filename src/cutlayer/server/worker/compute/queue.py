@@ -38,6 +38,7 @@ OVERDUE_FACTOR = 4
 MAX_GROUP_ROW_COUNT = 256
 MAX_GROUP_SECONDS = 0.5
 """The expected duration of a shared pass, for which its first batch waits as well."""
+MAX_FAILED_LOAD_COUNT = 5
 BACKGROUND_COST_FACTOR = 20
 """Requests pass a waiting teacher pass for this multiple of its expected duration."""
 
@@ -168,6 +169,7 @@ class ComputeQueue:
             seconds = BACKGROUND_COST_FACTOR * row_count * (self.seconds_per_row or 0.0)
             await self._scheduler.acquire(math.inf, is_retryable, max_wait_seconds=seconds)
         try:
+            failure_count = 0
             while (version := self._link.version).weights != self._committed:
                 self._committed = None
                 if self._replica.has_one_instance:
@@ -177,8 +179,8 @@ class ComputeQueue:
                 if await self._run_computation(row_count, read):
                     self._committed = version.weights
                     self.load_seconds = time.monotonic() - started_at
-                else:
-                    await self._link.wait_for_version_after(version)
+                    break  # Newer versions may keep arriving during each load.
+                await self._wait_for_new_weights(version, failure_count := failure_count + 1)
             return await self._run_computation(row_count, partial(compute, self._replica)), version
         finally:
             self._scheduler.release()
@@ -298,6 +300,7 @@ class ComputeQueue:
 
     async def _rebase_replica(self, row_count: int) -> None:
         """Make the replica the latest version plus the local steps that are still unmerged."""
+        failure_count = 0
         while (version := self._link.version) is not self._base:
             if version.restores != self._restores:
                 self._restores = version.restores
@@ -317,7 +320,18 @@ class ComputeQueue:
             except BaseException:
                 self._base = None
                 raise
-            await self._link.wait_for_version_after(version)
+            self._base = None
+            await self._wait_for_new_weights(version, failure_count := failure_count + 1)
+
+    async def _wait_for_new_weights(self, overwritten: NewVersion, failure_count: int) -> None:
+        """A worker that loads more slowly than versions commit must send its clients elsewhere."""
+        if failure_count >= MAX_FAILED_LOAD_COUNT:
+            self._scheduler.refuse_waiters()
+            self._scheduler.is_overdue = False
+            raise UnavailableError(
+                "not applied: new versions replace the weights faster than this worker loads them"
+            )
+        await self._link.wait_for_version_after(overwritten)
 
     async def _run_computation(
         self, row_count: int, compute: Callable[[], ResultT], is_training: bool = False
