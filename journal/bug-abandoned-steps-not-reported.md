@@ -11,8 +11,7 @@ an error. Without any fault, an exit dropped the calls of `start_step` that took
 **Fix.** Only Ctrl-C or a cancellation that leaves the block takes precedence, and it carries the error as a note. Under
 `GeneratorExit` the error also sets status 120, because Python ignores it when the generator is collected. The exit waits
 for started steps and counts each unread failure. The same mistake was in an `AsyncClient` that is never closed, whose
-pending steps now set the status too. A block in a generator that is still suspended at the exit no longer waits for an
-event loop that has stopped.
+pending steps now set the status too.
 
 **Cost.** An exit can take 30 s for started steps. A program that handles the error of `generator.close()` still exits with 120.
 

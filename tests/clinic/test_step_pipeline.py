@@ -6,7 +6,16 @@ import pytest
 import torch
 from torch import nn
 
-from cutlayer import PendingStep, StepConflictError, StepExpiredError, StepGapError
+from cutlayer import (
+    ConfigurationError,
+    InvalidBatchError,
+    PendingStep,
+    StepConflictError,
+    StepExpiredError,
+    StepGapError,
+)
+from cutlayer.clinic.head_rules import step_head_optimizer
+from cutlayer.clinic.running_statistics import discard_initial_statistics
 from cutlayer.clinic.step_pipeline import StepPipeline
 from cutlayer.protocol.task import ClinicSettings
 
@@ -97,6 +106,62 @@ def test_overlap_lasts_while_gradients_are_slow(layer_type, threshold, expected_
     steps = StepPipeline(client, layer_type(2, 2), settings).run_steps(11 * BATCHES, 1)
     late_ids = [step.step_id for *_, step in steps if len(client.futures) > step.step_id]
     assert late_ids == expected_ids
+
+
+def train_head(head, batches, settings=OVERLAP, client=None):
+    """Yield after each update, where Trainer can save a checkpoint."""
+    optimizer = torch.optim.Adam(head.parameters())
+    pipeline = StepPipeline(client or EchoClient([]), head, settings)
+    for activations, _, step in pipeline.run_steps(batches, 1):
+        activations.backward(step.gradient)
+        step_head_optimizer(optimizer, step.step_id)
+        yield
+
+
+@pytest.mark.parametrize("shared_part", ["layer", "weight"])
+def test_overlap_trains_every_parameter_of_a_head_with_shared_parts(shared_part):
+    torch.manual_seed(0)
+    head = nn.Sequential(nn.Linear(2, 2), nn.Tanh(), nn.Linear(2, 2))
+    if shared_part == "layer":
+        head[2] = head[0]
+    else:
+        head[2].weight = head[0].weight
+    parameters = list(head.parameters())
+    previous_head = copy.deepcopy(head)
+    for _ in train_head(head, 2 * BATCHES):
+        assert list(map(id, head.parameters())) == list(map(id, parameters))
+        assert not any(map(torch.equal, parameters, previous_head.parameters()))
+        previous_head = copy.deepcopy(head)
+
+
+@pytest.mark.parametrize("overlap_steps", [False, True])
+@pytest.mark.parametrize("value", [math.nan, 1e6, 1e30])
+def test_rejected_batch_leaves_no_trace_in_the_running_statistics(overlap_steps, value):
+    head = nn.Sequential(nn.BatchNorm1d(2), nn.Linear(2, 2))
+    expected_layer = copy.deepcopy(head[0])
+    expected_layer(BATCHES[0][0])
+    batches = [BATCHES[0], (value * BATCHES[1][0], BATCHES[1][1]), BATCHES[2]]
+    client = EchoClient([], errors={2: InvalidBatchError()})
+    with pytest.raises(InvalidBatchError):
+        for _ in train_head(head, batches, ClinicSettings(overlap_steps=overlap_steps), client):
+            assert all(buffer.isfinite().all() for buffer in head.buffers())
+    torch.testing.assert_close(list(head.buffers()), list(expected_layer.buffers()))
+
+
+def test_accepted_batch_with_a_nonfinite_gradient_changes_no_weight():
+    head = nn.Sequential(nn.Linear(1, 2), nn.Tanh())
+    expected_weights = copy.deepcopy(head.state_dict())
+    with pytest.raises(ConfigurationError, match="update 1 has NaN"):
+        list(train_head(head, [(torch.tensor([[math.inf]]), torch.zeros(1))]))
+    torch.testing.assert_close(head.state_dict(), expected_weights)
+
+
+def test_training_replaces_stored_statistics_that_are_not_finite():
+    head, images = nn.BatchNorm1d(2), BATCHES[0][0]
+    head.running_mean[0] = math.nan
+    with discard_initial_statistics(head, update_count=100):
+        head(images)
+    torch.testing.assert_close(head.running_mean, images.mean(0))
 
 
 def test_closing_cancels_the_step_in_flight():

@@ -9,7 +9,6 @@ import numpy as np
 import torch
 from msgspec.structs import replace
 from torch import Tensor, nn
-from torch.func import functional_call
 from torch.utils.data import DataLoader, Dataset
 from tqdm import tqdm
 
@@ -18,6 +17,7 @@ from cutlayer.clinic.head_rules import adjust_logits
 from cutlayer.clinic.scoring import Evaluation, Predictions
 from cutlayer.clinic.task_description import TaskDescription
 from cutlayer.clinic.thresholds import Flags, complete_thresholds
+from cutlayer.model.layer_graph import replace_tensors
 from cutlayer.model.losses import MultilabelLoss
 from cutlayer.model.normalization import correct_batch_norm_gradients
 from cutlayer.protocol.errors import ConfigurationError
@@ -172,10 +172,8 @@ def run_head(head: nn.Module, images: Tensor, weights: dict[str, Tensor] | None 
     `weights` replace the head's parameters for this pass.
     """
     images = images.to(next(head.parameters()).device)
-    if weights:
-        activations: Tensor = functional_call(head, weights, images)
-    else:
-        activations = head(images)
+    with replace_tensors(head, weights or {}):
+        activations: Tensor = head(images)
     correct_batch_norm_gradients([activations])
     if not activations.is_cpu and is_relu_output(activations):
         return activations.cpu().relu()  # Only a ReLU's direct output gets a masked gradient.

@@ -8,7 +8,9 @@ import torch
 from torch import Tensor, nn
 
 from cutlayer.clinic.layer_inputs import MatrixLayer
+from cutlayer.clinic.running_statistics import are_finite
 from cutlayer.clinic.whitened_muon import MAX_BLOCK_SIZE, WhitenedMuon
+from cutlayer.protocol.errors import ConfigurationError
 from cutlayer.reference.model import build_head
 
 OptimizerName = Literal["adam", "whitened_muon"]
@@ -60,7 +62,16 @@ def estimate_checkpoint_bytes(head: nn.Module, name: OptimizerName) -> int:
 
 
 def step_head_optimizer(optimizer: torch.optim.Optimizer, step: int, scale: float = 1.0) -> None:
-    """Apply the gradients at `scale` times the learning rate of `step`, then clear them."""
+    """Apply the gradients at `scale` times the learning rate of `step`, then clear them.
+
+    Raises ConfigurationError, and changes no weight, if a gradient is not finite.
+    """
+    parameters = [each for group in optimizer.param_groups for each in group["params"]]
+    if not are_finite(each.grad for each in parameters if each.grad is not None):
+        raise ConfigurationError(
+            f"the head's gradient of update {step} has NaN or infinite values, so the head keeps "
+            "its weights; check the images for such values, and the head for a division by zero"
+        )
     name: OptimizerName = "whitened_muon" if isinstance(optimizer, WhitenedMuon) else "adam"
     for group in optimizer.param_groups:
         group["lr"] = scale * compute_learning_rate(step, name)

@@ -15,6 +15,7 @@ from cutlayer.client.client import Client
 from cutlayer.client.steps.pending_step import AsyncPendingStep
 from cutlayer.client.steps.sender import SendMode
 from cutlayer.clinic.classifier import run_head
+from cutlayer.clinic.running_statistics import BufferSnapshot
 from cutlayer.protocol.errors import BatchTooLargeError, StepConflictError, StepExpiredError
 from cutlayer.protocol.task import ClinicSettings
 from cutlayer.system.runtime import raise_heap_thresholds
@@ -39,15 +40,20 @@ class WeightPredictor:
     def predict_weights(self) -> dict[str, Tensor]:
         """Return the weights expected after the next update. Call it once per update.
 
-        They are copies, so a backward pass through them stays valid after that update.
+        They are copies, so a backward pass through them stays valid after that update. A
+        parameter that several layers share has a name in each of them.
         """
         weights = {}
         for name, parameter in self._head.named_parameters():
             current = parameter.detach().clone()
             last_update = current - self._previous_weights.get(name, current)
-            weights[name] = parameter + _MOMENTUM * last_update
+            weights[parameter] = parameter + _MOMENTUM * last_update
             self._previous_weights[name] = current
-        return weights
+        return {
+            name: weights[parameter]
+            for prefix, layer in self._head.named_modules()
+            for name, parameter in layer.named_parameters(prefix, False, remove_duplicate=False)
+        }
 
 
 class StepPipeline:
@@ -66,6 +72,8 @@ class StepPipeline:
         self._client = client
         self._head = head
         self._settings = settings
+        # The buffers before each forward pass whose step has no answer yet.
+        self._snapshots: deque[BufferSnapshot] = deque()
         self._latencies = deque([0.0], maxlen=_LATENCY_SAMPLE_COUNT)
         # TorchScript, and layers that recompute in the backward pass, cannot use copied weights.
         self._has_standard_layers = all(
@@ -82,7 +90,8 @@ class StepPipeline:
 
         It ends early if another process has used a step ID, or if the operator has lowered
         `max_batch_size`. After the end, every yielded step before `first_failed_id` is
-        acknowledged. `record_digest` precedes each upload.
+        acknowledged. `record_digest` precedes each upload. If it raises or is closed, the head's
+        buffers are as before the first batch without an answer.
         """
         self.wait_seconds, self.first_failed_id = 0.0, sys.maxsize
         self._next_step_id, self._max_row_count = first_step_id, 0
@@ -96,7 +105,9 @@ class StepPipeline:
                     yield from self._receive_gradients(submissions, 0)
                     predictor = WeightPredictor(self._head)
                 weights = predictor.predict_weights() if overlaps else None
+                self._snapshots.append(snapshot := BufferSnapshot(self._head))
                 activations = run_head(self._head, images, weights)
+                snapshot.undo_nonfinite_pass(activations)
                 mode = SendMode.PENDING if step_id == first_step_id else SendMode.PIPELINED
                 future = self._client.start_submission(
                     activations, labels, step_id, mode, record_digest
@@ -111,6 +122,9 @@ class StepPipeline:
         finally:
             for *_, future in reversed(submissions):
                 future.cancel()
+            if self._snapshots:
+                self._snapshots[0].restore_buffers()
+                self._snapshots.clear()
 
     def _should_overlap(self) -> bool:
         if isinstance(self._head, ScriptModule):
@@ -125,6 +139,7 @@ class StepPipeline:
             (activations, labels, future), step = submissions.popleft(), None
             with self._record_wait():
                 step = wait_for_result(future)
+            self._snapshots.popleft()
             if step:
                 self._latencies.append(step.gradient_seconds)
                 self._next_step_id = step.step_id + 1
