@@ -149,7 +149,7 @@ class _ServerProbe:
             return Diagnosis("certificate", "foreign_certificate", cause, _REJOIN_FIX)
         if session.state == "suspended":
             fix = "Ask the operator to run `cutlayer resume`."
-            return Diagnosis("clinic", "suspended", "the operator has suspended this clinic", fix)
+            return Diagnosis("clinic", "suspended", "this clinic is suspended", fix)
         if session.state == "left":
             fix = "To train again, ask the operator for an invitation under a new name."
             return Diagnosis("clinic", "left", "this clinic has left the network", fix)

@@ -235,6 +235,7 @@ class ClientStatus(msgspec.Struct, frozen=True):
     labels_suspect: bool = False
     quality: ClientQuality | None = None
     erasure: ErasureReport | None = None  # Of a client that has left.
+    suspension_reason: str = ""  # Empty unless the servers suspended it.
 
 
 def list_likely_causes(clients: Sequence[ClientStatus]) -> list[str]:

@@ -27,7 +27,10 @@ class Identity(msgspec.Struct, frozen=True):
 
 
 class ClientRecord(msgspec.Struct, frozen=True, gc=False, forbid_unknown_fields=True):
-    """A registry entry. The state "left" is the tombstone, and is final."""
+    """A registry entry. The state "left" is the tombstone, and is final.
+
+    `suspension_reason` is set while the servers themselves keep the client suspended.
+    """
 
     state: ClientState
     key_fingerprint: str
@@ -35,6 +38,7 @@ class ClientRecord(msgspec.Struct, frozen=True, gc=False, forbid_unknown_fields=
     certificate_expires_at: float = 0.0
     invitation_digest: str = ""
     changed_version: int = 0
+    suspension_reason: str | msgspec.UnsetType = msgspec.UNSET
 
 
 class InvitationRecord(msgspec.Struct, frozen=True, gc=False, forbid_unknown_fields=True):

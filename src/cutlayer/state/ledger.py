@@ -67,8 +67,13 @@ def authenticate_client(version: Version, identity: Identity) -> ClientRecord:
 
 def require_active_client(version: Version, identity: Identity) -> None:
     """Raise AuthenticationError unless `identity` is a client that may send batches."""
-    state = authenticate_client(version, identity).state
-    if state != "active":
+    record = authenticate_client(version, identity)
+    if record.suspension_reason:
+        raise AuthenticationError(
+            f"client {identity.name!r} was suspended automatically: {record.suspension_reason}; "
+            "check its labels, and then ask the operator to run `cutlayer resume`"
+        )
+    if (state := record.state) != "active":
         reason = "has left the network" if state == "left" else "is suspended by the operator"
         raise AuthenticationError(f"client {identity.name!r} {reason}")
 

@@ -57,6 +57,7 @@ class SetClientState(_Command, frozen=True):
     state: ClientState
     time: float
     seen_version: int | None = None
+    suspension_reason: str | msgspec.UnsetType = msgspec.UNSET
 
 
 class SetServerAddress(_Command, frozen=True):
@@ -157,6 +158,7 @@ class RegistryChanges:
             self.clients[command.name] = replace(
                 record,
                 state=command.state,
+                suspension_reason=command.suspension_reason,
                 changed_at=command.time,
                 changed_version=self._version.number + 1,
             )
@@ -200,6 +202,7 @@ class RegistryChanges:
             return
         self.clients[invitation.name] = ClientRecord(
             state=previous.state if previous else "active",
+            suspension_reason=previous.suspension_reason if previous else msgspec.UNSET,
             key_fingerprint=command.key_fingerprint,
             changed_at=command.time,
             certificate_expires_at=command.certificate_expires_at,

@@ -4,7 +4,7 @@ import itertools
 import math
 from collections.abc import Iterator, Mapping, Sequence
 from contextlib import ExitStack, contextmanager
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
 from pathlib import Path
 
 import numpy as np
@@ -52,7 +52,8 @@ class StepInput:
 class StepOutput:
     """`gradient` is that of the activations, never clipped, or None with `clinic.freeze_head`.
 
-    `label_counts` and `scaling` include the batch.
+    `label_counts` and `scaling` include the batch. `outputs` precede its local step, and are None
+    with a custom loss.
     """
 
     gradient: Tensor | None
@@ -60,6 +61,7 @@ class StepOutput:
     clipped: bool
     label_counts: LabelCounts
     scaling: InputScaling | None
+    outputs: Tensor | None = field(compare=False)
 
 
 @dataclass(frozen=True)
@@ -334,10 +336,12 @@ class Replica:
             each.clone() if each.untyped_storage().nbytes() > each.nbytes else each
             for each in gradients
         ]
-        columns = itertools.zip_longest(steps, gradients, loss_values, label_counts)
+        outputs = [] if self._task.task.has_custom_loss else outputs
+        outputs = [each.detach().to("cpu", torch.float32, copy=True) for each in outputs]
+        columns = itertools.zip_longest(steps, gradients, loss_values, label_counts, outputs)
         return [
-            StepOutput(gradient, loss, False, counts, step.scaling)
-            for step, gradient, loss, counts in columns
+            StepOutput(gradient, loss, False, counts, step.scaling, output)
+            for step, gradient, loss, counts, output in columns
         ], stacks
 
     def _prepare_replay(self, replay: ReplayBatch) -> tuple[Tensor, Tensor]:

@@ -33,7 +33,7 @@ def test_rows_are_compressed_once_the_budget_is_lowered(tmp_path, make_batch):
 
 async def test_a_batch_is_not_trained_if_the_limits_change_during_its_admission():
     settings, link, queue = load_task().task, Mock(stage_times=StageTimes()), AsyncMock()
-    service = BatchService(settings, link, queue, Mock())
+    service = BatchService(settings, link, queue, Mock(), Mock())
 
     async def admit_batch(reply_type):
         service.set_limits(replace(settings, max_batch_size=1))

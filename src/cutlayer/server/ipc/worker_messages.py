@@ -81,6 +81,14 @@ class Evaluated(_WorkerMessage, frozen=True):
     evaluation: CacheEvaluation
 
 
+class HarmDetected(_WorkerMessage, frozen=True):
+    """The labels of `client` harm the other clients, by evidence from `seen_version` or later."""
+
+    client: str
+    seen_version: int
+    reason: str
+
+
 class ControlRequest(_WorkerMessage, frozen=True):
     request_id: int
     identity: Identity
@@ -159,7 +167,7 @@ class ControlReply(_WorkerMessage, frozen=True):
     offset: int = 0
 
 
-ToNode = Alive | AdmissionRequest | Computed | Abandoned | ControlRequest | Evaluated
+ToNode = Alive | AdmissionRequest | Computed | Abandoned | ControlRequest | Evaluated | HarmDetected
 ToWorker = (
     Admitted
     | Failed

@@ -27,7 +27,14 @@ from cutlayer.protocol.scores import CacheEvaluation
 from cutlayer.protocol.task import Task
 from cutlayer.replay.quota import QuotaPolicy
 from cutlayer.server.ipc.channel import create_listener
-from cutlayer.server.ipc.worker_messages import Alive, ControlRequest, Evaluated, TaskUpdate, ToNode
+from cutlayer.server.ipc.worker_messages import (
+    Alive,
+    ControlRequest,
+    Evaluated,
+    HarmDetected,
+    TaskUpdate,
+    ToNode,
+)
 from cutlayer.server.node.control.api import ControlApi
 from cutlayer.server.node.local_task import LocalTask
 from cutlayer.server.node.replication.commit_driver import CommitDriver
@@ -63,6 +70,7 @@ class Node:
         self.local_task = local_task = LocalTask(directory, data_directory)
         self.task_warnings: tuple[str, ...] = ()
         self.on_evaluation: Callable[[CacheEvaluation], None]
+        self.on_harm: Callable[[HarmDetected], None]
         store = VersionStore(data_directory / "versions")
         snapshot, candidates = store.load()
         local_task.check_stored(snapshot, candidates)
@@ -219,6 +227,8 @@ class Node:
             self._tasks.create_task(self._answer_control_request(worker, message))
         elif isinstance(message, Evaluated):
             self.on_evaluation(message.evaluation)
+        elif isinstance(message, HarmDetected):
+            self.on_harm(message)
         elif isinstance(message, Alive):
             worker.request_count = message.request_count
             self.driver.stage_times.add_all(message.stage_seconds)

@@ -21,6 +21,7 @@ from cutlayer.server.node.control.history import HistoryApi
 from cutlayer.server.node.control.inspection import Inspection
 from cutlayer.server.node.control.quality import QualityApi
 from cutlayer.server.node.control.releases import ReleaseApi
+from cutlayer.server.node.control.suspension import AutomaticSuspension
 from cutlayer.server.node.node import Node
 from cutlayer.server.node.replication.history import HistoryReplica
 from cutlayer.server.node.replication.release_files import ReleaseFiles
@@ -97,6 +98,7 @@ async def _serve_node(
     configuration = Configuration(node)
     cache = CacheSupervisor(node)
     forgetting = ForgettingMonitor(node)
+    suspension = AutomaticSuspension(node)
     history_replica = HistoryReplica(node)
     inspection = Inspection(node, lambda: cache.health, forgetting, history_replica)
     inspection.status_extensions.append(QualityApi(node, history_replica).add_quality)
@@ -109,6 +111,7 @@ async def _serve_node(
             tasks.create_task(node.run(len(workers))),
             tasks.create_task(cache.run()),
             tasks.create_task(forgetting.run()),
+            tasks.create_task(suspension.run()),
             tasks.create_task(configuration.run()),
             tasks.create_task(release_files.run()),
             tasks.create_task(history_replica.run()),

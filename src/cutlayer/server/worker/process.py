@@ -30,6 +30,7 @@ from cutlayer.server.worker.http.api import HttpApi
 from cutlayer.server.worker.http.batch_service import BatchService
 from cutlayer.server.worker.http.release_service import ReleaseService
 from cutlayer.server.worker.http.server import HttpServer
+from cutlayer.server.worker.label_monitor import LabelMonitor
 from cutlayer.server.worker.node_link import NodeLink
 from cutlayer.server.worker.replay_cache import WorkerCache
 from cutlayer.server.worker.scoring import ClientScorer
@@ -88,7 +89,10 @@ class Worker:
             self._cache_link,
         )
         self._scorer = ClientScorer(task.task, self._link, self._queue, self._cache)
-        self._batches = BatchService(task.task, self._link, self._queue, self._cache)
+        self._label_monitor = LabelMonitor(task, self._link, self._queue, self._cache)
+        self._batches = BatchService(
+            task.task, self._link, self._queue, self._cache, self._label_monitor
+        )
         self._releases = ReleaseService(task, Path(options.data_directory))
         http_api = HttpApi(directory, self._link, self._batches, self._releases)
         self._http_server = HttpServer(directory.create_client_port_context(), http_api.handle)
@@ -115,6 +119,7 @@ class Worker:
         await self._link.wait_for_version_after(None)
         asyncio.get_running_loop().add_reader(self._connections, self._take_connection)
         self._tasks.create_task(self._scorer.run())
+        self._tasks.create_task(self._label_monitor.run())
         link_task = self._tasks.create_task(
             self._cache_link.run(self._link.version.number, self._cache.handle_instruction)
         )

@@ -89,7 +89,8 @@ def list_score_warnings(clients: Sequence[ClientStatus]) -> Iterator[str]:
             f"the tail is forgetting {format_clients(names)}: the first has lost about "
             f"{100 * drop:.0f} points of {metric} on its held-out cached rows{cause}"
         )
-    if suspects := sorted(client.name for client in clients if client.labels_suspect):
+    active = (client for client in clients if client.state == "active")
+    if suspects := sorted(client.name for client in active if client.labels_suspect):
         yield (
             f"the tail predicts the labels of {format_clients(suspects)} far worse than the "
             "others'; have them check their labels and images, and suspend them meanwhile"

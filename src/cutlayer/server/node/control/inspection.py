@@ -20,6 +20,7 @@ from cutlayer.server.node.control.cache_status import find_exposed_clients, list
 from cutlayer.server.node.control.erasure import build_report
 from cutlayer.server.node.control.export import encode_tail
 from cutlayer.server.node.control.forgetting import ForgettingMonitor, list_score_warnings
+from cutlayer.server.node.control.suspension import list_suspension_warnings
 from cutlayer.server.node.node import Node
 from cutlayer.server.node.replication.history import HistoryReplica
 from cutlayer.server.node.steps.queue_balancer import estimate_required_servers
@@ -90,7 +91,11 @@ class Inspection:
             _describe_client(version, name, quota, name in exposed, assessments.get(name))
             for name in version.clients
         )
-        client_warnings = (*list_score_warnings(clients), *_list_client_warnings(version, lifetime))
+        client_warnings = (
+            *list_suspension_warnings(clients),
+            *list_score_warnings(clients),
+            *_list_client_warnings(version, lifetime),
+        )
         return api.StatusReply(
             can_commit=not reason,
             problem=reason,
@@ -237,6 +242,8 @@ def _describe_client(
     entry = version.ledger.get(name, EMPTY_ENTRY)
     cached = version.cache.get(name, EMPTY_CACHE_ENTRY)
     row_limit = quota.get_row_limit(cached.byte_count // cached.row_count) if cached.blocks else 0
+    if assessment is None or record.state != "active":
+        assessment = Assessment(labels_suspect=bool(record.suspension_reason))
     return api.ClientStatus(
         name=name,
         state=record.state,
@@ -251,5 +258,6 @@ def _describe_client(
         lost_samples=cached.lost_row_count,
         erasure=build_report(version, name) if record.state == "left" else None,
         certificate_expires_at=record.certificate_expires_at,
-        **msgspec.structs.asdict(assessment) if assessment and record.state == "active" else {},
+        suspension_reason=record.suspension_reason or "",
+        **msgspec.structs.asdict(assessment),
     )

@@ -29,6 +29,7 @@ from cutlayer.server.worker.compute.queue import ComputeQueue
 from cutlayer.server.worker.http.flow_control import Credit, FlowControl
 from cutlayer.server.worker.http.release_service import ReleaseCall
 from cutlayer.server.worker.http.uploads import Upload
+from cutlayer.server.worker.label_monitor import LabelMonitor
 from cutlayer.server.worker.node_link import NodeLink, PendingRequest
 from cutlayer.server.worker.replay_cache import WorkerCache
 from cutlayer.state.ledger import EMPTY_ENTRY, record_step
@@ -86,8 +87,14 @@ class BatchService:
     """Call `open_job`, `compute_tensors` and `wait_for_commit` in turn, and always `close_job`."""
 
     def __init__(
-        self, settings: TaskSettings, link: NodeLink, queue: ComputeQueue, cache: WorkerCache
+        self,
+        settings: TaskSettings,
+        link: NodeLink,
+        queue: ComputeQueue,
+        cache: WorkerCache,
+        label_monitor: LabelMonitor,
     ) -> None:
+        self._label_monitor = label_monitor
         self._link = link
         self._queue = queue
         self._cache = cache
@@ -294,6 +301,7 @@ class BatchService:
             raise
         job.has_trained, job.loss, job.computed_at = True, output.loss, time.monotonic()
         job.entry = record_step(job.entry, step, self._link.version.batch_count)
+        self._label_monitor.add_batch(job.caller.identity.name, batch, output.outputs)
         self._cache.schedule_replay(job.caller.identity.name, len(batch.activations))
         job.cache_rows = self._cache.select_rows(job.caller.identity.name, batch, job.entry)
         self._link.stage_times.seconds["gradient"].append(job.computed_at - job.started_at)

@@ -1,0 +1,129 @@
+"""Whether a client's labels contradict a tail that other clients trained. No I/O.
+
+Every statistic is a difference of mean outputs, so neither offsets nor a client's label
+frequencies affect it. docs/monitoring.md describes the rule.
+"""
+
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+Floats = NDArray[np.float32]
+
+WINDOW_ROW_COUNTS = (128, 512, 2048)
+"""A class is judged on its client's latest rows. A rare class needs a longer window."""
+MIN_LABEL_COUNT = 8
+"""A class is judged only with this many positives and as many negatives."""
+MIN_REFERENCE_LABEL_COUNT = 4
+MIN_DEVIATION = 0.75
+"""With a lower standard deviation of an output, the tail predicts little, as for a new head."""
+MIN_DEVIATION_RATIO = 0.7
+"""The tail soon lowers the deviation for rows that it can tell from the other clients' rows."""
+MAX_UNRELATED_EFFECT = 0.5
+MIN_RELATED_EFFECT = 0.75
+"""An effect is a margin divided by the output's standard deviation. 0.75 is an AUROC of 0.7."""
+MIN_STANDARD_ERROR_COUNT = 4
+MAX_MARGIN_LOSS = 0.1
+MAX_MARGIN_LOSS_WITHOUT_MATCH = 0.2
+
+
+class Margins:
+    """`values[k]` is the mean of output k on the positives of class k minus that on its negatives.
+
+    `labels` has a column for each class, and is negative where a label is unknown.
+    """
+
+    def __init__(
+        self, outputs: Floats, labels: Floats, is_multilabel: bool, min_label_count: int
+    ) -> None:
+        positives, negatives = labels > 0.5, (labels >= 0) & (labels <= 0.5)
+        counts = np.stack([positives.sum(axis=0), negatives.sum(axis=0)])
+        if not is_multilabel:  # A softmax ignores a shift, and offsets mask the absent classes.
+            outputs = outputs - outputs[:, counts[0] > 0].mean(axis=1, keepdims=True)
+        self.is_judged = counts.min(axis=0) >= min_label_count
+        inverses = 1 / counts.clip(min=1).astype(np.float32)
+        self._outputs, self._weights = outputs, positives * inverses[0] - negatives * inverses[1]
+        self.values = (outputs * self._weights).sum(axis=0)
+        self.deviations = outputs.std(axis=0).clip(min=1e-6)
+        self.effects = self.values / self.deviations
+        self.effect_errors = np.sqrt(inverses.sum(axis=0))
+
+    def find_related_classes(self, effects: Floats) -> NDArray[np.bool_]:
+        """Return a mask of the classes whose value in `effects` is large and significant."""
+        min_effects = np.maximum(MIN_RELATED_EFFECT, MIN_STANDARD_ERROR_COUNT * self.effect_errors)
+        is_related: NDArray[np.bool_] = self.is_judged & (effects >= min_effects)
+        return is_related
+
+    def find_matching_class(self, index: int) -> int | None:
+        """Return the class that output `index` predicts, or `index` for its own inverted labels."""
+        effects = self._outputs[:, index] @ self._weights / self.deviations[index]
+        effects[index] *= -1
+        is_related = self.find_related_classes(effects)
+        return int((effects * is_related).argmax()) if is_related.any() else None
+
+
+class Conflict(NamedTuple):
+    """The output `class_index` misses its labels. `deviation` is its standard deviation."""
+
+    class_index: int
+    matching_index: int | None
+    deviation: float
+
+
+def find_conflicts(outputs: Floats, labels: Floats, is_multilabel: bool) -> list[Conflict]:
+    """Return the conflicts in a client's latest rows, whose `outputs` precede their training.
+
+    An overfitted tail misses some classes of every new client. So a miss is a conflict only if the
+    output predicts other labels instead, or if the tail predicts none of the client's classes.
+    """
+    conflicts: dict[int, Conflict] = {}
+    has_predicted_class = False
+    for row_count in WINDOW_ROW_COUNTS:
+        margins = Margins(outputs[-row_count:], labels[-row_count:], is_multilabel, MIN_LABEL_COUNT)
+        effects, errors = margins.effects, margins.effect_errors
+        if row_count == WINDOW_ROW_COUNTS[0]:
+            deviations = margins.deviations
+            is_undecided = deviations >= MIN_DEVIATION
+        is_predicted = margins.is_judged & (effects > MAX_UNRELATED_EFFECT)
+        is_predicted[list(conflicts)] = False  # Older rows may precede a new label file.
+        has_predicted_class |= (is_predicted & (effects > 3 * errors)).any()
+        is_undecided &= ~is_predicted
+        is_missed = margins.is_judged & (effects + 2 * errors < MAX_UNRELATED_EFFECT)
+        for index in np.flatnonzero(is_undecided & is_missed).tolist():
+            matching_index = margins.find_matching_class(index)
+            conflicts[index] = Conflict(index, matching_index, float(deviations[index]))
+            is_undecided[index] = matching_index is None
+        if row_count >= len(labels) or not is_undecided.any():
+            break
+    matched = [each for each in conflicts.values() if each.matching_index is not None]
+    return matched if has_predicted_class else list(conflicts.values())
+
+
+class MarginTracker:
+    """Follows the margins of fixed held-out rows of the other clients, which have `labels`."""
+
+    def __init__(self, labels: Floats, is_multilabel: bool) -> None:
+        self._labels = labels
+        self._is_multilabel = is_multilabel
+        self._max_values = np.zeros(labels.shape[1], np.float32)
+
+    def is_learned(self, index: int) -> bool:
+        """Return whether any call of `find_harm` showed that the tail predicted class `index`."""
+        return bool(self._max_values[index])
+
+    def find_harm(
+        self, outputs: Floats, conflicts: list[Conflict]
+    ) -> tuple[Conflict, float] | None:
+        """Return a conflict whose class lost too much of its largest margin, and that fraction."""
+        margins = Margins(outputs, self._labels, self._is_multilabel, MIN_REFERENCE_LABEL_COUNT)
+        is_learned = margins.find_related_classes(margins.effects)
+        self._max_values = np.maximum(self._max_values, margins.values * is_learned)
+        for conflict in conflicts:
+            index, has_match = conflict.class_index, conflict.matching_index is not None
+            min_deviation = MIN_DEVIATION_RATIO * margins.deviations[index]
+            if self.is_learned(index) and conflict.deviation >= min_deviation:
+                loss = float(1 - margins.values[index] / self._max_values[index])
+                if loss > (MAX_MARGIN_LOSS if has_match else MAX_MARGIN_LOSS_WITHOUT_MATCH):
+                    return conflict, loss
+        return None

@@ -1,0 +1,100 @@
+"""Conflicts between labels and outputs, on simulated outputs of a tail."""
+
+import numpy as np
+import pytest
+
+from cutlayer.replay.label_conflicts import Conflict, MarginTracker, find_conflicts
+
+CLASS_COUNT = 14
+
+
+def draw_rows(row_count=128, prevalence=0.3, margin=4.0, seed=0):
+    """Return multilabel outputs, and the labels that they predict."""
+    generator = np.random.default_rng(seed)
+    labels = (generator.random((row_count, CLASS_COUNT)) < prevalence).astype(np.float32)
+    return margin * labels + generator.standard_normal(labels.shape, np.float32), labels
+
+
+def list_matches(outputs, labels, is_multilabel=True):
+    conflicts = find_conflicts(outputs, labels, is_multilabel)
+    return {each.class_index: each.matching_index for each in conflicts}
+
+
+@pytest.mark.parametrize(("row_count", "prevalence"), [(128, 0.3), (2048, 0.02)])
+def test_swapped_and_inverted_columns_are_named_among_correct_ones(row_count, prevalence):
+    outputs, labels = draw_rows(row_count, prevalence)
+    assert list_matches(outputs, labels) == {}
+    labels[:, [2, 5]] = labels[:, [5, 2]]
+    labels[:, 7] = 1 - labels[:, 7]
+    assert list_matches(outputs, labels) == {2: 5, 5: 2, 7: 7}
+
+
+def test_unknown_labels_and_shifted_outputs_change_no_conflict():
+    outputs, labels = draw_rows(512)
+    labels[:, [0, 1]] = labels[:, [1, 0]]
+    labels[::2, :3] = labels[:, 3] = -1
+    assert list_matches(outputs + np.arange(CLASS_COUNT), labels) == {0: 1, 1: 0}
+
+
+def test_classes_are_compared_among_those_that_the_client_has():
+    generator = np.random.default_rng(0)
+    labels = np.eye(4, dtype=np.float32)[generator.integers(3, size=128)]
+    outputs = 4 * labels + 50 * generator.standard_normal((128, 1), np.float32)
+    outputs[:, 3] = 50 * generator.standard_normal(128)
+    assert list_matches(outputs, labels, is_multilabel=False) == {}
+    assert list_matches(outputs, labels[:, [1, 0, 2, 3]], is_multilabel=False) == {0: 1, 1: 0}
+
+
+def test_unrelated_labels_conflict_only_if_the_tail_predicts_no_class():
+    """One check may take a class for predicted by chance. The next check has new rows."""
+    conflict_counts = []
+    for seed in range(50):
+        outputs, labels = draw_rows(2048, seed=seed)
+        shuffled = labels[::-1].copy()
+        conflict_counts.append(len(list_matches(outputs, shuffled)))
+        shuffled[:, 0] = labels[:, 0]
+        assert list_matches(outputs, shuffled) == {}
+    assert conflict_counts.count(CLASS_COUNT) >= 40
+
+
+def test_older_correct_rows_do_not_hide_a_new_label_file():
+    outputs, labels = draw_rows(2048)
+    labels[-128:, [0, 1]] = labels[-128:, [1, 0]]
+    assert list_matches(outputs, labels) == {0: 1, 1: 0}
+
+
+def test_the_small_outputs_of_a_new_head_do_not_conflict():
+    outputs, labels = draw_rows(2048)
+    assert list_matches(0.2 * outputs, np.roll(labels, 1, axis=1)) == {}
+
+
+def test_a_conflict_ends_once_the_latest_rows_are_predicted():
+    outputs, labels = draw_rows(2048)
+    labels[:-128] = np.roll(labels[:-128], 1, axis=1)
+    assert list_matches(outputs, labels) == {}
+
+
+@pytest.mark.parametrize(
+    ("conflict", "factor", "expected_loss"),
+    [
+        (Conflict(1, 2, deviation=2.0), 0.95, None),
+        (Conflict(1, 2, deviation=2.0), 0.85, 0.15),
+        (Conflict(1, 2, deviation=0.8), 0.85, None),
+        (Conflict(1, None, deviation=2.0), 0.85, None),
+        (Conflict(1, None, deviation=2.0), 0.75, 0.25),
+    ],
+)
+def test_harm_is_a_loss_from_the_largest_margin(conflict, factor, expected_loss):
+    outputs, labels = draw_rows()
+    tracker = MarginTracker(labels, is_multilabel=True)
+    assert tracker.find_harm(0.5 * outputs, [conflict]) is None
+    assert tracker.find_harm(outputs, [conflict]) is None
+    harm = tracker.find_harm(factor * outputs, [conflict])
+    assert harm == (expected_loss and (conflict, pytest.approx(expected_loss, abs=1e-4)))
+
+
+def test_a_class_that_the_other_clients_never_taught_cannot_be_harmed():
+    outputs, labels = draw_rows(margin=0.3)
+    tracker, conflicts = MarginTracker(labels, is_multilabel=True), [Conflict(1, 2, 2.0)]
+    assert tracker.find_harm(outputs, conflicts) is None
+    assert tracker.find_harm(-outputs, conflicts) is None

@@ -1,0 +1,129 @@
+"""The servers suspend a client whose labels erase what the other clients taught."""
+
+import asyncio
+import math
+from unittest.mock import AsyncMock, Mock
+
+import msgspec
+import pytest
+import torch
+
+from cutlayer import AuthenticationError, Client
+from cutlayer.admin.operations import set_client_state
+from cutlayer.bench.cluster.local import LocalCluster, wait_until
+from cutlayer.protocol.errors import UnavailableError
+from cutlayer.protocol.records import ClientRecord, LedgerEntry
+from cutlayer.protocol.task import TaskSettings
+from cutlayer.server.ipc.worker_messages import HarmDetected
+from cutlayer.server.node.control.suspension import AutomaticSuspension, are_labels_predictable
+from cutlayer.state.registry import RegistryChanges, SetClientState
+from cutlayer.transport.blocking import run_blocking
+
+TASK = """
+[task]
+tail = "linear:build_tail"
+loss = "{loss}"
+activation_shape = [4]
+class_count = 4
+class_names = ["normal", "opacity", "effusion", "nodule"]
+
+[merge]
+learning_rate = 0.02
+"""
+TAIL = "import torch\ndef build_tail():\n    return torch.nn.Linear(4, 4)\n"
+CORRECT, SWAPPED = [0, 1, 2, 3], [0, 2, 1, 3]
+SETTINGS = TaskSettings("linear:build_tail", (4,), class_count=2)
+LEARNED_ENTRY = LedgerEntry(label_counts=(500, 500), sample_count=1000, loss=0.2)
+
+
+def draw_rows(generator, row_count, class_count=3):
+    classes = torch.randint(class_count, (row_count,), generator=generator)
+    return 3 * torch.eye(4)[classes] + 0.5 * torch.randn(row_count, 4, generator=generator), classes
+
+
+def train_client(client, generator, step_count, label_map=CORRECT, class_count=3):
+    is_multilabel = client.get_session().task.is_multilabel
+    for _ in range(step_count):
+        activations, classes = draw_rows(generator, 32, class_count)
+        labels = torch.tensor(label_map)[classes]
+        client.train_step(activations, torch.eye(4)[labels] if is_multilabel else labels)
+
+
+@pytest.mark.parametrize(
+    ("loss", "server_count", "worker_count"), [("cross_entropy", 3, 1), ("multilabel", 1, 2)]
+)
+def test_swapped_labels_are_refused_before_absent_clients_lose_accuracy(
+    tmp_path, loss, server_count, worker_count
+):
+    (tmp_path / "task.toml").write_text(TASK.format(loss=loss))
+    (tmp_path / "linear.py").write_text(TAIL)
+    generator = torch.Generator().manual_seed(0)
+    test_activations, test_classes = draw_rows(generator, 512)
+    with LocalCluster(tmp_path, server_count, tmp_path / "task.toml", worker_count) as cluster:
+
+        def get_clients():
+            return {client.name: client for client in cluster.admin.get_status().clients}
+
+        *absent, joiner = cluster.join_clients(["first", "second", "joiner"])
+        for state_directory in absent:
+            with Client(state_directory) as client:
+                train_client(client, generator, 60)
+        wait_until(lambda: all(get_clients()[name].scored_at for name in ("first", "second")))
+
+        with Client(joiner) as client, pytest.raises(AuthenticationError) as refusal:
+            train_client(client, generator, 300, SWAPPED)
+        status, suspended = cluster.admin.get_status(), get_clients()["joiner"]
+        assert (suspended.state, suspended.labels_suspect) == ("suspended", True)
+        reason = suspended.suspension_reason
+        assert ("'opacity'" in reason, "'effusion'" in reason) == (True, True)
+        assert reason in str(refusal.value)
+        assert reason in status.warnings[-status.client_warning_count]
+        with Client(absent[0]) as client:
+            predictions = client.predict(test_activations).argmax(dim=1)
+        assert (predictions == test_classes).float().mean() > 0.95
+
+        # The corrected labels include a class that no other client has.
+        run_blocking(set_client_state(cluster.admin.async_admin, "joiner", "active"))
+        with Client(joiner) as client:
+            train_client(client, generator, 60, class_count=4)
+        resumed = get_clients()["joiner"]
+        assert (resumed.state, resumed.suspension_reason) == ("active", "")
+
+
+@pytest.mark.parametrize(
+    ("seen_version", "expected"), [(4, ("active", msgspec.UNSET)), (5, ("suspended", "swap"))]
+)
+def test_evidence_from_before_a_resume_suspends_no_client(seen_version, expected):
+    resumed = ClientRecord("active", "key", 0.0, changed_version=5)
+    changes = RegistryChanges(Mock(number=9, clients={"a": resumed}))
+    changes.apply(SetClientState("a", "suspended", 1.0, seen_version, "swap"))
+    record = changes.clients.get("a", resumed)
+    assert (record.state, record.suspension_reason) == expected
+
+
+@pytest.mark.parametrize(("feature_level", "expected_reason"), [(2, msgspec.UNSET), (3, "swap")])
+async def test_a_suspension_is_submitted_until_it_commits(feature_level, expected_reason):
+    node = Mock(task=Mock(task=SETTINGS))
+    node.driver.version = Mock(
+        feature_level=feature_level,
+        ledger={"other": LEARNED_ENTRY},
+        clients={"other": Mock(state="active")},
+    )
+    node.driver.submit = AsyncMock(side_effect=[UnavailableError(), asyncio.CancelledError()])
+    suspension = AutomaticSuspension(node)
+    node.on_harm(HarmDetected("a", 7, "swap"))
+    with pytest.raises(asyncio.CancelledError):
+        await suspension.run()
+    (command,) = node.driver.submit.call_args.args
+    assert (command.name, command.state, command.seen_version) == ("a", "suspended", 7)
+    assert command.suspension_reason == expected_reason
+
+
+def test_random_labels_are_not_predictable():
+    guessing = LedgerEntry(label_counts=(50, 50), sample_count=100, loss=math.log(2))
+    assert not are_labels_predictable([guessing, LedgerEntry()], SETTINGS)
+    assert are_labels_predictable([LEARNED_ENTRY, *[guessing] * 5], SETTINGS)
+    rare = LedgerEntry(label_counts=(10, 10, 990, 990), sample_count=1000, loss=0.056)
+    multilabel = msgspec.structs.replace(SETTINGS, loss="multilabel", finding_offsets=True)
+    assert not are_labels_predictable([rare], multilabel)
+    assert are_labels_predictable([msgspec.structs.replace(rare, loss=0.03)], multilabel)
