@@ -108,6 +108,32 @@ class InPlaceMeanTail(TwoLayerTail):
         return features
 
 
+class ResizingTail(TwoLayerTail):
+    """Like an observer for quantization, it gives its buffer a shape in the first pass."""
+
+    def __init__(self):
+        super().__init__()
+        self.register_buffer("scales", torch.ones(1))
+        self.register_buffer("shifts", torch.zeros(16))
+
+    def compute_features(self, rows):
+        self.scales.resize_(16).copy_(self.hidden.weight.detach().norm(dim=1))
+        return self.hidden(rows) / self.scales + self.shifts
+
+
+class SkippingTail(TwoLayerTail):
+    """In training it skips a layer at random, by a generator of its own."""
+
+    seed = 0
+
+    def __init__(self):
+        super().__init__()
+        self.generator = random.Random(self.seed)
+
+    def compute_features(self, rows):
+        return self.hidden(rows) * (not self.training or self.generator.random() < 0.6)
+
+
 class ExtraStateTail(TwoLayerTail):
     temperature = 2.0
 

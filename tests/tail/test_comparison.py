@@ -13,6 +13,7 @@ from cutlayer.protocol.tensors import Batch
 from cutlayer.tail.cpu.operations import LinearMap
 from cutlayer.tail.released import compute_release_outputs
 from cutlayer.tail.validation import validate_task
+from tests.tail import stateful_tails
 from tests.tail.harness import TASK_DIRECTORY, Harness, create_batch, create_replay_batch
 from tests.tail.test_grouping import create_harness, train_group
 from tests.tail.test_released import write_release
@@ -20,7 +21,7 @@ from tests.tail.test_released import write_release
 STATEFUL_TAILS = [
     *("AdapterTail", "CachingTail", "MaxNormTail", "MaskedTail", "ShrinkingTail", "PermutingTail"),
     *("LazyMeanTail", "LazyBufferTail", "InPlaceMeanTail", "ExtraStateTail"),
-    "build_scripted_layer",
+    *("ResizingTail", "build_scripted_layer"),
 ]
 
 
@@ -76,6 +77,13 @@ def test_extra_state_comes_from_the_weights():
     harness.state = harness.rule.create_state(harness.layout.flatten_state(state))
     harness.rebase()
     assert_step_matches_export(harness, create_batch(), 1e-5)
+
+
+def test_random_tail_is_not_taken_for_a_mismatch(monkeypatch):
+    for seed in range(20):
+        monkeypatch.setattr(stateful_tails.SkippingTail, "seed", seed)
+        harness = create_harness(f"{stateful_tails.__name__}:SkippingTail")
+        assert not harness.replica.committed.is_plain
 
 
 def test_count_of_the_passes_advances():

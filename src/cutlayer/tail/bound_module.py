@@ -97,7 +97,13 @@ class BoundModule:
             entry for entry in layout.constants if entry.names[0].endswith(_EXTRA_STATE)
         ]
         entries = [entry for entry in layout.entries if entry not in self._extra_entries]
-        self._byte_entries = [entry for entry in entries if entry.dtype != torch.float32]
+        # A view that the tail resizes would overwrite its neighbours in `flat`.
+        self._copied_entries = [
+            entry
+            for entry in entries
+            if entry.dtype != torch.float32 or not updates.resized.isdisjoint(entry.names)
+        ]
+        self.merged_buffer_names -= updates.resized
         for entry in entries:
             tensor = entry.read(self.flat)
             for name in entry.names:
@@ -105,6 +111,7 @@ class BoundModule:
                 getattr(owner, attribute).data = tensor
                 if name in self.merged_buffer_names and entry in layout.buffers:
                     self._buffer_views.append((owner, attribute, getattr(owner, attribute)))
+        self._copy_entries()
         is_packed = self.is_bfloat16 and device.type == "cpu"
         self._layers = Bfloat16Layers(self.module, not self.is_standard) if is_packed else None
         has_chains = self.flat.is_cpu and not is_plain
@@ -136,9 +143,7 @@ class BoundModule:
             np.copyto(self.flat.numpy(), weights)
         else:
             self.flat.copy_(torch.from_numpy(np.require(weights, requirements="W")))
-        for entry in self._byte_entries:
-            for name in entry.names:
-                getattr(*find_owner(self.module, name)).data = entry.read(self.flat)
+        self._copy_entries()
         for entry in self._extra_entries:
             for name in entry.names:
                 find_owner(self.module, name)[0].set_extra_state(entry.read(self.flat).clone())
@@ -253,6 +258,8 @@ class BoundModule:
     def replace_state(self, state: Mapping[str, Tensor]) -> AbstractContextManager[None]:
         """Within the block, compute on `state`. Extra state is constant, and so the same in it."""
         tensors = {name: each for name, each in state.items() if not name.endswith(_EXTRA_STATE)}
+        for name in (name for entry in self._copied_entries for name in entry.names):
+            tensors[name] = tensors[name].clone()
         return replace_tensors(self.module, tensors)
 
     def concatenate_outputs(self, outputs: object, row_count: int) -> Tensor:
@@ -270,6 +277,11 @@ class BoundModule:
                 "of tensors with one row per sample"
             )
         return torch.cat(columns, dim=1)
+
+    def _copy_entries(self) -> None:
+        for entry in self._copied_entries:
+            for name in entry.names:
+                getattr(*find_owner(self.module, name)).data = entry.read(self.flat).clone()
 
     def _read_counters(self) -> list[object]:
         values = (getattr(owner, attribute) for owner, attribute in self._counters)

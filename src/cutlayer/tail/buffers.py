@@ -17,6 +17,7 @@ class BufferUpdates(NamedTuple):
 
     Attributes:
         batch_dependent, batch_independent: buffers. Spectral normalization's depend on no batch.
+        resized: buffers whose shape changes, as those of a quantization's observer do.
         parameters: those that a pass writes, as a weight constraint does.
         counters: numbers and buffers outside the `state_dict` that advance with every pass.
         merged_parameters, merging_modules: what `train(False)` writes, as in LoRA, and where.
@@ -24,6 +25,7 @@ class BufferUpdates(NamedTuple):
 
     batch_dependent: Set[str] = frozenset()
     batch_independent: Set[str] = frozenset()
+    resized: Set[str] = frozenset()
     parameters: Set[str] = frozenset()
     counters: Set[str] = frozenset()
     merged_parameters: Set[str] = frozenset()
@@ -55,6 +57,7 @@ def find_buffer_updates(
         module = build_module()
         perturb_parameters((each for each in module.parameters() if each.requires_grad), seed=0)
         states = [_read_state(module)]
+        shapes.update(_list_shapes(module))
         for _ in range(2):
             # A tail may reject random activations. What it did not reach stays constant.
             with contextlib.suppress(Exception), torch.no_grad():
@@ -65,6 +68,7 @@ def find_buffer_updates(
     def list_changes(old: dict[str, object], new: dict[str, object]) -> set[str]:
         return {name for name in old.keys() | new.keys() if old.get(name) != new.get(name)}
 
+    shapes: set[tuple[str, torch.Size]] = set()
     initial, first, second = record_states(torch.rand(2, *activation_shape))[1]
     module, others = record_states(torch.randn(3, *activation_shape) * 100)
     dependent = list_changes(first, others[1]) | list_changes(second, others[2])
@@ -81,6 +85,7 @@ def find_buffer_updates(
     return BufferUpdates(
         batch_dependent=dependent & buffer_names,
         batch_independent=(updated - dependent) & buffer_names,
+        resized={name for name, _ in shapes - _list_shapes(module)},
         parameters=written & parameter_names,
         counters=(updated & advanced & initial.keys()) - dependent - stored_names,
         merged_parameters=merged,
@@ -98,9 +103,14 @@ def _read_state(module: nn.Module) -> dict[str, object]:
     }
     for list_tensors in (module.named_parameters, module.named_buffers):
         for name, tensor in list_tensors(remove_duplicate=False):
-            values = tensor.detach().to_dense().contiguous().view(-1).view(torch.uint8)
-            state[name] = zlib.crc32(values.numpy().data)
+            # Without a copy, `numpy` would forbid the tail to resize the tensor.
+            values = tensor.detach().to_dense().clone(memory_format=torch.contiguous_format)
+            state[name] = zlib.crc32(values.view(-1).view(torch.uint8).numpy().data)
     return state
+
+
+def _list_shapes(module: nn.Module) -> set[tuple[str, torch.Size]]:
+    return {(name, each.shape) for name, each in module.named_buffers(remove_duplicate=False)}
 
 
 def _find_train_method(module: nn.Module, name: str) -> str:

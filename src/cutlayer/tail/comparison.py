@@ -28,6 +28,8 @@ NOISE_FACTOR = 4
 """A difference may also be this many times what rounding or dropout does to the plain module."""
 ATTEMPT_COUNT = 3
 """Rounding can switch a ReLU, so only a difference on this many batches is a mismatch."""
+LAST_NOISE_SAMPLE_COUNT = 12
+"""A tail that skips a layer at random often gives the same result twice."""
 MIN_GRADIENT_SHARE = 0.01
 """A gradient below this share of the largest one may be all rounding, as before a normalization."""
 MAX_SAMPLE_SIZE = 1 << 14
@@ -137,13 +139,13 @@ class TailComparison:
         tolerance = BFLOAT16_TOLERANCE if is_bfloat16 else FLOAT32_TOLERANCE
         tolerance *= 1 if self._model.flat.is_cpu or is_bfloat16 else 10
         mode = "training" if case.training else "evaluation"
-        for _ in range(ATTEMPT_COUNT):
+        for sample_count in [1] * (ATTEMPT_COUNT - 1) + [LAST_NOISE_SAMPLE_COUNT]:
             rows = self._draw_rows(case.row_count)
             description = f"for {len(rows)} row(s) in {mode} mode"
-            if not (expected := self._try_plain(case, rows)):
+            if not (expected := use_fixed_seed()(self._try_plain)(case, rows)):
                 return ""
             try:
-                with convert_allocation_failure(), use_state():
+                with convert_allocation_failure(), use_state(), use_fixed_seed():
                     errors = _measure_errors(self._run_served(case, rows), expected)
             except (torch.AcceleratorError, torch.OutOfMemoryError):
                 raise
@@ -152,13 +154,15 @@ class TailComparison:
             if max(errors.values()) <= tolerance:
                 return ""
             rounding = 2**-7 if is_bfloat16 else 2**-20
-            factors = 1 + rounding * (torch.rand(rows.shape, generator=self._generator) - 0.5)
-            noise = _measure_errors(self._try_plain(case, rows * factors), expected)
-            names = [
-                name for name in errors if errors[name] > tolerance + NOISE_FACTOR * noise[name]
-            ]
-            if not names:
-                return ""
+            names = list(errors)
+            for _ in range(sample_count):
+                factors = 1 + rounding * (torch.rand(rows.shape, generator=self._generator) - 0.5)
+                noise = _measure_errors(self._try_plain(case, rows * factors), expected)
+                names = [
+                    name for name in names if errors[name] > tolerance + NOISE_FACTOR * noise[name]
+                ]
+                if not names:
+                    return ""
         return (
             f"{names[0]} differs by {errors[names[0]]:.1%} {description}, first in "
             f"{self._find_layer(case, rows, use_state)}. Keep all state that "
