@@ -190,6 +190,7 @@ class Program:
                 if method == "flush":
                     await self.client.flush(0)
                 else:
+                    self.model.start_call(index)
                     await self.client.train_step(*BATCHES[index], timeout=0)
             assert raised.value.unknown_step_ids == tuple(each.step_id for each in steps)
             for step in steps:
