@@ -92,3 +92,12 @@ def test_a_departed_clients_renewal_leaves_its_tombstone_unchanged(
     run_blocking(cluster.admin.async_admin.call("POST", "/renew", request, bytes, 60))
     version = read_backup(cluster, tmp_path / "after").version
     assert (version.number, version.clients) == (expected.number, expected.clients)
+
+
+def test_a_repeated_restore_names_the_releases_that_it_left_out(cluster, resend_request, tmp_path):
+    run_command(cluster, "release", "reused")
+    run_command(cluster, "backup", tmp_path / "backup")
+    run_command(cluster, "release", "reused", "--delete", "--yes")
+    run_command(cluster, "release", "reused")
+    assert "'reused' already exists" in run_command(cluster, "restore", tmp_path / "backup")
+    assert b"'reused' already exists" in resend_request("/admin/restore")

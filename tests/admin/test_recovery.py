@@ -8,6 +8,7 @@ import msgspec
 import pytest
 
 from cutlayer import AuthenticationError, Client
+from cutlayer.admin.dashboard.access import load_token
 from cutlayer.bench.cluster.local import LocalCluster, wait_until
 from cutlayer.protocol.errors import InvalidRequestError
 from cutlayer.protocol.operations import RevokeRequest
@@ -208,3 +209,25 @@ def test_no_file_of_an_idle_server_keeps_label_counts_after_a_leave(
     wait_until(lambda: "ALARM" in cluster.admin.get_status(timeout=60).problem)
     recover_cluster(cluster, tmp_path / "backup", tmp_path / "again")
     assert get_client_status(cluster, client.name).state == "left"
+
+
+def test_a_cluster_that_lost_its_disk_does_not_replace_the_backup(tmp_path, make_batch):
+    with LocalCluster(tmp_path / "cluster") as cluster:
+        with Client(*cluster.join_clients(["clinic"])) as client:
+            client.train_step(*make_batch())
+        run_command(cluster, "backup", tmp_path / "backup")
+        expected = (tmp_path / "backup").read_bytes()
+        cluster.wipe(0)
+        cluster.start(0)
+        cluster.wait_until_healthy()
+        assert "has seen version" in run_command(
+            cluster, "backup", tmp_path / "backup", exit_code=1
+        )
+        assert (tmp_path / "backup").read_bytes() == expected
+
+
+def test_recovery_keeps_the_dashboards_token(cluster, tmp_path):
+    token = load_token(cluster.admin_directory / "dashboard-token")
+    run_command(cluster, "backup", tmp_path / "backup")
+    run_command(cluster, "recover", tmp_path / "backup", tmp_path / "new")
+    assert load_token(tmp_path / "new" / "admin" / "dashboard-token") == token

@@ -1,10 +1,12 @@
 """The operator's requests beyond invitations and status. This module imports no tensor library."""
 
+import contextlib
 from typing import Literal
 
 from cutlayer.admin.client import COMMAND_TIMEOUT_SECONDS, AsyncAdmin
+from cutlayer.deployment.membership import get_membership_file, read_membership
 from cutlayer.protocol import operations
-from cutlayer.protocol.errors import InvalidRequestError
+from cutlayer.protocol.errors import ConfigurationError, InvalidRequestError
 from cutlayer.protocol.invitation import check_client_name
 from cutlayer.protocol.records import InvitationRecord, ServerAddress
 
@@ -53,6 +55,17 @@ async def set_server_address(admin: AsyncAdmin, index: int, address: ServerAddre
 
 
 async def create_backup(admin: AsyncAdmin, timeout: float = COMMAND_TIMEOUT_SECONDS) -> bytes:
+    """Raises InvalidRequestError if the cluster has lost versions that this admin has seen."""
+    seen_version = 0
+    with contextlib.suppress(ConfigurationError):  # A damaged file must not prevent backups.
+        seen_version = read_membership(admin.directory).version
+    if (version := await admin.read_version(timeout)) < seen_version:
+        raise InvalidRequestError(
+            f"the cluster is at version {version}, and this admin has seen version {seen_version}; "
+            "start the servers on their original disks, or run `cutlayer recover` with the last "
+            "backup. To back up this state anyway, rename "
+            f"{get_membership_file(admin.directory)}"
+        )
     backup = await admin.download("/admin/backup", timeout)
     await admin.store_membership()
     return backup

@@ -78,6 +78,11 @@ class ServerConfig(AdminConfig, frozen=True, kw_only=True, forbid_unknown_fields
 
     index: Annotated[int, msgspec.Meta(ge=0)]
 
+    @property
+    def server_name(self) -> str:
+        """Data directories store this as their owner."""
+        return f"server {self.index} of cluster {self.cluster_id}"
+
 
 ConfigT = TypeVar("ConfigT", bound=ConfigFile)
 AdminConfigT = TypeVar("AdminConfigT", bound=AdminConfig)
@@ -106,11 +111,16 @@ def write_config(path: Path, config: ConfigFile) -> None:
 def store_addresses(
     path: Path, config: AdminConfigT, servers: tuple[ServerAddress, ...], servers_revision: int
 ) -> AdminConfigT:
-    """Return `config` with new addresses, and write it to `path` unless that is read-only."""
-    config = msgspec.structs.replace(config, servers=servers, servers_revision=servers_revision)
-    with contextlib.suppress(OSError):
-        write_config(path, config)
-    return config
+    """Return `config` with new addresses, and put them in `path` unless that is read-only.
+
+    The file is read again, because the operator may have edited it for the next start.
+    """
+    addresses = {"servers": servers, "servers_revision": servers_revision}
+    with contextlib.suppress(OSError, ConfigurationError, FormatVersionError):
+        stored = read_config(path, type(config), "")
+        if stored.servers_revision < servers_revision:
+            write_config(path, msgspec.structs.replace(stored, **addresses))
+    return msgspec.structs.replace(config, **addresses)
 
 
 class CredentialDirectory:
@@ -162,6 +172,7 @@ class AdminDirectory(CredentialDirectory):
     def __init__(self, path: Path | str) -> None:
         super().__init__(path)
         self.config_file = self.path / "admin.json"
+        self.dashboard_token_file = self.path / "dashboard-token"
 
     @functools.cached_property
     def config(self) -> AdminConfig:

@@ -84,7 +84,7 @@ def get_wal_directory(data_directory: Path) -> Path:
 def inspect_disk(data_directory: Path, server_name: str) -> DiskMarker:
     """Return the marker, with `fault` set if the disk may have lost acknowledged writes."""
     path = data_directory / MARKER_NAME
-    marker = _read_marker(path)
+    marker = read_marker(path)
     if marker is None or marker.state == "empty":
         # A copy of an empty disk may predate votes, so it cannot keep its disk ID.
         if marker is None or marker.file_identity != _get_file_identity(path):
@@ -94,14 +94,18 @@ def inspect_disk(data_directory: Path, server_name: str) -> DiskMarker:
         return msgspec.structs.replace(
             marker, state="member", fault=f"its file {MARKER_NAME} is missing or damaged"
         )
-    if marker.server_name != server_name:
-        raise ConfigurationError(
-            f"the data directory {data_directory} belongs to {marker.server_name}, not to "
-            f"{server_name}; pass this server's own --data-dir, or an empty one"
-        )
+    require_same_server(data_directory, marker.server_name, server_name)
     if marker.file_identity != _get_file_identity(path):
         return msgspec.structs.replace(marker, fault=marker.fault or "it is a copy")
     return marker
+
+
+def require_same_server(data_directory: Path, owner_name: str, server_name: str) -> None:
+    if owner_name != server_name:
+        raise ConfigurationError(
+            f"the data directory {data_directory} belongs to {owner_name}, not to "
+            f"{server_name}; pass this server's own --data-dir, or an empty one"
+        )
 
 
 def find_etcd_fault(data_directory: Path, marker: DiskMarker) -> str:
@@ -131,7 +135,7 @@ def write_marker(data_directory: Path, marker: DiskMarker) -> None:
 
 def trust_disk(data_directory: Path) -> None:
     """Accept a copy of a stopped server's data directory as the original."""
-    marker = _read_marker(data_directory / MARKER_NAME)
+    marker = read_marker(data_directory / MARKER_NAME)
     if marker is None:
         raise ConfigurationError(
             f"{data_directory} has no valid file {MARKER_NAME}; "
@@ -142,7 +146,7 @@ def trust_disk(data_directory: Path) -> None:
     write_marker(data_directory, msgspec.structs.replace(marker, fault=""))
 
 
-def _read_marker(path: Path) -> DiskMarker | None:
+def read_marker(path: Path) -> DiskMarker | None:
     """Return None if the file is missing or fails its checksum."""
     content = decode_checked(path.read_bytes(), FORMAT_VERSION, path) if path.exists() else None
     return None if content is None else msgspec.json.decode(content, type=DiskMarker)

@@ -70,8 +70,7 @@ class EtcdMember:
         self._gateway = EtcdGateway(servers, server_directory.create_peer_client_context())
         self._cluster = EtcdCluster(self._gateway, self._index)
         self._crash_count = 0
-        server_name = f"server {self._index} of cluster {server_directory.config.cluster_id}"
-        self.disk = DiskTracker(data_directory, server_name)
+        self.disk = DiskTracker(data_directory, server_directory.config.server_name)
 
     @property
     def _marker(self) -> DiskMarker:

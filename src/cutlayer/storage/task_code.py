@@ -1,6 +1,7 @@
 """The tail's code and files as a node read them at start-up."""
 
 import importlib.util
+import os
 from pathlib import Path
 
 import msgspec
@@ -58,6 +59,8 @@ def read_task_files(directory: Path) -> dict[str, bytes]:
     for path in directory.glob("*"):
         if path.name.startswith((".", "task.toml", "__pycache__")) or path.name.endswith("~"):
             continue
+        if path.name.encode(errors="replace") != os.fsencode(path.name):
+            raise ConfigurationError(f"the name of {str(path)!a} is not UTF-8; rename it")
         if path.is_dir():
             files |= {f"{path.name}/{name}": data for name, data in read_task_files(path).items()}
         else:

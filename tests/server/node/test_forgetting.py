@@ -90,6 +90,11 @@ def test_the_warning_names_absent_clients_and_the_cause_until_they_leave(tmp_pat
         assert "second" not in status.warnings[-1]
         assert 'client="second"' not in format_metrics(status)
 
+        # A server without a majority cannot know who else has left.
+        cluster.kill(max(survivors))
+        wait_until(lambda: not cluster.admin.get_status(timeout=60).can_commit)
+        assert not any(each.cache_scores for each in get_clients().values())
+
 
 def create_node(sample_count):
     node = Mock(index=0, get_routing_weights=lambda: [1, 1], pool=Mock(responsive={}))

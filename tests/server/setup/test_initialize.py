@@ -7,12 +7,13 @@ import time
 import pytest
 import safetensors.torch
 import torch
+from msgspec.structs import replace
 
 from cutlayer import ConfigurationError, FormatVersionError, InvalidRequestError
-from cutlayer.deployment import certificates
+from cutlayer.deployment import certificates, directories
 from cutlayer.deployment.directories import AdminDirectory, ServerDirectory, parse_address
 from cutlayer.protocol.records import Identity, ServerAddress
-from cutlayer.server.setup.initialize import create_cluster_directory
+from cutlayer.server.setup.initialize import create_cluster_directory, stage_cluster_directory
 
 ADDRESSES = [ServerAddress("127.0.0.1", 7000), ServerAddress("b.example", 7000)]
 TASK = '[task]\ntail = "init_tail:build"\nactivation_shape = [3]\nclass_count = 2\n'
@@ -131,3 +132,20 @@ def test_other_format_version_is_refused(directory):
 def test_malformed_certificate_request_is_refused():
     with pytest.raises(InvalidRequestError, match="certificate_request"):
         certificates.get_request_fingerprint("-----BEGIN CERTIFICATE REQUEST-----")
+
+
+def test_only_one_of_two_concurrent_commands_succeeds(tmp_path):
+    with pytest.raises(ConfigurationError, match="admin"), stage_cluster_directory(tmp_path) as new:
+        (new / "admin").mkdir()
+        create_cluster_directory(tmp_path, ADDRESSES)
+    assert not (tmp_path / "admin" / "admin").exists()
+
+
+def test_new_addresses_keep_an_edit_of_the_file(directory):
+    server = ServerDirectory(directory / "server-0")
+    edited = replace(server.config, client_certificate_days=7)
+    directories.write_config(server.config_file, edited)
+    addresses = (ADDRESSES[0], ServerAddress("c.example", 7000))
+    directories.store_addresses(server.config_file, server.config, addresses, 5)
+    expected = replace(edited, servers=addresses, servers_revision=5)
+    assert ServerDirectory(server.path).config == expected

@@ -176,7 +176,7 @@ def dashboard_command(admin_directory: Path, port: int, token_file: Path | None)
     """Serve a read-only page and Prometheus metrics on 127.0.0.1, to those who have the token."""
     from cutlayer.admin.dashboard.server import run_dashboard
 
-    token_path = token_file or admin_directory / "dashboard-token"
+    token_path = token_file or AdminDirectory(admin_directory).dashboard_token_file
 
     def report_url(url: str) -> None:
         click.echo(f"{url}\n/metrics needs the bearer token in {token_path}.")

@@ -92,7 +92,8 @@ class PeerCalls:
                 streams = await accept_tls_stream(connection, self._server_context)
         except OSError:
             return
-        with contextlib.closing(MessageChannel[_CacheCall](*streams, _CacheCall)) as channel:
+        channel = MessageChannel[_CacheCall](*streams, _CacheCall)
+        with contextlib.closing(channel), contextlib.suppress(msgspec.DecodeError):
             channel.send(self._handshake)
             # A sender that is not in `servers` has been replaced.
             while (call := await channel.receive()) and call.sender in self.servers:

@@ -7,15 +7,19 @@ import socket
 import ssl
 import struct
 import time
+from collections import deque
 from typing import Any, Generic, TypeVar
 
 import msgspec
 
-from cutlayer.system.buffers import Buffer, allocate_buffer, encode_parts
+from cutlayer.system.buffers import Buffer, allocate_buffer, encode_parts, split_chunks
 
 # One iteration of the event loop reads up to twice this from each connection.
 STREAM_BUFFER_BYTES = 1 << 20
 MAX_SMALL_FRAME_BYTES = 4 << 20
+MAX_DIRECT_FRAME_BYTES = 64 << 20
+"""A larger frame is written in chunks, since libuv closes a stream at a write of over 2 GiB."""
+MAX_FRAME_BYTES = 1 << 40
 LISTEN_BACKLOG = 4096
 _LENGTH = struct.Struct(">Q")
 
@@ -75,6 +79,8 @@ class MessageChannel(Generic[MessageT]):
         self._reader = reader
         self._writer = writer
         self._has_sent_eof = False
+        self._queued_frames: deque[list[Buffer]] = deque()
+        self._write_task: asyncio.Task[None] | None = None
         self._decoder: msgspec.msgpack.Decoder[MessageT] = msgspec.msgpack.Decoder(message_type)
 
     @classmethod
@@ -87,20 +93,41 @@ class MessageChannel(Generic[MessageT]):
         return not (self._reader.at_eof() or self._writer.is_closing())
 
     def send(self, message: object) -> None:
-        if not (self._has_sent_eof or self._writer.is_closing()):
-            for part in encode_frame_parts(message):
+        if self._has_sent_eof or self._writer.is_closing():
+            return
+        frame = encode_frame_parts(message)
+        if self._write_task or sum(map(len, frame)) > MAX_DIRECT_FRAME_BYTES:
+            self._queued_frames.append(frame)
+            self._write_task = self._write_task or asyncio.create_task(self._write_queued_frames())
+        else:
+            for part in frame:
                 self._writer.write(part)
+
+    async def _write_queued_frames(self) -> None:
+        with contextlib.suppress(OSError):
+            while self._queued_frames:
+                async for chunk in split_chunks(self._queued_frames.popleft()):
+                    if not self._writer.is_closing():
+                        self._writer.write(chunk)
+                        await self._writer.drain()
+            if self._has_sent_eof and not self._writer.is_closing():
+                self._writer.write_eof()
+        self._queued_frames.clear()
+        self._write_task = None
 
     def send_eof(self) -> None:
         """End this direction of a stream without TLS. Later messages are dropped."""
         if not (self._has_sent_eof or self._writer.is_closing()):
             self._has_sent_eof = True
-            self._writer.write_eof()
+            if not self._write_task:
+                self._writer.write_eof()
 
     async def receive(self) -> MessageT | None:
         """Return the next message, or None once the connection has ended."""
         try:
             (length,) = _LENGTH.unpack(await self._reader.readexactly(_LENGTH.size))
+            if length > MAX_FRAME_BYTES:
+                raise msgspec.DecodeError(f"a frame has the length {length}, as text would have")
             if length <= MAX_SMALL_FRAME_BYTES:
                 return self._decoder.decode(await self._reader.readexactly(length))
             # Decoding a snapshot verifies its checksum.
@@ -120,6 +147,8 @@ class MessageChannel(Generic[MessageT]):
         return frame.toreadonly()
 
     async def flush_and_close(self) -> None:
+        if self._write_task:
+            await self._write_task
         self._writer.close()
         with contextlib.suppress(OSError):
             await self._writer.wait_closed()

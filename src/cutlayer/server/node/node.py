@@ -36,6 +36,7 @@ from cutlayer.server.ipc.worker_messages import (
     ToNode,
 )
 from cutlayer.server.node.control.api import ControlApi
+from cutlayer.server.node.data_owner import check_owner, store_owner
 from cutlayer.server.node.local_task import LocalTask
 from cutlayer.server.node.replication.commit_driver import CommitDriver
 from cutlayer.server.node.replication.peers import PeerNetwork
@@ -73,6 +74,7 @@ class Node:
         self.on_harm: Callable[[HarmDetected], None]
         store = VersionStore(data_directory / "versions")
         snapshot, candidates = store.load()
+        check_owner(directory, data_directory, snapshot)
         local_task.check_stored(snapshot, candidates)
         local_task.code.write_copy()
         self.layout = Layout(build_tail(task, local_task.code.directory))
@@ -94,6 +96,7 @@ class Node:
         local_task.check_tensors((snapshot or first).tensors, first.tensors)
         if snapshot and snapshot.number < initial.number:
             raise ConfigurationError(f"{data_directory} is from before the recovery; delete it")
+        store_owner(directory, data_directory)
         context = Context(
             index=self.index,
             server_count=len(config.servers),

@@ -3,7 +3,6 @@
 import contextlib
 import itertools
 import secrets
-import shutil
 import tempfile
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from pathlib import Path
@@ -84,8 +83,15 @@ def stage_cluster_directory(directory: Path) -> Iterator[Path]:
     directory.mkdir(parents=True, exist_ok=True)
     with tempfile.TemporaryDirectory(dir=directory, prefix=".init-") as staging_name:
         yield Path(staging_name)
+        # "admin" is first, and only one of two concurrent commands can rename theirs.
         for path in sorted(Path(staging_name).iterdir()):
-            shutil.move(path, directory / path.name)
+            try:
+                path.rename(directory / path.name)
+            except OSError as error:
+                raise ConfigurationError(
+                    f"cannot create {directory / path.name} ({error.strerror}); "
+                    "choose another directory"
+                ) from error
     sync_directory(directory)
 
 

@@ -64,7 +64,8 @@ def create_recovery_directory(
     with stage_cluster_directory(directory) as staging_directory:
         admin = AdminDirectory(staging_directory / "admin")
         keys = (old_admin.key_file, *map(old_admin.get_ca_key_file, ROLES))
-        copy_shared_files(old_admin, (old_admin.certificate_file, *keys), admin.path)
+        tokens = filter(Path.exists, [old_admin.dashboard_token_file])
+        copy_shared_files(old_admin, (old_admin.certificate_file, *keys, *tokens), admin.path)
         write_config(admin.config_file, config)
         write_config(get_membership_file(admin), describe_membership(backup.version))
         for index in range(len(servers)):

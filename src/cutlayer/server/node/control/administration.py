@@ -153,10 +153,15 @@ class Administration:
         version, number = await self._driver.read(), backup.version.number
         backup.check_task(directory.task, version.tensors)
         backup.check_history(version)
-        warnings: list[str] = []
+        saved, table = backup.version.get_releases(), version.get_releases()
         if version.restored_number <= request.seen_version:
-            saved = backup.version.get_releases()
             warnings = await self._releases.restore_releases(saved, backup.release_files)
+        else:  # The reply to an earlier attempt may have been lost.
+            warnings = [
+                table.find_addition_error(release) or f"release {release.name!r} was deleted again"
+                for release in saved.confirmed
+                if release not in table.confirmed
+            ]
         command = registry.RestoreTail(backup.version.tensors, number, request.seen_version)
         version = await self._submit_command(command, backup_version=number)
         for restore in version.restores:

@@ -45,6 +45,7 @@ class ControlApi:
     def __init__(self) -> None:
         self._routes: dict[tuple[str, str], _ControlRoute] = {}
         self._retained_replies: dict[tuple[Role, str], _RetainedReply] = {}
+        self._discard_count = 0
 
     def add_route(
         self, method: str, path: str, role: Role, handler: Handler, request_type: type | None = None
@@ -62,6 +63,7 @@ class ControlApi:
         retained = self._retained_replies.get(key)
         if retained and retained.etag == request.resumed_etag and offset < len(retained.body):
             return self._retain_reply(request, retained.etag, retained.body, offset)
+        discard_count = self._discard_count
         try:
             result = await self._call_handler(request)
         except CutlayerError as error:
@@ -70,13 +72,17 @@ class ControlApi:
             logger.exception("%s %r failed", request.method, request.path)
             return Failed(request.request_id, ErrorReply("error", "internal error; see the log"))
         if isinstance(result, bytes | memoryview):
-            return self._retain_reply(request, f'"{secrets.token_hex(16)}"', result, 0)
+            reply = self._retain_reply(request, f'"{secrets.token_hex(16)}"', result, 0)
+            if discard_count != self._discard_count:  # It may be from before a leave.
+                self._retained_replies.pop(key).expiry.cancel()
+            return reply
         if isinstance(result, str):
             return ControlReply(request.request_id, "text/plain", result.encode())
         return ControlReply(request.request_id, "application/json", msgspec.json.encode(result))
 
     def discard_retained_replies(self) -> None:
         """Call this after a leave, since a backup holds each client's label counts."""
+        self._discard_count += 1
         while self._retained_replies:
             self._retained_replies.popitem()[1].expiry.cancel()
 

@@ -78,6 +78,8 @@ class Inspection:
         reports, assessments = await asyncio.gather(
             self._collect_reports(), self._forgetting.assess_clients(REPORT_TIMEOUT_SECONDS)
         )
+        if reason:
+            assessments = {}  # This server may be missing a leave.
         version = node.driver.version
         servers = self._list_servers(reports)
         lifetime = 86400 * node.directory.config.client_certificate_days

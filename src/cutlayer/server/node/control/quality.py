@@ -32,7 +32,7 @@ class QualityApi:
     def __init__(self, node: Node, replica: HistoryReplica) -> None:
         self._node = node
         self._replica = replica
-        self._report_counts: collections.Counter[str] = collections.Counter()
+        self._report_counts: collections.Counter[Identity] = collections.Counter()
         self._counts_expire_at = 0.0
         node.api.add_route("POST", QUALITY_PATH, "client", self._accept_report, QualityReport)
 
@@ -50,7 +50,7 @@ class QualityApi:
 
     async def _accept_report(self, identity: Identity, report: QualityReport) -> None:
         name = identity.name
-        self._count_report(name)
+        self._count_report(identity)
         require_active_client(await self._node.driver.read(), identity)
         _check_report(report, self._node.task.task)
         now = await self._replica.fetch_time()
@@ -66,14 +66,15 @@ class QualityApi:
             points.append(HistoryPoint("first_scores", name, now, scores))
         await self._replica.publish_points(points)
 
-    def _count_report(self, name: str) -> None:
+    def _count_report(self, identity: Identity) -> None:
+        """The key is not yet checked, so a replaced one must not use its successor's limit."""
         if (now := time.monotonic()) >= self._counts_expire_at:
             self._report_counts.clear()
             self._counts_expire_at = now + 60
-        self._report_counts[name] += 1
-        if self._report_counts[name] > MAX_REPORTS_PER_MINUTE:
+        self._report_counts[identity] += 1
+        if self._report_counts[identity] > MAX_REPORTS_PER_MINUTE:
             raise InvalidRequestError(
-                f"client {name!r} sent over {MAX_REPORTS_PER_MINUTE} reports in a minute; "
+                f"client {identity.name!r} sent over {MAX_REPORTS_PER_MINUTE} reports in a minute; "
                 "send the next one later"
             )
 

@@ -151,7 +151,8 @@ class BatchService:
     def open_job(
         self, caller: Caller, step_id: int, body_size: int, content: StreamReader
     ) -> BatchJob:
-        credit = self._flow.open_credit(caller.identity.name, body_size)
+        identity = caller.identity
+        credit = self._flow.open_credit(identity.name, body_size, identity.key_fingerprint)
         upload = Upload(content, is_contended=lambda: credit.pool.upload_waiters)
         return BatchJob(caller, step_id, body_size, credit, upload, self._link.open_request())
 

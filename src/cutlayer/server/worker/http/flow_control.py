@@ -87,15 +87,18 @@ class FlowControl:
     def __init__(self, get_window_size: Callable[[], int]) -> None:
         self._get_window_size = get_window_size
         self._virtual_time = 0
-        self._accounts: dict[str, _Account] = defaultdict(lambda: _Account(self._virtual_time))
+        self._accounts: dict[tuple[str, str], _Account] = defaultdict(
+            lambda: _Account(self._virtual_time)
+        )
         self._fast_pool, self._unmeasured_pool, self._slow_pool = _Pool(), _Pool(), _Pool()
         self._compute_waiters: list[Credit] = []
         self._window: set[Credit] = set()
         self._recent_accounts: deque[_Account] = deque(maxlen=RECENT_BATCH_COUNT)
         self._batch_count = self._row_count = 0
 
-    def open_credit(self, client: str, body_size: int) -> Credit:
-        account = self._accounts[client]
+    def open_credit(self, client: str, body_size: int, key_fingerprint: str = "") -> Credit:
+        """The key is not yet checked, so a replaced one must not use its successor's account."""
+        account = self._accounts[client, key_fingerprint]
         if account.batch_count >= MAX_BATCHES_PER_CLIENT:
             raise UnavailableError(
                 f"not applied: client {client!r} has {MAX_BATCHES_PER_CLIENT} batches in progress"
