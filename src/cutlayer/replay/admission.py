@@ -65,6 +65,7 @@ class _OpenBlock:
     sample_count: int = 0
     positive_counts: NDArray[np.int64] = field(default_factory=lambda: np.zeros(1, np.int64))
     rare_rows: dict[int, deque[Rows]] = field(default_factory=dict)
+    searched_block_ids: set[str] = field(default_factory=set)
 
 
 class RowCollector:
@@ -143,12 +144,32 @@ class RowCollector:
             latest = candidate.rare_rows.setdefault(finding, deque(maxlen=_RARE_ROWS_PER_FINDING))
             latest.appendleft(row)
         if self._is_multilabel:
-            is_rare = _find_rare_findings(candidate, selection.labels)
-            for finding in np.flatnonzero(~is_rare).tolist():
-                candidate.rare_rows.pop(finding, None)
             candidate.sample_count += len(selection.labels)
             positive_counts = (selection.labels == 1).sum(axis=0)
             candidate.positive_counts = candidate.positive_counts + positive_counts
+
+    def take_unsearched_block_ids(self, client: str, listed_ids: set[str]) -> set[str]:
+        """Return the blocks whose rows the caller must pass to `add_listed_positives`."""
+        candidate = self._candidates.get(client)
+        if not (self._is_multilabel and candidate and candidate.rows):
+            return set()
+        searched_ids, candidate.searched_block_ids = candidate.searched_block_ids, listed_ids
+        return listed_ids - searched_ids
+
+    def add_listed_positives(self, client: str, rows: Rows) -> None:
+        """Complete the latest positives from a listed block, which a new block will evict.
+
+        Another worker may have collected them, or this one before the client paused.
+        """
+        if (candidate := self._candidates.get(client)) is None:
+            return
+        held = {_get_row_key(row): row for each in candidate.rare_rows.values() for row in each}
+        for index, finding in np.argwhere(rows["targets"] == 1).tolist():
+            latest = candidate.rare_rows.setdefault(finding, deque(maxlen=_RARE_ROWS_PER_FINDING))
+            if len(latest) < _RARE_ROWS_PER_FINDING:
+                row = held.setdefault(key := _get_row_key(rows[[index]]), rows[[index]])
+                if key not in map(_get_row_key, latest):
+                    latest.append(row)
 
     def take_block(self, client: str, demand: Demand, now: float) -> tuple[int, Rows] | None:
         """Return the step ID and the rows of a block that is due.
@@ -191,18 +212,29 @@ class RowCollector:
 
     def _select_rare_rows(self, candidate: _OpenBlock) -> list[Rows]:
         """Return the latest positives of the rare findings, newest and then rarest first."""
+        is_rare = _is_rare(candidate.positive_counts, candidate.sample_count)
         ranked = [
             (age, candidate.positive_counts[finding], row)
             for finding, rows in candidate.rare_rows.items()
             for age, row in enumerate(rows)
+            if is_rare[finding]
         ]
         return [row for *_, row in sorted(ranked, key=lambda item: item[:2])]
 
 
 def _find_rare_findings(candidate: _OpenBlock, labels: NDArray[Any]) -> NDArray[np.bool_]:
     """Return which findings a block would often miss, with the new `labels` counted."""
-    positive_counts: NDArray[np.int64] = candidate.positive_counts + (labels == 1).sum(axis=0)
-    return positive_counts <= 1 + RARE_PREVALENCE * (candidate.sample_count + len(labels))
+    positive_counts = candidate.positive_counts + (labels == 1).sum(axis=0)
+    return _is_rare(positive_counts, candidate.sample_count + len(labels))
+
+
+def _is_rare(positive_counts: NDArray[np.int64], sample_count: int) -> NDArray[np.bool_]:
+    return positive_counts <= 1 + RARE_PREVALENCE * sample_count
+
+
+def _get_row_key(row: Rows) -> bytes:
+    """Return the activations of one row, without the padding that it has in a stored block."""
+    return bytes(row["payload"][0].rstrip(b"\0"))
 
 
 def _get_capacity(demand: Demand) -> int:

@@ -6,10 +6,15 @@ from unittest.mock import Mock
 import msgspec
 import numpy as np
 import pytest
+import torch
 
+from cutlayer.protocol.records import LedgerEntry
 from cutlayer.protocol.task import ReplaySettings, Task, TaskSettings
+from cutlayer.protocol.tensors import Batch
+from cutlayer.replay.block_store import BlockStore, encrypt_block
+from cutlayer.replay.key_shares import create_key
 from cutlayer.replay.quota import get_quota
-from cutlayer.replay.sampling import ReplayRows, ReplaySampler
+from cutlayer.replay.sampling import ReadableBlock, ReplayRows, ReplaySampler
 from cutlayer.replay.shares import MAX_WEIGHT, ReplayPlan
 from cutlayer.server.ipc.cache_messages import CacheUpdate, ClientCache, PlanUpdate
 from cutlayer.server.worker.replay_cache import WorkerCache
@@ -95,3 +100,38 @@ def test_batch_is_dropped_if_an_owner_leaves_while_its_rows_are_read(tmp_path, m
 
     monkeypatch.setattr(ReplaySampler, "draw_rows", draw_rows)
     assert cache._draw_replay_batch(8.0, 32) is None
+
+
+async def seal_next_block(directory, blocks, labels):
+    """Let a new worker train one batch. Append its block to `blocks`, and return the rows."""
+    task = Task(TaskSettings("tail:build", (16,), 2, "multilabel"))
+    sealed = asyncio.Queue()
+
+    async def run_committed(row_count, compute):
+        return None, Mock(number=1)
+
+    link, queue = Mock(version=Mock(restores=())), Mock(run_committed=run_committed)
+    cache_link = Mock(rows=Mock(append=lambda content: sealed.put_nowait(content) or 0))
+    cache = WorkerCache(task, directory, link, queue, Mock(), cache_link)
+    update_clients(cache, {"a": ClientCache(tuple(blocks))})
+    activations = torch.rand(32, 16, generator=torch.Generator().manual_seed(len(blocks)))
+    batch = Batch(activations, labels, "float32", b"")
+    cache.add_committed_step("a", 1, cache.select_rows("a", batch, LedgerEntry(sample_count=32)))
+    running = asyncio.create_task(cache.run(lambda: False))
+    content = await sealed.get()
+    running.cancel()
+    key = create_key(1)
+    block, ciphertext = encrypt_block(key, 1, content, 32)
+    BlockStore(directory / "cache").write_file("a", block.block_id, ciphertext)
+    blocks.append(ReadableBlock(block, key.secret))
+    return cache.sampler.read_rows("a", blocks[-1])
+
+
+@pytest.mark.parametrize("positive_count", [1, 2, 3])
+async def test_new_worker_keeps_the_rare_positives_of_listed_blocks(tmp_path, positive_count):
+    blocks, labels = [], torch.zeros(32, 2)
+    labels[:positive_count, 1] = 1
+    await seal_next_block(tmp_path, blocks, labels)
+    for _ in range(2):
+        rows = await seal_next_block(tmp_path, blocks, torch.zeros(32, 2))
+        assert rows["targets"].sum(axis=0).tolist() == [0, min(2, positive_count)]

@@ -102,11 +102,22 @@ class WorkerCache:
             ):
                 return
             for client in clients_with_rows:
+                await self._collect_listed_positives(client)
                 while taken := self._collector.take_block(
                     client, self._get_demand(client), time.monotonic()
                 ):
                     await self._seal_block(client, *taken)
             await self._reseal_stale_block()
+
+    async def _collect_listed_positives(self, client: str) -> None:
+        blocks = (self._clients.get(client) or ClientCache()).readable_blocks
+        listed_ids = {readable.block.block_id for readable in blocks}
+        block_ids = self._collector.take_unsearched_block_ids(client, listed_ids)
+        for readable in reversed(blocks):
+            if readable.block.block_id in block_ids:
+                rows = await asyncio.to_thread(self.sampler.read_rows, client, readable)
+                if rows is not None:
+                    self._collector.add_listed_positives(client, rows)
 
     def schedule_replay(self, client: str, live_row_count: float) -> None:
         """Count the rows of a live batch, and queue a replay pass if one is due."""
