@@ -177,13 +177,16 @@ def compute_center_loss(outputs, labels):
 class RareViewTail(nn.Conv2d):
     """`view` fails on a channels-last tensor, and only large batches reach it."""
 
+    max_flattened_row_count = 16
+
     def __init__(self):
         super().__init__(4, 4, 1)
         self.convolution, self.output = nn.Conv2d(4, 4, 1), nn.Linear(144, 3)
 
     def forward(self, activations):
         images = self.convolution(activations)
-        return self.output(images.view(len(images), -1) if len(images) > 16 else images.flatten(1))
+        is_large = len(images) > self.max_flattened_row_count
+        return self.output(images.view(len(images), -1) if is_large else images.flatten(1))
 
 
 def build_channels_last():

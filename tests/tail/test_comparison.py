@@ -163,6 +163,13 @@ def test_tail_that_depends_on_memory_formats_trains(tail, precision):
     assert harness.train(create_batch(32))[0].gradient.any()
 
 
+@pytest.mark.xfail(reason="no compared batch reaches the call of view", strict=True)
+def test_tail_that_calls_view_only_for_very_large_batches_trains(monkeypatch):
+    monkeypatch.setattr(stateful_tails.RareViewTail, "max_flattened_row_count", 100)
+    harness = create_harness(f"{stateful_tails.__name__}:RareViewTail", "bfloat16")
+    assert harness.train(create_batch(128))[0].gradient.any()
+
+
 @pytest.mark.parametrize(
     ("tail", "expected_message"),
     [
