@@ -1,5 +1,8 @@
 """A replica computes what a newly built module computes on the export, or reports the cause."""
 
+import random
+
+import numpy as np
 import pytest
 import torch
 from msgspec import structs
@@ -26,6 +29,7 @@ STATEFUL_TAILS = [
 
 
 def load_export(harness):
+    random.random(), np.random.random()  # Another process has other generator states.
     with use_fixed_seed():
         tail = build_tail(harness.task, TASK_DIRECTORY)
     tail.load_state_dict(harness.export())
@@ -80,7 +84,7 @@ def test_extra_state_comes_from_the_weights():
 
 
 def test_random_tail_is_not_taken_for_a_mismatch(monkeypatch):
-    for seed in range(20):
+    for seed in range(60):
         monkeypatch.setattr(stateful_tails.SkippingTail, "seed", seed)
         harness = create_harness(f"{stateful_tails.__name__}:SkippingTail")
         assert not harness.replica.committed.is_plain
