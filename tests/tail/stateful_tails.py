@@ -1,5 +1,6 @@
 """Tails that are not a pure function of their `state_dict`, for (4, 6, 6) activations."""
 
+import itertools
 import random
 from types import SimpleNamespace
 
@@ -124,11 +125,11 @@ class ResizingTail(TwoLayerTail):
 class SkippingTail(TwoLayerTail):
     """In training it skips a layer at random, by a generator of its own."""
 
-    seed = 0
+    seeds = itertools.count()
 
     def __init__(self):
         super().__init__()
-        self.generator = random.Random(self.seed)
+        self.generator = random.Random(next(self.seeds))
 
     def compute_features(self, rows):
         return self.hidden(rows) * (not self.training or self.generator.random() < 0.6)

@@ -1,5 +1,6 @@
 """A replica computes what a newly built module computes on the export, or reports the cause."""
 
+import itertools
 import random
 
 import numpy as np
@@ -84,8 +85,8 @@ def test_extra_state_comes_from_the_weights():
 
 
 def test_random_tail_is_not_taken_for_a_mismatch(monkeypatch):
-    for seed in range(60):
-        monkeypatch.setattr(stateful_tails.SkippingTail, "seed", seed)
+    monkeypatch.setattr(stateful_tails.SkippingTail, "seeds", itertools.count())
+    for _ in range(60):
         harness = create_harness(f"{stateful_tails.__name__}:SkippingTail")
         assert not harness.replica.committed.is_plain
 
