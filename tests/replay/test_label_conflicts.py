@@ -3,7 +3,12 @@
 import numpy as np
 import pytest
 
-from cutlayer.replay.label_conflicts import Conflict, MarginTracker, find_conflicts
+from cutlayer.replay.label_conflicts import (
+    MIN_PERMUTATION_COUNT,
+    Conflict,
+    MarginTracker,
+    find_conflicts,
+)
 
 CLASS_COUNT = 14
 
@@ -98,3 +103,20 @@ def test_a_class_that_the_other_clients_never_taught_cannot_be_harmed():
     tracker, conflicts = MarginTracker(labels, is_multilabel=True), [Conflict(1, 2, 2.0)]
     assert tracker.find_harm(outputs, conflicts) is None
     assert tracker.find_harm(-outputs, conflicts) is None
+
+
+@pytest.mark.parametrize(
+    ("conflicts", "is_harmful"),
+    [
+        ([Conflict(1, 2, 2.0), Conflict(2, 1, 2.0)], True),
+        ([Conflict(1, 1, 2.0)], True),
+        ([Conflict(1, 2, 2.0), Conflict(2, None, 2.0)], False),
+        ([Conflict(1, 2, 0.8), Conflict(2, 1, 0.8)], False),
+    ],
+)
+def test_only_a_lasting_permutation_is_harmful_without_a_loss(conflicts, is_harmful):
+    outputs, labels = draw_rows()
+    tracker = MarginTracker(labels, is_multilabel=True)
+    harms = [tracker.find_harm(outputs, conflicts) for _ in range(MIN_PERMUTATION_COUNT)]
+    assert not any(harms[:-1])
+    assert harms[-1] == ((conflicts[0], 0) if is_harmful else None)

@@ -26,6 +26,11 @@ MIN_RELATED_EFFECT = 0.75
 MIN_STANDARD_ERROR_COUNT = 4
 MAX_MARGIN_LOSS = 0.1
 MAX_MARGIN_LOSS_WITHOUT_MATCH = 0.2
+MIN_PERMUTATION_COUNT = 5
+"""Labels that are a permutation at this many evaluations are harmful without a loss of margin.
+
+Clients that train meanwhile fit their held-out rows, which hides what they lose on other rows.
+"""
 
 
 class Margins:
@@ -107,6 +112,7 @@ class MarginTracker:
         self._labels = labels
         self._is_multilabel = is_multilabel
         self._max_values = np.zeros(labels.shape[1], np.float32)
+        self._permutation_count = 0
 
     def is_learned(self, index: int) -> bool:
         """Return whether any call of `find_harm` showed that the tail predicted class `index`."""
@@ -115,15 +121,27 @@ class MarginTracker:
     def find_harm(
         self, outputs: Floats, conflicts: list[Conflict]
     ) -> tuple[Conflict, float] | None:
-        """Return a conflict whose class lost too much of its largest margin, and that fraction."""
+        """Return a conflict whose class lost too much of its largest margin, and that fraction.
+
+        The fraction is 0 for a lasting permutation.
+        """
         margins = Margins(outputs, self._labels, self._is_multilabel, MIN_REFERENCE_LABEL_COUNT)
         is_learned = margins.find_related_classes(margins.effects)
         self._max_values = np.maximum(self._max_values, margins.values * is_learned)
-        for conflict in conflicts:
+        confirmed = [
+            each
+            for each in conflicts
+            if self.is_learned(each.class_index)
+            and each.deviation >= MIN_DEVIATION_RATIO * margins.deviations[each.class_index]
+        ]
+        for conflict in confirmed:
             index, has_match = conflict.class_index, conflict.matching_index is not None
-            min_deviation = MIN_DEVIATION_RATIO * margins.deviations[index]
-            if self.is_learned(index) and conflict.deviation >= min_deviation:
-                loss = float(1 - margins.values[index] / self._max_values[index])
-                if loss > (MAX_MARGIN_LOSS if has_match else MAX_MARGIN_LOSS_WITHOUT_MATCH):
-                    return conflict, loss
+            loss = float(1 - margins.values[index] / self._max_values[index])
+            if loss > (MAX_MARGIN_LOSS if has_match else MAX_MARGIN_LOSS_WITHOUT_MATCH):
+                return conflict, loss
+        matched = {each.class_index for each in conflicts if each.matching_index is not None}
+        if permuted := [each for each in confirmed if each.matching_index in matched]:
+            self._permutation_count += 1
+            if self._permutation_count >= MIN_PERMUTATION_COUNT:
+                return permuted[0], 0.0
         return None

@@ -215,6 +215,8 @@ def _describe_harm(conflict: Conflict, margin_loss: float, class_names: Sequence
     else:
         other_name = format_class(conflict.matching_index)
         finding = f"the tail's predictions of {name} match its labels of {other_name} instead"
+    if not margin_loss:
+        return finding
     return (
         f"{finding}, and the other clients' margin for {name} fell by {margin_loss:.0%} "
         "while it trained"
