@@ -107,12 +107,16 @@ class CacheHealth(msgspec.Struct, frozen=True):
     """Whether a server holds every listed block and its shares, and else whose it lacks.
 
     `process_failure` says why the cache process is not reporting, and is otherwise empty.
+    `disk_failure` is a recent error of the cache's disk. The server `can_replay` if it holds the
+    key and the content of a block of every active client that has one.
     """
 
     is_complete: bool = False
     missing_byte_count: int = 0
     incomplete_clients: frozenset[str] = frozenset()
     process_failure: str = ""
+    disk_failure: str = ""
+    can_replay: bool = False
 
 
 class ErasureRequest(msgspec.Struct, frozen=True):

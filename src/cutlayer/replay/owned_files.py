@@ -12,6 +12,7 @@ from cutlayer.system.files import sync_directory
 
 FORMAT_VERSION = 1
 _SUFFIX = f".v{FORMAT_VERSION}"
+_DAMAGE_ERRNOS = (errno.ENOENT, errno.EIO, errno.EBADMSG, errno.EUCLEAN)
 _NAME_PATTERN = re.compile(r"(?<![^/])(([^/-]+)-([^/.]+)\.v([^/]*))")
 
 
@@ -47,13 +48,13 @@ class OwnedFiles:
         return [(owner_tag, item_id, name) for name, owner_tag, item_id, _ in self._match_names()]
 
     def read_file(self, client: str, item_id: str, size: int = -1, offset: int = 0) -> bytes:
-        """Return up to `size` bytes. A missing file or a bad sector yields no bytes."""
+        """Return up to `size` bytes. A missing file, a bad sector or a bad inode yields none."""
         try:
             with open(self.get_path(client, item_id), "rb", buffering=0) as file:
                 file.seek(offset)
                 return file.read(size)
         except OSError as error:
-            if error.errno not in (errno.ENOENT, errno.EIO):
+            if error.errno not in _DAMAGE_ERRNOS:
                 raise
             return b""
 

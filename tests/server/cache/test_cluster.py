@@ -153,6 +153,19 @@ def test_suspension_ends_the_replay_while_the_cache_processes_hang(network):
         process.resume()
 
 
+@pytest.mark.parametrize("other_network", ["cross_entropy"], indirect=True)
+def test_suspension_discards_the_replay_pass_that_waits_for_a_step(other_network):
+    network, client = other_network, other_network.add_absent_client()
+    wait_until(lambda: network.is_replayed(client.feature))
+    (process,) = list_processes(network.cluster, "cache")
+    process.suspend()
+    for _ in range(5):
+        network.train(network.busy, 128)
+        network.run_admin_command("suspend", client.name)
+        assert not network.is_replayed(client.feature)
+        network.run_admin_command("resume", client.name)
+
+
 def test_duplicate_never_enters_the_cache(network):
     client, unused_feature = network.join(), next(network.features)
     generator_state = network.generator.get_state()

@@ -59,9 +59,10 @@ async def test_server_is_not_healthy_until_it_has_fetched_its_blocks(cluster):
     reports = {node.index: node.health for node in cluster.nodes}
     repairing, exposed = list_cache_warnings(cluster.version, reports)
     assert "server 0 (host:0) is repairing" in repairing
+    assert [node.health.can_replay for node in cluster.nodes] == [False, True, True]
     assert "1 client(s) ('a') may not survive" in exposed
     others[0].answers_peers = True
-    await wait_until(lambda: first.health.is_complete)
+    await wait_until(lambda: first.health.is_complete and first.health.can_replay)
     assert len(first.list_files()) == 2
 
 

@@ -4,6 +4,7 @@ import asyncio
 import time
 
 from cutlayer.protocol.cache_records import CacheCommand, Erasure
+from cutlayer.protocol.errors import UnavailableError
 from cutlayer.server.cache.escrow import EscrowManager
 from cutlayer.server.cache.local import LocalCache
 from cutlayer.server.cache.peers import CachePeers
@@ -23,10 +24,10 @@ class Eraser:
 
     async def erase_pending(self) -> None:
         """Destroy the pending clients' files, and commit this server's confirmations."""
-        clients = set(self.pending_clients)
-        if not clients:
+        attempted = set(self.pending_clients)
+        if not attempted:
             return
-        await self._local.erase_clients(clients)
+        clients = await self._local.erase_clients(attempted)
         unconfirmed = [
             client
             for client in sorted(clients)
@@ -42,3 +43,5 @@ class Eraser:
         commands = [CacheCommand(client, erasure=erasure) for client in unconfirmed]
         await asyncio.gather(*map(self._peers.submit, commands))
         self.pending_clients -= clients
+        if clients != attempted:
+            raise UnavailableError(f"files of {sorted(attempted - clients)} could not be destroyed")

@@ -60,6 +60,7 @@ class ProcessHost:
         self._workers: dict[int, MessageChannel[bytes]] = {}
         self._worker_tasks: set[asyncio.Task[None]] = set()
         self._is_retiring = asyncio.Event()
+        self._is_flushing = False
 
     async def run(self, on_node_message: Callable[[], None]) -> None:
         """Deliver events to the listener until cancelled."""
@@ -114,6 +115,9 @@ class ProcessHost:
         self.settings, self.connected_peers = update.settings, update.connected_peers
         self._peers.servers = update.servers
         self._listener.observe_version(self.version, update.changes.list_changed_clients())
+        if update.is_flushing != self._is_flushing:
+            self._is_flushing = update.is_flushing
+            self._listener.set_flushing(update.is_flushing)
 
     def _accept_connection(self) -> None:
         match receive_connection(self._inbox):

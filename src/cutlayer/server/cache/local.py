@@ -24,6 +24,8 @@ from cutlayer.state.version import Version
 from cutlayer.system.files import sync_directory
 
 UNLISTED_RETENTION_SECONDS = 120.0
+DISK_FAILURE_RETENTION_SECONDS = 15.0
+"""A failed operation is retried sooner, so an error is reported for as long as it lasts."""
 _ESCROW_TAG = get_owner_tag(ESCROW_OWNER)
 
 ResultT = TypeVar("ResultT")
@@ -79,6 +81,7 @@ class LocalCache:
         self._server_index = server_index
         self._incomplete_clients: set[str] = set()
         self._unlisted_since: dict[str, float] = {}
+        self._disk_failure, self._disk_failed_at = "", -math.inf
         self._disk_thread = ThreadPoolExecutor(1, "cache-disk")
         self.blocks.prepare_directory()
         self.shares.prepare_directory()
@@ -92,6 +95,10 @@ class LocalCache:
     @property
     def escrow_key(self) -> EscrowKey:
         return self.version.escrow_keys.get(self._server_index, EscrowKey())
+
+    def get_disk_failure(self) -> str:
+        is_recent = time.monotonic() < self._disk_failed_at + DISK_FAILURE_RETENTION_SECONDS
+        return self._disk_failure if is_recent else ""
 
     def mark_current(self, proven_at: float) -> None:
         """Record that `version` includes every commit made before `proven_at`."""
@@ -280,7 +287,8 @@ class LocalCache:
                         self.shares.write_secret(client, sealed.key_id, share)
 
         await self._run_on_disk_thread(store_shares)
-        await self._delete_files(lambda tag, item_id: tag == _ESCROW_TAG and item_id != current_id)
+        if await self._delete_files(lambda tag, item: tag == _ESCROW_TAG and item != current_id):
+            raise UnavailableError("an earlier escrow key could not be destroyed")
 
     async def verify_client(self, client: str) -> list[str]:
         """Read a client's files, mark the missing and damaged ones, and return their IDs."""
@@ -316,10 +324,14 @@ class LocalCache:
             elif block != previous:
                 self._disk_thread.submit(self.blocks.truncate_block, client, block)
 
-    async def erase_clients(self, clients: Iterable[str]) -> None:
-        """Durably destroy every share and block of clients that have left, listed or not."""
-        owner_tags = {get_owner_tag(client) for client in clients}
-        await self._delete_files(lambda owner_tag, _: owner_tag in owner_tags)
+    async def erase_clients(self, clients: Iterable[str]) -> set[str]:
+        """Durably destroy every share and block of clients that have left, listed or not.
+
+        Return the clients of which no file remains.
+        """
+        owners = {get_owner_tag(client): client for client in clients}
+        failed_tags = await self._delete_files(lambda owner_tag, _: owner_tag in owners)
+        return {client for owner_tag, client in owners.items() if owner_tag not in failed_tags}
 
     async def expire_unlisted(self, revoke_replies: Callable[[], Awaitable[None]]) -> None:
         """Destroy the keys and blocks that have been neither listed nor written for a while.
@@ -368,20 +380,34 @@ class LocalCache:
             raise UnavailableError(f"client {client!r} has left, or this server has no majority")
         self._unlisted_since.pop(item_id, None)
 
-    async def _delete_files(self, is_selected: Callable[[str, str], bool]) -> None:
+    async def _delete_files(self, is_selected: Callable[[str, str], bool]) -> set[str]:
+        """Delete every selected file that can be, and return the owner tags of the others."""
+        errors: dict[str, OSError] = {}
+
         def delete_files() -> None:
             for store in (self.shares, self.blocks):
                 store.prepare_directory()
                 for owner_tag, item_id, name in store.list_files():
                     if is_selected(owner_tag, item_id):
-                        store.delete_file(store.directory / name)
+                        try:
+                            store.delete_file(store.directory / name)
+                        except OSError as error:
+                            errors[owner_tag] = error
                 sync_directory(store.directory)
 
         await self._run_on_disk_thread(delete_files)
+        for error in errors.values():
+            self._record_disk_failure(error)
+        return set(errors)
+
+    def _record_disk_failure(self, error: OSError) -> None:
+        if not self.get_disk_failure():
+            logger.error("the cache's disk failed: %s", error)
+        self._disk_failure, self._disk_failed_at = str(error), time.monotonic()
 
     async def _run_on_disk_thread(self, function: Callable[[], ResultT]) -> ResultT:
         try:
             return await asyncio.wrap_future(self._disk_thread.submit(function))
         except OSError as error:
-            logger.error("the cache's disk failed: %s", error)
+            self._record_disk_failure(error)
             raise UnavailableError(f"the cache's disk failed: {error}") from error

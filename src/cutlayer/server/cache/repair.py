@@ -24,6 +24,8 @@ logger = logging.getLogger(__name__)
 class Repairer:
     """Each method is one pass, which the node repeats. They raise CutlayerError.
 
+    An error of one file does not end a pass, since that file would come first in the next one too.
+
     A block is marked as lost only after every server has answered that it cannot supply it. Its
     remaining files are kept, and it is listed again if the missing ones return.
     """
@@ -47,7 +49,8 @@ class Repairer:
         for client, block in blocks:
             key = local.get_key(client, block.key_id)
             if key and not local.is_stored(client, block.key_id):
-                await local.store_key(client, key)
+                with contextlib.suppress(CutlayerError):
+                    await local.store_key(client, key)
             elif not key and block.key_id in lost_key_ids:
                 lost[client].append(block)
         await asyncio.gather(*(self._mark_lost(*item, revision) for item in lost.items()))
@@ -74,14 +77,16 @@ class Repairer:
         if self._scrub_queue:
             clients.add(self._scrub_queue.pop())
         for client in sorted(clients):
-            await self._verify_client(client)
+            with contextlib.suppress(CutlayerError):
+                await self._verify_client(client)
 
     async def verify_initial_files(self) -> None:
         """Verify the blocks found at the start, since a crash may have left one half written."""
         for client in sorted(self._local.unverified_clients):
             if self._local.has_all_keys(client):
-                await self._verify_client(client)
-                self._local.unverified_clients.discard(client)
+                with contextlib.suppress(CutlayerError):
+                    await self._verify_client(client)
+                    self._local.unverified_clients.discard(client)
 
     async def find_lost_blocks(self) -> None:
         """List the lost blocks again that this server can read."""
@@ -94,9 +99,10 @@ class Repairer:
         found = defaultdict(list)
         for client, block in lost:
             if key := local.get_key(client, block.key_id):
-                await local.store_key(client, key)
-                if is_block_intact(key.secret, block, await local.read_block(client, block)):
-                    found[client].append(block.block_id)
+                with contextlib.suppress(CutlayerError):
+                    await local.store_key(client, key)
+                    if is_block_intact(key.secret, block, await local.read_block(client, block)):
+                        found[client].append(block.block_id)
         commands = [
             CacheCommand(client, found_block_ids=tuple(block_ids), escrow_revision=revision)
             for client, block_ids in found.items()
@@ -133,10 +139,10 @@ class Repairer:
         return set(missing) if sum(reply.is_final for reply in replies) == server_count else set()
 
     async def _fetch_pending(self, pending: Iterator[tuple[str, BlockRef]]) -> None:
-        with contextlib.suppress(CutlayerError):
-            for client, block in pending:
-                is_stored = self._local.is_stored(client, block.block_id)
-                if not is_stored and block in self._local.get_blocks(client):
+        for client, block in pending:
+            is_stored = self._local.is_stored(client, block.block_id)
+            if not is_stored and block in self._local.get_blocks(client):
+                with contextlib.suppress(CutlayerError):
                     await self._fetch_block(client, block)
 
     async def _fetch_block(self, client: str, block: BlockRef) -> None:

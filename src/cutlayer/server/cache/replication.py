@@ -29,9 +29,13 @@ logger = logging.getLogger(__name__)
 
 
 class Replicator:
-    """Every server receives every block, so each may admit 1/N of the replication rate."""
+    """Every server receives every block, so each may admit 1/N of the replication rate.
+
+    The rate does not apply while `is_flushing` is set.
+    """
 
     def __init__(self, host: CacheHost, peers: CachePeers, local: LocalCache) -> None:
+        self.is_flushing = asyncio.Event()
         self._queue = local.queue
         self._peers = peers
         self._local = local
@@ -64,7 +68,7 @@ class Replicator:
                 queued = await self._wait_for_block()
                 queued.is_sending = True
                 tasks.create_task(self._send_block(queued, tasks))
-                await asyncio.sleep(self._peers.server_count * self._get_copy_seconds(queued))
+                await self._wait_for_rate(self._peers.server_count * self._get_copy_seconds(queued))
 
     async def spill_blocks(self) -> None:
         """Move the content of the blocks that exceed the queue's memory to this server's disk."""
@@ -83,6 +87,11 @@ class Replicator:
             else:
                 self._has_work.clear()
                 await self._has_work.wait()
+
+    async def _wait_for_rate(self, seconds: float) -> None:
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(seconds):
+                await self.is_flushing.wait()
 
     def _get_copy_seconds(self, queued: QueuedBlock) -> float:
         return queued.block.byte_count / 2**20 / self._host.settings.max_replication_mib_per_second
@@ -170,7 +179,7 @@ class Replicator:
         self, index: int, request: StoreBlock, delay_seconds: float
     ) -> int | None:
         """Return `index` if that server has fsynced the block and its share."""
-        await asyncio.sleep(delay_seconds)
+        await self._wait_for_rate(delay_seconds)
         # Under load, the commit that listed the previous block is a recent enough proof.
         if time.monotonic() > self._local.proven_at + MAX_PROOF_AGE_SECONDS:
             try:

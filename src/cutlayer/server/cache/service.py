@@ -130,6 +130,13 @@ class CacheService:
             self._observe_registry(clients)
             self._send_changes()
 
+    def set_flushing(self, is_flushing: bool) -> None:
+        if is_flushing:
+            self._replicator.is_flushing.set()
+        else:
+            self._replicator.is_flushing.clear()
+        self._send_instruction(self._build_update(()))
+
     def _observe_registry(self, clients: Iterable[str]) -> None:
         for client in clients:
             self._local.changed_clients.add(client)
@@ -181,7 +188,8 @@ class CacheService:
 
     def _build_update(self, clients: Iterable[str]) -> CacheUpdate:
         descriptions = {client: self._describe_client(client) for client in clients}
-        return CacheUpdate(self._quota, self._local.queue.byte_count, descriptions)
+        is_flushing = self._replicator.is_flushing.is_set()
+        return CacheUpdate(self._quota, self._local.queue.byte_count, descriptions, is_flushing)
 
     def _describe_client(self, client: str) -> ClientCache | None:
         local = self._local

@@ -32,6 +32,9 @@ class CacheListener(Protocol):
     def observe_version(self, version: Version, changed: ChangedClients) -> None:
         """Accept a newer committed version. The cache never reads `version.tensors`."""
 
+    def set_flushing(self, is_flushing: bool) -> None:
+        """While `is_flushing`, list the rows that wait without regard to the replication limit."""
+
     def start_worker(self, serial: int) -> None: ...
 
     def handle_worker_report(self, payload: bytes, rows: RowSource) -> None: ...

@@ -60,11 +60,15 @@ class ClientCache(msgspec.Struct, frozen=True):
 
 
 class CacheUpdate(_CacheMessage, frozen=True):
-    """From a node to its workers. None stands for a client that has left or is suspended."""
+    """From a node to its workers. None stands for a client that has left or is suspended.
+
+    While the cache `is_flushing`, workers send the rows that quotas lack at once, and no others.
+    """
 
     quota: Quota
     queued_byte_count: int
     clients: dict[str, ClientCache | None]
+    is_flushing: bool = False
 
 
 class PlanUpdate(_CacheMessage, frozen=True):

@@ -55,6 +55,7 @@ class NodeUpdate(_SupervisorMessage, frozen=True):
     settings: ReplaySettings
     servers: tuple[ServerAddress, ...]
     connected_peers: frozenset[int]
+    is_flushing: bool = False
 
 
 class RetireCache(_SupervisorMessage, frozen=True):

@@ -43,7 +43,8 @@ class Alive(_WorkerMessage, frozen=True):
     """Sent five times a second by a worker that is ready.
 
     `clients` have begun a request with batches since the last message. `tail_problem` says how the
-    worker's tail differs from its export, if it does.
+    worker's tail differs from its export, if it does. It `has_unsent_rows` while it holds rows that
+    a client's quota lacks.
     """
 
     request_count: int
@@ -52,6 +53,7 @@ class Alive(_WorkerMessage, frozen=True):
     clients: set[str]
     load: Load
     tail_problem: str = ""
+    has_unsent_rows: bool = False
 
 
 class AdmissionRequest(_WorkerMessage, frozen=True):

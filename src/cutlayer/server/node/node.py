@@ -6,7 +6,7 @@ import functools
 import itertools
 import secrets
 import time
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from pathlib import Path
 
 import msgspec
@@ -171,8 +171,8 @@ class Node:
             listener.close()
             await self._log.close()
 
-    async def drain(self) -> None:
-        """Refuse new batches, answer those in progress, and release the coordinator's role."""
+    async def drain(self, flush_cache: Callable[[], Awaitable[None]]) -> None:
+        """Refuse new batches, answer those in progress, call `flush_cache`, and stop voting."""
         self._steps.is_draining = True
         deadline = time.monotonic() + DRAIN_SECONDS
         # A worker's request count is up to one report old.
@@ -181,13 +181,17 @@ class Node:
             worker.request_count for worker in self.pool.responsive.values()
         ):
             await asyncio.sleep(0.05)
+        await flush_cache()
         with self.driver.update() as machine:
             machine.retire()
         await asyncio.sleep(0.05)
 
+    def set_replay_problem(self, problem: str) -> None:
+        self._steps.replay_problem = problem
+
     def list_unavailable_reasons(self) -> list[str]:
-        """Return why the commit protocol refuses requests, and what the etcd member waits for."""
-        reasons = [self.driver.get_status().unavailable_reason]
+        """Return why this server refuses batches, and what the etcd member waits for."""
+        reasons = [self.driver.get_status().unavailable_reason or self._steps.get_refusal_reason()]
         if self._etcd and (etcd_reason := self._etcd[0].unavailable_reason):
             reasons.append(f"etcd: {etcd_reason}")
         return list(filter(None, reasons))

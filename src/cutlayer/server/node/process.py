@@ -119,6 +119,6 @@ async def _serve_node(
         ]
         await stop_requested.wait()
         logger.info("draining")
-        await node.drain()
+        await node.drain(cache.flush_rows)
         for task in running:
             task.cancel()

@@ -92,13 +92,17 @@ class NodeLink:
             self._version_changed.clear()
             await self._version_changed.wait()
 
-    async def run(self, on_task: Callable[[Task], None]) -> None:
+    async def run(
+        self, on_task: Callable[[Task], None], on_client_inactive: Callable[[], None]
+    ) -> None:
         """Dispatch the node's messages. Returns when the node has gone."""
         while message := await self._channel.receive():
             self.silence_seconds = 0.0
             if isinstance(message, NodeStatus):
                 self.unavailable_reason = message.unavailable_reason
-                self.inactive_clients = message.inactive_clients
+                previous, self.inactive_clients = self.inactive_clients, message.inactive_clients
+                if not self.inactive_clients <= previous:
+                    on_client_inactive()
             elif isinstance(message, ScoringShard):
                 self.scored_clients = message.clients
             elif isinstance(message, TaskUpdate):

@@ -111,7 +111,7 @@ class Worker:
         async with self._tasks as tasks:
             tasks.create_task(self._report_alive())
             tasks.create_task(self._start_serving())
-            await self._link.run(self._set_task)
+            await self._link.run(self._set_task, self._queue.discard_replay)
             # The node has gone, and a worker holds nothing durable.
             os._exit(0)
 
@@ -153,7 +153,11 @@ class Worker:
             self._batches.refuse_waiting_jobs()
             heap_trimmer.trim_if_grown()
             self._link.send(
-                replace(self._batches.take_report(), tail_problem=self._replica.problem)
+                replace(
+                    self._batches.take_report(),
+                    tail_problem=self._replica.problem,
+                    has_unsent_rows=self._cache.has_unsent_rows(),
+                )
             )
             await asyncio.sleep(ALIVE_SECONDS)
             self._link.add_silence(ALIVE_SECONDS)

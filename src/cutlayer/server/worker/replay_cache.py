@@ -82,6 +82,7 @@ class WorkerCache:
         # Rows are collected, but not sealed, until the cache process sends the real quota.
         self._quota = get_quota(task.replay, {})
         self._has_update = asyncio.Event()
+        self._is_flushing = self._is_drained = self._is_sealing = False
         self._queued_byte_count = 0
         self._pending_replay_row_count = 0.0
         self._pending_replay_weight = 0.0
@@ -96,18 +97,26 @@ class WorkerCache:
             await asyncio.sleep(_POLL_SECONDS)
             if clients := self.sampler.take_unreadable_clients():
                 self._send_report(UnreadableRows(clients))
-            clients_with_rows = self._collector.list_pending_clients(time.monotonic())
-            if is_drained() and not any(
-                self._get_demand(client).missing_row_count for client in clients_with_rows
-            ):
+            self._is_drained = is_drained()
+            if self._is_drained and not self.has_unsent_rows():
                 return
-            for client in clients_with_rows:
+            for client in self._collector.list_pending_clients(time.monotonic()):
                 await self._collect_listed_positives(client)
                 while taken := self._collector.take_block(
                     client, self._get_demand(client), time.monotonic()
                 ):
+                    self._is_sealing = True
                     await self._seal_block(client, *taken)
-            await self._reseal_stale_block()
+                    self._is_sealing = False
+            if not self._is_flushing:
+                await self._reseal_stale_block()
+
+    def has_unsent_rows(self) -> bool:
+        """Return whether this worker holds rows that a client's quota lacks."""
+        return self._is_sealing or any(
+            self._get_demand(client).missing_row_count
+            for client in self._collector.list_pending_clients(time.monotonic())
+        )
 
     async def _collect_listed_positives(self, client: str) -> None:
         blocks = (self._clients.get(client) or ClientCache()).readable_blocks
@@ -200,6 +209,7 @@ class WorkerCache:
         instruction = _INSTRUCTION_DECODER.decode(payload)
         if isinstance(instruction, CacheUpdate):
             self._quota, self._queued_byte_count = instruction.quota, instruction.queued_byte_count
+            self._is_flushing = instruction.is_flushing
             self.set_settings(self._settings)
             self._has_update.set()
             for client, cache in instruction.clients.items():
@@ -228,6 +238,9 @@ class WorkerCache:
         is_accepting = is_block_accepted(
             self._queued_byte_count, cache.queued_row_count, missing_count
         )
+        if self._is_flushing or self._is_drained:
+            # With a `block_count` of 0, a partial block is due after the shortest timeout.
+            return Demand(row_limit, missing_count, 0, is_accepting and missing_count > 0)
         return Demand(row_limit, missing_count, cache.block_count, is_accepting)
 
     def is_rolled_back(self, version_number: int) -> bool:

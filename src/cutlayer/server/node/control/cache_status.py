@@ -25,6 +25,8 @@ def list_cache_warnings(version: Version, reports: Mapping[int, CacheHealth]) ->
         name = f"server {index} ({version.servers[index]})"
         if health.process_failure:
             yield f"{name} stores and erases no cached samples: {health.process_failure}"
+        elif health.disk_failure:
+            yield f"{name} cannot store or erase some cached samples: {health.disk_failure}"
         elif missing_mib := health.missing_byte_count / 2**20:
             yield f"{name} is repairing its cache: {missing_mib:.1f} MiB remain"
         elif not health.is_complete:

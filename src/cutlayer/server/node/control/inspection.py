@@ -55,10 +55,7 @@ class Inspection:
         node = self._node
         if node.get_routing_weights()[node.index] > 0:
             return api.HealthReply(True, time.time())
-        reason = (
-            node.driver.get_status().unavailable_reason
-            or "this server is stopping or has no worker"
-        )
+        reason = next(iter(node.list_unavailable_reasons()), "this server has no worker")
         return api.HealthReply(False, time.time(), reason)
 
     async def _get_status(self, identity: Identity, body: bytes) -> api.StatusReply:

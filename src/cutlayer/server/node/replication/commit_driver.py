@@ -40,6 +40,8 @@ class CommitDriver:
 
     `on_answer` receives every Publish, and the answers to the workers' requests. Each listener
     in `version_listeners` is called with the previous and the new committed version.
+
+    `read_failure_seconds` is how long the calls of `read` have failed without a success.
     """
 
     def __init__(
@@ -51,6 +53,8 @@ class CommitDriver:
         self.on_answer: Callable[[Answer], None]
         self.version_listeners: list[Callable[[Version, Version], None]] = []
         self.stage_times = StageTimes()
+        self.read_failure_seconds = 0.0
+        self._reads_failing_since: float | None = None
         self._proposed_at = 0.0
         machine.context.is_state_small = self.version.tensor_byte_count <= SMALL_STATE_BYTES
         self._started_at = time.monotonic()
@@ -143,16 +147,22 @@ class CommitDriver:
 
         `min_version` comes from a receipt. If the commit log is behind it, the alarm is raised.
         """
-        request_id = next(self._request_ids)
+        query = AdmissionQuery(next(self._request_ids), min_version=min_version)
         error = UnavailableError("not applied: the commit log did not answer")
-        return await self._wait_for_answer(
-            request_id,
-            lambda machine: machine.add_request(
-                AdmissionQuery(request_id, min_version=min_version)
-            ),
-            self.timeouts.read,
-            error,
-        )
+        try:
+            version = await self._wait_for_answer(
+                query.request_id,
+                lambda machine: machine.add_request(query),
+                self.timeouts.read,
+                error,
+            )
+        except UnavailableError:
+            now = time.monotonic()
+            self._reads_failing_since = self._reads_failing_since or now
+            self.read_failure_seconds = now - self._reads_failing_since
+            raise
+        self._reads_failing_since, self.read_failure_seconds = None, 0.0
+        return version
 
     async def submit(self, command: Command) -> Version:
         """Commit `command`, and return a version that includes it.

@@ -33,9 +33,15 @@ from cutlayer.state.version import Tensors, Version
 from cutlayer.tail.merge import MergeRule
 
 _STOPPING_REASON = "this server is stopping"
+_REPLAY_GAUGE = "can_replay"
 
 
 class StepService:
+    """`replay_problem` says why this server's steps would lack replay, and is otherwise empty.
+
+    Such a server refuses batches while a peer can replay. If none can, training goes on.
+    """
+
     def __init__(
         self,
         driver: CommitDriver,
@@ -49,6 +55,7 @@ class StepService:
         self._balancer = QueueBalancer(driver.index)
         self._serving_peers: dict[int, Gauges] = {}
         self.is_draining = False
+        self.replay_problem = "its cache is starting"
         self._driver = driver
         self._pool = pool
         self._rule = rule
@@ -56,9 +63,19 @@ class StepService:
         self._statistics = statistics
         self._waiting: dict[int, AdmissionRequest] = {}
         self._shared_tensors: Tensors | None = None
+        self._shared_clients = driver.version.clients
         self._latest: NewVersion
         self._share_version(driver.version)
         driver.on_answer = self._handle_answer
+
+    def get_refusal_reason(self) -> str:
+        """Return why this server refuses batches that the commit protocol may accept."""
+        if self.is_draining:
+            return _STOPPING_REASON
+        peers = self._serving_peers.values()
+        if self.replay_problem and any(gauges.get(_REPLAY_GAUGE) for gauges in peers):
+            return f"this server leaves the batches to its peers, because {self.replay_problem}"
+        return ""
 
     def record_stages(self, worker: WorkerHandle, stage_seconds: dict[str, list[float]]) -> None:
         waits = [*stage_seconds.get("credit", ()), *stage_seconds.get("queue", ())]
@@ -75,19 +92,20 @@ class StepService:
     def update_gauges(self, elapsed_seconds: float) -> Gauges:
         """Read the peers' loads for the router, and return this server's."""
         status, index = self._driver.get_status(), self._driver.index
-        self._update_workers(_STOPPING_REASON if self.is_draining else status.unavailable_reason)
         self._serving_peers = {
             peer: heartbeat.gauges
             for peer in status.connected_peers
             if (heartbeat := status.heartbeats[peer]).available and heartbeat.gauges.get("workers")
         }
+        self._update_workers()
         link_delay = status.slow_servers[index].link_delay if index in status.slow_servers else 0.0
         workers, is_coordinator = self._pool.responsive, status.coordinator == index
         return {
             **self.router.update_gauges(elapsed_seconds, workers, is_coordinator, link_delay),
             **self._compute_speed.get_gauges(time.monotonic()),
             **self._balancer.update_gauges(elapsed_seconds, workers, self._serving_peers),
-            "workers": 0 if self.is_draining else len(workers),
+            "workers": 0 if self.get_refusal_reason() else len(workers),
+            _REPLAY_GAUGE: float(not self.replay_problem),
         }
 
     def send_version(self, worker: WorkerHandle) -> None:
@@ -104,10 +122,9 @@ class StepService:
         with self._driver.update() as machine:
             if isinstance(message, Abandoned):
                 self._abandon_step(request_id)
-            elif self.is_draining:
-                _send_failure(
-                    worker, request_id, UnavailableError(f"not applied: {_STOPPING_REASON}")
-                )
+            elif reason := self.get_refusal_reason():
+                reason = machine.unavailable_reason or reason
+                _send_failure(worker, request_id, UnavailableError(f"not applied: {reason}"))
             else:
                 self._waiting[request_id] = message
                 self._statistics.start_request(request_id, message.waited_seconds)
@@ -138,12 +155,13 @@ class StepService:
                     worker, request_id, UnavailableError("not applied: the worker stalled")
                 )
 
-    def _update_workers(self, unavailable_reason: str) -> None:
+    def _update_workers(self) -> None:
         """Prove that this node runs, and replace each worker that got a batch after a leave."""
-        records = self._driver.version.clients
+        reason = self._driver.get_status().unavailable_reason or self.get_refusal_reason()
+        records = self._shared_clients = self._driver.version.clients
         inactive = frozenset(name for name, record in records.items() if record.state != "active")
         for worker in self._pool.workers.values():
-            worker.channel.send(NodeStatus(unavailable_reason, inactive))
+            worker.channel.send(NodeStatus(reason, inactive))
             clients, worker.unchecked_clients = worker.unchecked_clients, set()
             if any(client in records and records[client].state == "left" for client in clients):
                 self._pool.replace_workers([worker])
@@ -211,6 +229,9 @@ class StepService:
     def _publish_version(self, publish: actions.Publish) -> None:
         self._statistics.record_commit(publish.request_ids, publish.version)
         self._share_version(publish.version)
+        if publish.version.clients is not self._shared_clients:
+            # No step on this version may carry the replay of a client that is no longer active.
+            self._update_workers()
         request_ids = defaultdict(list)
         for request_id in publish.request_ids:
             if worker := self._pool.find_worker(request_id):

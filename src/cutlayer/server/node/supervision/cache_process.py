@@ -33,6 +33,7 @@ from cutlayer.server.ipc.supervisor_messages import (
     VersionChanges,
 )
 from cutlayer.server.node.node import Node
+from cutlayer.server.node.supervision.cache_flush import CacheFlush
 from cutlayer.server.node.supervision.worker_pool import KILL_SECONDS, START_TIMEOUT_SECONDS
 from cutlayer.state.version import Version
 from cutlayer.system.processes import start_child, stop_child
@@ -54,6 +55,7 @@ class CacheSupervisor:
     def __init__(self, node: Node) -> None:
         self.health = CacheHealth()
         self._node = node
+        self._flush = CacheFlush(node.driver, node.pool, node.gauges)
         self._channel: MessageChannel[FromCache] | None = None
         self._sent_version = node.driver.version
         self._handover_descriptor = create_memory_file()
@@ -80,6 +82,7 @@ class CacheSupervisor:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._watch_majority())
             tasks.create_task(self._confirm_majority())
+            tasks.create_task(self._report_replay_problem())
             while True:
                 if (exit_code := await self._run_process(tasks)) == 0:
                     logger.info("the cache process was replaced, which erased its memory")
@@ -90,6 +93,25 @@ class CacheSupervisor:
                 if not self.health.process_failure:
                     self._record_failure(f"the cache process ended with code {exit_code}")
                 await asyncio.sleep(RESTART_SECONDS)
+
+    async def flush_rows(self) -> None:
+        """Call this before the server stops, after its last batch and while it still votes."""
+        if self._has_started:
+            await self._flush.wait_until_listed()
+
+    async def _report_replay_problem(self) -> None:
+        while True:
+            self._node.set_replay_problem(self._find_replay_problem())
+            await asyncio.sleep(UPDATE_INTERVAL_SECONDS)
+
+    def _find_replay_problem(self) -> str:
+        """A step needs no read of the commit log, but the cache's keys and new blocks do."""
+        driver = self._node.driver
+        if driver.read_failure_seconds > driver.timeouts.read / 2:
+            return "it cannot read the commit log"
+        if self.health.can_replay or not self._node.task.replay.ratio:
+            return ""
+        return self.health.process_failure or "it cannot read the cached samples of every client"
 
     async def _run_process(self, tasks: asyncio.TaskGroup) -> int | None:
         """Return the exit code. One process runs at a time, as it owns the cache's files."""
@@ -193,6 +215,7 @@ class CacheSupervisor:
                 self._has_started = True
                 self._silent_seconds, self._max_silent_seconds = 0.0, KILL_SECONDS
                 self._node.gauges.update(message.gauges)
+                self._flush.observe_report()
             case HealthReport():
                 self.health = message.health
             case StartFailure() if self._has_started:
@@ -232,7 +255,9 @@ class CacheSupervisor:
         if self._channel:
             changes = VersionChanges.from_version(self._sent_version, changed)
             peers = frozenset(node.driver.get_status().connected_peers)
-            self._channel.send(NodeUpdate(changes, node.task.replay, node.servers, peers))
+            self._channel.send(
+                NodeUpdate(changes, node.task.replay, node.servers, peers, self._flush.is_due())
+            )
 
     def _list_changed_clients(self, previous: Version, version: Version) -> ChangedClients:
         deltas = self._node.driver.list_deltas(previous.number + 1, version.number)

@@ -57,6 +57,7 @@ class WorkerHandle:
     is_retiring: bool = False
     is_overdue: bool = False
     is_stalled: bool = False
+    has_unsent_rows: bool = False
     last_message_at: float | None = None
     retirement_deadline: float = math.inf
     erasure_deadline: float = math.inf
@@ -241,6 +242,7 @@ class WorkerPool:
         worker.is_stalled = False
         if isinstance(message, Alive):
             worker.is_overdue, worker.load = message.is_overdue, message.load
+            worker.has_unsent_rows = message.has_unsent_rows
             worker.unchecked_clients |= message.clients
             self.tail_problem = self.tail_problem or message.tail_problem
             # Until the successor is ready, this worker may hold the device memory that it needs.
