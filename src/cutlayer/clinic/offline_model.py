@@ -122,6 +122,13 @@ def load_export(tail: nn.Module, path: Path, description: TaskDescription) -> bo
     return not InputScaler(tail, description.task.activation_shape).has_trained_statistics()
 
 
+def is_offset_setting_missing(path: Path) -> bool:
+    """Return whether release 0.5.0 exported `path`: it had `finding_offsets`, and omitted it."""
+    with safetensors.safe_open(path, "pt") as file:
+        metadata = file.metadata() or {}
+    return EXPORT_FORMAT_KEY in metadata and FINDING_OFFSETS_KEY not in metadata
+
+
 def describe_export(path: Path, description: TaskDescription) -> tuple[TaskDescription, str]:
     """Return the task with which an exported tail was trained, and the tail's name."""
     with safetensors.safe_open(path, "pt") as file:

@@ -33,6 +33,7 @@ from cutlayer.clinic.offline_model import ModelHeader, OfflineModel
 from cutlayer.clinic.scans.dataset import ScanDataset
 from cutlayer.clinic.scans.predicted_samples import PredictedSamples
 from cutlayer.clinic.schedule import compute_sample_ids
+from cutlayer.clinic.task_description import TaskDescription
 from cutlayer.clinic.task_download import fetch_description, load_public_weights, load_release
 from cutlayer.clinic.thresholds import add_label_examples
 from cutlayer.model.normalization import find_running_statistics
@@ -217,6 +218,8 @@ def _fit_to_export(
     description, store = load_description(run.state, proxy), CheckpointStore(run.state)
     tail = build_tail(description, tail_function)
     is_unscaled_export = offline_model.load_export(tail, tail_weights, description)
+    if offline_model.is_offset_setting_missing(tail_weights):
+        _require_offset_setting(description, run.state, proxy)
     export_digest = compute_file_digest(tail_weights.read_bytes())
     if found := read_kept_head(run.state, export_digest, head_function):
         kept, head = found
@@ -250,6 +253,20 @@ def _fit_to_export(
     )
     model = OfflineModel(header, head.to(device), tail)
     return run.fit_offline_model(model, checkpoint.update_count, input_scaling)
+
+
+def _require_offset_setting(description: TaskDescription, state: Path, proxy: str | None) -> None:
+    """A checkpoint of release 0.4.0 has no `input_scaling`, and reads as having no offsets."""
+    checkpoint, task = CheckpointStore(state).read_checkpoint(), description.task
+    if not checkpoint or checkpoint.input_scaling or task.finding_offsets or not task.is_multilabel:
+        return
+    with contextlib.suppress(CutlayerError), Client(state, proxy=proxy) as client:
+        if not client.get_session(timeout=OFFLINE_TIMEOUT_SECONDS).task.finding_offsets:
+            return
+    raise click.ClickException(
+        "neither --tail-weights nor the head's checkpoint records task.finding_offsets; run this "
+        "command while a server is reachable, or ask the operator for a new export"
+    )
 
 
 def _find_input_scaling(
