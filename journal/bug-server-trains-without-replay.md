@@ -8,7 +8,7 @@ clinic's accuracy fell from 1.00 to 0.12. `status` calls that this server answer
 **Cause.** A step needs only heartbeats and a coordinator. The cache needs a read of the commit log, and drops its keys after 45 s
 without one. Nothing connected the two. A server with a wiped disk or a failed cache process also took batches without replay.
 
-**Fix.** Each server publishes the gauge `can_replay`. It is 0 after two failed reads in a row, while the cache process has failed,
+**Fix.** Each server publishes the gauge `ready_for_batches`. It is 0 after two failed reads in a row, while the cache process has failed,
 and while an active client has no readable block there. Such a server refuses batches and fails `/v1/health`, but only while a serving
 peer has the gauge at 1. So the rule never stops a cluster. The server still votes.
 

@@ -29,7 +29,11 @@ class _Open:
 
 
 class Contributor:
-    """`nonce` is random for each process, so that a restarted node never reuses an incarnation."""
+    """`nonce` is random for each process, so that a restarted node never reuses an incarnation.
+
+    `ignored_resend_count` counts the resends, since the last merged contribution, before which the
+    same coordinator committed a version without it.
+    """
 
     def __init__(self, context: Context, nonce: int) -> None:
         self._context = context
@@ -46,6 +50,8 @@ class Contributor:
         self._flush_at = 0.0
         self._has_new_proposal = False
         self._progress_at = 0.0
+        self.ignored_resend_count = 0
+        self._has_new_version = False
 
     @property
     def has_work(self) -> bool:
@@ -90,6 +96,7 @@ class Contributor:
         """Return the requests that `version` includes and that were not returned before."""
         cursor = version.cursors.get(self._context.index, Cursor())
         request_ids: list[int] = []
+        self._has_new_version = bool(self._submitted)
         while (
             self._submitted
             and cursor.incarnation == self.incarnation
@@ -98,6 +105,7 @@ class Contributor:
             request_ids += self._submitted.popleft()[1]
             self._proposed_sequence = max(self._proposed_sequence, cursor.sequence)
             self._progress_at = self._context.now
+            self.ignored_resend_count, self._has_new_version = 0, False
             self._resend_at = self._context.now + self._context.timeouts.resend
         return request_ids
 
@@ -118,12 +126,16 @@ class Contributor:
         self._sequence = self._proposed_sequence = 0
         self._open, self._encoding = _Open(), None
         self._submitted.clear()
+        self.ignored_resend_count, self._has_new_version = 0, False
 
     def resend_if_due(self, coordinator: int, epoch: int) -> None:
         now, self._coordinator = self._context.now, coordinator
         if epoch != self._sent_epoch or now >= self._resend_at:
             for contribution, _ in self._submitted:
                 self._context.send(contribution, coordinator)
+            count = self.ignored_resend_count + self._has_new_version
+            self.ignored_resend_count = count if epoch == self._sent_epoch else 0
+            self._has_new_version = False
             self._sent_epoch = epoch
             self._resend_at = now + self._context.timeouts.resend
 

@@ -35,6 +35,7 @@ class _Round:
     started_at: float
     candidate: Candidate | None = None
     proposed_at: float = 0.0
+    proposal_count: int = 0
     synced_nodes: set[int] = field(default_factory=set)
     first_swap_at: float | None = None
     next_swap_at: float | None = 0.0
@@ -60,6 +61,16 @@ class Coordinator:
         return (
             started_at is not None and self._context.now - started_at > self._context.timeouts.swap
         )
+
+    @property
+    def round_seconds(self) -> float:
+        return self._context.now - self._round.started_at if self._round else 0.0
+
+    @property
+    def unanswered_proposal_count(self) -> int:
+        """How often the current round was proposed, unless a majority has fsynced it."""
+        current = self._round
+        return current.proposal_count if current and current.first_swap_at is None else 0
 
     @property
     def is_idle(self) -> bool:
@@ -216,6 +227,7 @@ class Coordinator:
 
     def _propose_delta(self, current: _Round, candidate: Candidate) -> None:
         current.proposed_at = self._context.now
+        current.proposal_count += 1
         recipients = [peer for peer in self._context.peers if peer not in current.synced_nodes]
         flush_delay = self._schedule.get_flush_delay(self._context.now)
         self._context.send(Proposal(candidate.encoded, flush_delay), *recipients)

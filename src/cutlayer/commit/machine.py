@@ -4,6 +4,7 @@ The driver passes each event to a method, and then carries out what `take_action
 order. It calls `tick` every few milliseconds. Production and the simulation use the same code.
 """
 
+import math
 from collections.abc import Iterable, Mapping
 from functools import partial
 
@@ -37,6 +38,10 @@ from cutlayer.state.task_state import omit_below_level_3
 from cutlayer.state.version import Candidate, Version
 
 MAX_TICK_GAP_SECONDS = 0.2
+MAX_PROPOSAL_COUNT = 10
+MAX_IGNORED_RESEND_COUNT = 5
+"""Both limits count resends, which a pause of this process does not add to."""
+_CONTRIBUTION_PROBLEM = "its contributions do not reach the coordinator; check its link and MTU"
 
 
 class CommitMachine:
@@ -70,6 +75,9 @@ class CommitMachine:
         self._heartbeat_at = context.now
         self._announced: object = None
         self._is_admission_stale = False
+        self._max_proposal_count = MAX_PROPOSAL_COUNT
+        self._may_lead_at = self._may_contribute_at = -math.inf
+        self._version_found_at = context.now
 
     def set_time(self, now: float) -> None:
         """Pass the monotonic time in seconds before each event."""
@@ -80,18 +88,26 @@ class CommitMachine:
 
         `may_lead` is False while a merge or an apply is overdue.
         """
-        self.election.may_lead = may_lead
+        self._detect_lost_messages()
+        self.election.may_lead = may_lead and self.context.now >= self._may_lead_at
         gap, self._ticked_at = self.context.now - self._ticked_at, self.context.now
         if gap > MAX_TICK_GAP_SECONDS:
+            self._version_found_at = self.context.now
             self.election.discount_stall(gap - MAX_TICK_GAP_SECONDS)
         if self._coordinator and self._coordinator.is_stalled:
             self.election.leading_epoch = None
         if self._contributor.is_overdue(self.chain.version):
             self._reset_incarnation("the servers commit nothing; check their disks and etcd")
         self.election.tick(is_log_ready)
-        self.chain.fetch_missing(
-            {peer: heartbeat.number for peer, heartbeat in self.election.connected.items()}
-        )
+        numbers = {peer: heartbeat.number for peer, heartbeat in self.election.connected.items()}
+        self.chain.fetch_missing(numbers)
+        number = self.chain.version.number
+        if (
+            number >= self.chain.record.number
+            or len(numbers) < len(self.context.peers)
+            or any(each > number for each in numbers.values())
+        ):
+            self._version_found_at = self.context.now
         self._is_admission_stale = True
 
     def receive(self, sender: int, message: messages.Message) -> None:
@@ -186,13 +202,17 @@ class CommitMachine:
     def get_status(self) -> CommitStatus:
         return CommitStatus(
             unavailable_reason=self.unavailable_reason,
-            has_alarm=bool(self.chain.alarm),
+            has_alarm=bool(self._get_alarm()),
             coordinator=self.election.coordinator,
             heartbeats=self.election.heartbeats | {self.context.index: self.create_heartbeat()},
             live_peers=self.election.list_live_peers(),
             connected_peers=tuple(self.election.connected),
             slow_servers=self.election.handover.slow_servers,
             successor=self.election.handover.successor,
+            contribution_problem=(
+                _CONTRIBUTION_PROBLEM if self.context.now < self._may_contribute_at else ""
+            ),
+            stall_problem=self._find_stall_problem(),
         )
 
     def take_actions(self) -> list[Action]:
@@ -220,6 +240,33 @@ class CommitMachine:
             gauges=self.gauges,
             latencies=self._latency_meter.get_latencies(),
         )
+
+    def _detect_lost_messages(self) -> None:
+        """Heartbeats are small, so they can pass a link that proposals and contributions do not."""
+        now, timeouts, coordinator = self.context.now, self.context.timeouts, self._coordinator
+        is_replaceable = self.context.server_count > self.context.majority
+        if coordinator and coordinator.unanswered_proposal_count > self._max_proposal_count:
+            # Every round may be this slow, and one of them must end.
+            self._max_proposal_count *= 2
+            self._may_lead_at = now + is_replaceable * 2 * timeouts.failover
+        if self._contributor.ignored_resend_count >= MAX_IGNORED_RESEND_COUNT:
+            self._may_contribute_at = now + 2 * timeouts.commit
+            self._reset_incarnation(f"this server timed out, because {_CONTRIBUTION_PROBLEM}")
+
+    def _find_stall_problem(self) -> str:
+        timeout = self.context.timeouts.commit
+        if (seconds := self._latency_meter.pending_write_seconds) > timeout:
+            return f"its disk has not finished a write for {seconds:.0f} s"
+        if self._coordinator and (seconds := self._coordinator.round_seconds) > timeout:
+            return f"no majority has stored its next version for {seconds:.0f} s"
+        return ""
+
+    def _get_alarm(self) -> str:
+        """Unlike the chain's alarm, that of a missing version ends once a peer supplies it."""
+        is_missing = self._ticked_at - self._version_found_at > self.context.timeouts.commit
+        if is_missing and not self.chain.alarm:
+            return f"no server has the committed version {self.chain.version.number + 1}"
+        return self.chain.alarm
 
     def _accept_proposal(
         self, sender: int, message: messages.Proposal, candidate: Candidate
@@ -265,6 +312,7 @@ class CommitMachine:
 
     def _publish_version(self) -> None:
         version = self._published = self.chain.version
+        self._version_found_at = self.context.now
         request_ids = self._contributor.take_merged(version)
         self.context.actions.append(Publish(version, tuple(request_ids)))
         for request_id in request_ids:
@@ -280,8 +328,8 @@ class CommitMachine:
         self.context.actions.append(ReportDiscard(f"{reason}: {detail}" if detail else reason))
 
     def _find_unavailable_reason(self, coordinator: int | None) -> str:
-        if self.chain.alarm:
-            return f"ALARM: committed state is missing: {self.chain.alarm}"
+        if alarm := self._get_alarm():
+            return f"ALARM: committed state is missing: {alarm}"
         if self.election.is_retired:
             return "this server is shutting down"
         if not self.election.is_voting:

@@ -73,6 +73,10 @@ class LatencyMeter:
         self._write_started_at = self._context.now
         self._pending_write_count -= 1
 
+    @property
+    def pending_write_seconds(self) -> float:
+        return self._context.now - self._write_started_at if self._pending_write_count else 0.0
+
     def get_latencies(self) -> Latencies:
         # A stuck disk completes no write, so it yields no sample.
         now, is_queue_full = self._context.now, self._pending_write_count >= MAX_PENDING_WRITES

@@ -18,6 +18,8 @@ class CommitStatus:
         live_peers: the peers whose heartbeats arrive.
         connected_peers: the live peers that also receive this node's heartbeats.
         slow_servers: the connected nodes, this one included, that are much slower than the others.
+        contribution_problem: why the node's steps would not commit, although other nodes' do.
+        stall_problem: the write or round that has been in progress for `timeouts.commit`, if any.
         successor: while the coordinator is slow, the node that would replace it.
     """
 
@@ -29,3 +31,5 @@ class CommitStatus:
     connected_peers: tuple[int, ...]
     slow_servers: Mapping[int, Slowness]
     successor: int | None
+    contribution_problem: str = ""
+    stall_problem: str = ""

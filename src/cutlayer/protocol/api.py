@@ -174,7 +174,8 @@ class ServerReport(msgspec.Struct, frozen=True):
     """What a server says of itself.
 
     `latency_counts` has its steps per LATENCY_BOUNDS_SECONDS, and `latency_histogram` has the same
-    steps per bucket of `get_latency_bucket`, which are too many for Prometheus.
+    steps per bucket of `get_latency_bucket`, which are too many for Prometheus. It `is_stalled`
+    while a write or a round is overdue, which `problem` then says.
     """
 
     problem: str
@@ -188,6 +189,7 @@ class ServerReport(msgspec.Struct, frozen=True):
     task_warnings: tuple[str, ...] = ()
     latency_histogram: dict[int, int] = {}
     history_problem: str = ""
+    is_stalled: bool = False
 
 
 class ServerStatus(msgspec.Struct, frozen=True):

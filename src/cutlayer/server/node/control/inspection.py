@@ -12,6 +12,7 @@ from cutlayer.protocol import api
 from cutlayer.protocol.cache_records import CacheHealth
 from cutlayer.protocol.errors import UnavailableError
 from cutlayer.protocol.metrics import format_metrics
+from cutlayer.protocol.quorum import get_majority
 from cutlayer.protocol.records import Identity
 from cutlayer.protocol.releases import MISSING_GAUGE
 from cutlayer.replay.forgetting import Assessment
@@ -79,6 +80,7 @@ class Inspection:
             assessments = {}  # This server may be missing a leave.
         version = node.driver.version
         servers = self._list_servers(reports)
+        reason = reason or _find_stall_reason(servers, len(servers) - get_majority(len(servers)))
         lifetime = 86400 * node.directory.config.client_certificate_days
         quota = get_quota(node.task.replay, version.clients)
         cache_reports = {index: report.cache for index, report in reports.items()}
@@ -125,10 +127,12 @@ class Inspection:
         return await asyncio.to_thread(format_metrics, await self._get_status(identity, body))
 
     def _create_report(self) -> api.ServerReport:
-        statistics = self._node.step_statistics
+        statistics, status = self._node.step_statistics, self._node.driver.get_status()
+        problems = [*self._node.list_unavailable_reasons(), status.stall_problem]
         return api.ServerReport(
-            problem="; ".join(self._node.list_unavailable_reasons()),
-            has_alarm=self._node.driver.get_status().has_alarm,
+            problem="; ".join(filter(None, problems)),
+            has_alarm=status.has_alarm,
+            is_stalled=bool(status.stall_problem),
             certificate_expires_at=self._certificate_expires_at,
             latency_counts=tuple(statistics.latency_counts),
             latency_histogram=dict(statistics.latency_histogram),
@@ -190,6 +194,12 @@ class Inspection:
     async def _export_tail(self, identity: Identity, body: bytes) -> bytes:
         version = await self._node.driver.read()
         return await asyncio.to_thread(encode_tail, self._node, version)
+
+
+def _find_stall_reason(servers: Sequence[api.ServerStatus], max_stalled_count: int) -> str:
+    """A read touches no disk of a single server, so it does not prove that steps commit."""
+    stalled_count = sum(bool(server.report and server.report.is_stalled) for server in servers)
+    return "a write or a round has stalled" if stalled_count > max_stalled_count else ""
 
 
 def _list_server_warnings(servers: Sequence[api.ServerStatus]) -> Iterator[str]:

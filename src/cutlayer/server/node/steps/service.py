@@ -33,13 +33,14 @@ from cutlayer.state.version import Tensors, Version
 from cutlayer.tail.merge import MergeRule
 
 _STOPPING_REASON = "this server is stopping"
-_REPLAY_GAUGE = "can_replay"
+_READY_GAUGE = "ready_for_batches"
 
 
 class StepService:
     """`replay_problem` says why this server's steps would lack replay, and is otherwise empty.
 
-    Such a server refuses batches while a peer can replay. If none can, training goes on.
+    A server with this problem, or whose contributions are lost, refuses batches while a peer has
+    neither. If there is no such peer, training goes on.
     """
 
     def __init__(
@@ -55,7 +56,7 @@ class StepService:
         self._balancer = QueueBalancer(driver.index)
         self._serving_peers: dict[int, Gauges] = {}
         self.is_draining = False
-        self.replay_problem = "its cache is starting"
+        self.replay_problem = self._problem = "its cache is starting"
         self._driver = driver
         self._pool = pool
         self._rule = rule
@@ -73,8 +74,8 @@ class StepService:
         if self.is_draining:
             return _STOPPING_REASON
         peers = self._serving_peers.values()
-        if self.replay_problem and any(gauges.get(_REPLAY_GAUGE) for gauges in peers):
-            return f"this server leaves the batches to its peers, because {self.replay_problem}"
+        if self._problem and any(gauges.get(_READY_GAUGE) for gauges in peers):
+            return f"this server leaves the batches to its peers, because {self._problem}"
         return ""
 
     def record_stages(self, worker: WorkerHandle, stage_seconds: dict[str, list[float]]) -> None:
@@ -92,6 +93,7 @@ class StepService:
     def update_gauges(self, elapsed_seconds: float) -> Gauges:
         """Read the peers' loads for the router, and return this server's."""
         status, index = self._driver.get_status(), self._driver.index
+        self._problem = status.contribution_problem or self.replay_problem
         self._serving_peers = {
             peer: heartbeat.gauges
             for peer in status.connected_peers
@@ -105,7 +107,7 @@ class StepService:
             **self._compute_speed.get_gauges(time.monotonic()),
             **self._balancer.update_gauges(elapsed_seconds, workers, self._serving_peers),
             "workers": 0 if self.get_refusal_reason() else len(workers),
-            _REPLAY_GAUGE: float(not self.replay_problem),
+            _READY_GAUGE: float(not self._problem),
         }
 
     def send_version(self, worker: WorkerHandle) -> None:

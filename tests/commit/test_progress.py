@@ -1,0 +1,116 @@
+"""Faults that leave the heartbeats intact, and stop only the work."""
+
+import pytest
+from msgspec.structs import replace
+
+from cutlayer.commit.actions import Publish, Refuse
+from cutlayer.commit.messages import BulkMessage
+from cutlayer.protocol.errors import OutcomeUnknownError
+from cutlayer.state.registry import SetClientState
+from tests.commit.scripted_cluster import ScriptedCluster
+
+
+def hold_large_messages(cluster, index):
+    cluster.should_hold = lambda sender, _, message: (
+        sender == index and isinstance(message, BulkMessage)
+    )
+
+
+def commit_command(cluster, index):
+    request_id = cluster.submit_command(index, SetClientState("b", "active", 0.0))
+    assert isinstance(cluster.wait_for_answer(request_id), Publish)
+
+
+def test_coordinator_whose_proposals_are_lost_is_replaced():
+    cluster = ScriptedCluster()
+    coordinator = cluster.coordinator
+    hold_large_messages(cluster, coordinator)
+    request_id = cluster.train_step(cluster.followers[0], "a", 1)
+    cluster.run_until(lambda: request_id in cluster.answers, timeout=14)
+    assert isinstance(cluster.answers[request_id], Publish)
+    assert cluster.coordinator != coordinator
+    cluster.should_hold = lambda *_: False
+    cluster.run_for(1)
+    assert cluster.get_counts("a", 1) == [1]
+
+
+@pytest.mark.parametrize(("write_seconds", "keeps_epoch"), [(8, True), (12, False)])
+def test_cluster_whose_every_disk_is_slow_commits(write_seconds, keeps_epoch):
+    cluster = ScriptedCluster()
+    cluster.write_seconds = dict.fromkeys(range(3), write_seconds)
+    epoch = cluster.record.epoch
+    for _ in range(20):
+        cluster.submit_command(0, SetClientState("b", "active", 0.0))
+        cluster.run_for(10)
+        if cluster.record.number:
+            break
+    assert cluster.record.number
+    assert (cluster.record.epoch == epoch) == keeps_epoch
+
+
+def test_follower_whose_contributions_are_lost_releases_its_clients():
+    cluster = ScriptedCluster()
+    follower, other = cluster.followers
+    hold_large_messages(cluster, follower)
+    request_id = cluster.train_step(follower, "a", 1)
+    for _ in range(14):
+        commit_command(cluster, other)
+        cluster.run_for(0.5)
+    answer = cluster.answers[request_id]
+    assert isinstance(answer, Refuse) and isinstance(answer.error, OutcomeUnknownError)
+    problems = [bool(cluster.get_status(index).contribution_problem) for index in range(3)]
+    assert problems == [index == follower for index in range(3)]
+    assert isinstance(cluster.wait_for_answer(cluster.train_step(other, "a", 1)), Publish)
+    cluster.should_hold = lambda *_: False
+    cluster.run_for(31)
+    assert cluster.get_counts("a", 1) == [1]
+    assert not cluster.get_status(follower).contribution_problem
+
+
+def test_pause_of_a_follower_is_not_taken_for_lost_contributions():
+    cluster = ScriptedCluster()
+    follower, other = cluster.followers
+    hold_large_messages(cluster, follower)
+    cluster.train_step(follower, "a", 1)
+    cluster.paused = {follower}
+    for _ in range(20):
+        commit_command(cluster, other)
+        cluster.run_for(0.5)
+    cluster.paused = set()
+    cluster.run_for(2)
+    assert not cluster.get_status(follower).contribution_problem
+
+
+def test_hung_disk_is_reported_until_its_write_ends():
+    cluster = ScriptedCluster(1)
+    cluster.write_seconds[0] = 20
+    cluster.train_step(0, "a", 1)
+    cluster.run_for(14)
+    assert not cluster.get_status(0).stall_problem
+    cluster.run_for(2)
+    assert "disk has not finished a write" in cluster.get_status(0).stall_problem
+    cluster.run_for(5)
+    assert not cluster.get_status(0).stall_problem
+
+
+@pytest.mark.parametrize(("paused", "has_alarm"), [(set(), True), ({2}, False)])
+def test_version_raises_the_alarm_only_if_every_server_lacks_it(paused, has_alarm):
+    cluster = ScriptedCluster()
+    cluster.paused = paused
+    cluster.record = replace(cluster.record, number=1, digest=b"lost")
+    cluster.machines[0].chain.learn_record(cluster.record)
+    cluster.run_for(20)
+    assert cluster.get_status(0).has_alarm == has_alarm
+    assert cluster.get_status(0).unavailable_reason.startswith("ALARM") == has_alarm
+
+
+@pytest.mark.xfail(reason="a half-connected coordinator keeps its role", strict=True)
+def test_connected_majority_replaces_a_half_connected_coordinator():
+    cluster = ScriptedCluster(5)
+    neighbor, bridge, *others = cluster.followers
+    links = [{cluster.coordinator, neighbor}, {cluster.coordinator, bridge}, {bridge, *others}]
+    cluster.should_hold = lambda sender, recipient, _: (
+        not any({sender, recipient} <= link for link in links)
+    )
+    cluster.run_for(20)
+    assert not any(cluster.get_status(index).unavailable_reason for index in (bridge, *others))
