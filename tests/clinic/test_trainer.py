@@ -20,6 +20,7 @@ from cutlayer.client.steps.sender import SendMode
 from cutlayer.clinic import tensor_file, trainer
 from cutlayer.clinic.checkpoint import Checkpoint, CheckpointStore
 from cutlayer.clinic.schedule import compute_sample_ids
+from cutlayer.clinic.thresholds import Thresholds
 from cutlayer.protocol.errors import ConfigurationError, FormatVersionError, StepConflictError
 from cutlayer.protocol.public_files import PublicFiles
 from cutlayer.protocol.task import ClinicSettings, TaskSettings
@@ -48,6 +49,11 @@ class LedgerClient:
         self.batches = []
         self.faults = {}
         self.in_flight = None
+        self.recovery_number = 0
+
+    def recover_from(self, step_id):
+        del self.batches[step_id:]
+        self.recovery_number += 1
 
     def get_session(self, timeout=None):
         return types.SimpleNamespace(
@@ -57,6 +63,8 @@ class LedgerClient:
             get_input_scaling=lambda: None,
             releases=(),
             version=0,
+            state="active",
+            recovery_number=self.recovery_number,
             last_step_id=len(self.batches),
             label_counts=tuple(np.bincount(self.list_samples(), minlength=1000).tolist()),
             sample_count=sum(map(len, self.batches)),
@@ -253,6 +261,84 @@ def test_steps_that_a_restored_cluster_lost_are_trained_again(ledger):
     del ledger.batches[2:]
     train(ledger)
     assert_each_epoch_has_each_sample_once(ledger)
+
+
+@pytest.mark.parametrize("backup_step_id", [0, 3, 8, 10, 11, 12, 14, 19, 24, 25, 27])
+def test_lost_steps_are_trained_again_after_the_samples_changed(ledger, backup_step_id):
+    crash(ledger, 10, "after commit", epochs=3)
+    train(ledger, range(5, 33), epochs=3)
+    train(ledger, range(5, 40), epochs=5)
+    ledger.recover_from(backup_step_id)
+    kept_counts = Counter(ledger.list_samples())
+    assert train(ledger, range(5, 40), epochs=5).completed_epochs == 5
+    counts = Counter(ledger.list_samples())
+    assert {counts[sample] for sample in range(5, 30)} == {5}
+    assert all(counts[sample] == kept_counts[sample] for sample in range(5))
+    complete_epoch_count = min(kept_counts[sample] for sample in range(5, 30))
+    assert {counts[sample] for sample in range(33, 40)} == {5 - complete_epoch_count}
+    assert len(CheckpointStore(ledger.state_directory).read_trained_ids()) == 40
+
+
+def test_second_recovery_returns_to_a_schedule_from_before_the_first(ledger):
+    for epochs in range(1, 5):
+        train(ledger, range(20 + 4 * epochs), epochs)
+    for backup_step_id in (15, 7):
+        ledger.recover_from(backup_step_id)
+        train(ledger, range(50), epochs=4)
+        assert {ledger.list_samples().count(sample) for sample in range(24)} == {4}
+
+
+def test_samples_of_a_lost_first_step_for_a_new_set_count_as_trained(ledger):
+    train(ledger, range(8), epochs=1)
+    crash(ledger, 3, "after commit", samples=range(8, 12), epochs=2)
+    ledger.recover_from(1)
+    train(ledger, range(8), epochs=2)
+    assert Counter(ledger.list_samples()) == Counter([*range(8)] * 2)
+    assert len(CheckpointStore(ledger.state_directory).read_trained_ids()) == 12
+
+
+def test_schedule_of_release_0_5_0_makes_up_for_the_lost_epochs(ledger):
+    train(ledger, epochs=5)
+    train(ledger, range(32), epochs=6)
+    path = ledger.state_directory / "training/schedule.safetensors"
+    header, _ = tensor_file.read_tensor_file(path, dict)
+    del header["origin"], header["changes"], header["max_sample_count"]
+    tensor_file.write_tensor_file(path, header, {})
+    ledger.recover_from(8)
+    train(ledger, range(32), epochs=6)
+    assert {ledger.list_samples().count(sample) for sample in range(30)} == {6}
+
+
+@pytest.mark.parametrize("backup_step_id", [0, 15])
+def test_head_with_lost_steps_predicts_only_after_it_has_trained_again(ledger, backup_step_id):
+    train(ledger)
+    ledger.recover_from(backup_step_id)
+    with pytest.raises(ConfigurationError, match="recovered from a backup"):
+        create_trainer(ledger).create_classifier()
+    train(ledger)
+    ledger.recover_from(len(ledger.batches))
+    assert sum(create_trainer(ledger).create_classifier().label_counts) == 60
+
+
+def test_untrained_clinic_gets_no_probabilities_of_findings(ledger):
+    ledger.task = TaskSettings("unused:tail", (2,), class_count=4, loss="multilabel")
+    with pytest.raises(ConfigurationError, match="no step of this clinic"):
+        create_trainer(ledger).predict(torch.zeros(1, 1))
+
+
+@pytest.mark.parametrize("has_head_digest", [True, False])
+def test_thresholds_do_not_survive_the_retraining_of_lost_steps(ledger, has_head_digest):
+    store = CheckpointStore(ledger.state_directory)
+    train(ledger)
+    thresholds = Thresholds((0.5,), frozenset(), "version 1")
+    store.save_thresholds(16, create_trainer(ledger).head, thresholds)
+    if not has_head_digest:  # Release 0.5.0 wrote none.
+        path = ledger.state_directory / "training/thresholds.safetensors"
+        tensor_file.write_tensor_file(path, {"step_id": 16, "thresholds": thresholds}, {})
+    assert store.read_thresholds(16, create_trainer(ledger).head) == thresholds
+    ledger.recover_from(8)
+    assert train(ledger).last_step_id == 16
+    assert store.read_thresholds(16, create_trainer(ledger).head) is None
 
 
 @pytest.mark.parametrize("optimizer", ["adam", "whitened_muon"])

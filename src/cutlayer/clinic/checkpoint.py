@@ -25,7 +25,7 @@ from cutlayer.clinic.tensor_file import (
 from cutlayer.clinic.thresholds import LabelExamples, Thresholds, estimate_distinct_labels
 from cutlayer.protocol.api import SessionReply
 from cutlayer.protocol.errors import ConfigurationError
-from cutlayer.protocol.records import InputScaling
+from cutlayer.protocol.records import MAX_PENDING_STEPS, InputScaling
 from cutlayer.system.files import sync_directory, write_atomically
 
 MAX_INTERRUPTED_STEP_COUNT = 2
@@ -38,6 +38,7 @@ class Checkpoint(msgspec.Struct, frozen=True):
 
     `label_counts` are the clinic's totals, as in the ledger. `input_scaling` is the last that the
     servers reported, and `is_scaling_current` unless a step has followed that report.
+    `recovery_number` is the session's at the time of `step_id`.
     """
 
     description: TaskDescription
@@ -49,6 +50,15 @@ class Checkpoint(msgspec.Struct, frozen=True):
     is_scaling_current: bool = False
     optimizer: OptimizerName = "adam"
     label_examples: LabelExamples = ()
+    recovery_number: int = 0
+
+    def has_lost_steps(self, session: SessionReply) -> bool:
+        """Return whether a `recover` has taken steps of this head out of the ledger.
+
+        Without one, the head leads the ledger by at most the pending steps of a stopped run.
+        """
+        is_same_history = self.recovery_number == session.recovery_number
+        return self.step_id - session.last_step_id > (MAX_PENDING_STEPS if is_same_history else 0)
 
 
 class HeadOrigin(msgspec.Struct, frozen=True):
@@ -195,6 +205,11 @@ class CheckpointStore:
     def save_thresholds(self, step_id: int, head: nn.Module, thresholds: Thresholds) -> None:
         header = _ThresholdsHeader(step_id, thresholds, _compute_head_digest(head))
         write_tensor_file(self._thresholds_path, header, {})
+
+    def delete_thresholds(self) -> None:
+        if self._thresholds_path.exists():
+            self._thresholds_path.unlink()
+            sync_directory(self._directory)
 
     def count_distinct_labels(self, checkpoint: Checkpoint) -> tuple[int, ...]:
         """Return the label counts with each image counted once, for the default thresholds."""

@@ -13,6 +13,7 @@ from torch.utils.data import DataLoader, Dataset
 from tqdm import tqdm
 
 from cutlayer.client.client import Client
+from cutlayer.clinic.checkpoint import Checkpoint
 from cutlayer.clinic.head_rules import adjust_logits
 from cutlayer.clinic.scoring import Evaluation, Predictions
 from cutlayer.clinic.task_description import TaskDescription
@@ -20,6 +21,7 @@ from cutlayer.clinic.thresholds import Flags, complete_thresholds
 from cutlayer.model.layer_graph import replace_tensors
 from cutlayer.model.losses import MultilabelLoss
 from cutlayer.model.normalization import correct_batch_norm_gradients
+from cutlayer.protocol.api import SessionReply
 from cutlayer.protocol.errors import ConfigurationError
 from cutlayer.protocol.formats.masking import is_relu_output
 
@@ -164,6 +166,25 @@ class Classifier:
             raise ConfigurationError(
                 f"labels holds {invalid[0]}; the task expects integers {values[0]} to {values[-1]}"
             )
+
+
+def require_label_counts(
+    session: SessionReply, description: TaskDescription, checkpoint: Checkpoint
+) -> None:
+    """Raise ConfigurationError unless the ledger's counts and gain fit the head of `checkpoint`."""
+    if session.state == "left":
+        return  # The prediction raises AuthenticationError.
+    if checkpoint.has_lost_steps(session):
+        raise ConfigurationError(
+            f"the head has trained up to step {checkpoint.step_id}, but the cluster was recovered "
+            f"from a backup and has only {session.last_step_id} steps of this clinic, so the "
+            "probabilities would be wrong; run `cutlayer train` or Trainer.train again, as before"
+        )
+    if not session.last_step_id and (checkpoint.update_count or description.is_multilabel):
+        raise ConfigurationError(
+            "the servers have no step of this clinic, and so lack the label frequencies that its "
+            "probabilities need; first run `cutlayer train` or Trainer.train"
+        )
 
 
 def run_head(head: nn.Module, images: Tensor, weights: dict[str, Tensor] | None = None) -> Tensor:

@@ -55,14 +55,19 @@ class KeptHeads:
         After `recover` the ledger can lack the head's last steps, and then proves nothing.
         In an older copy of the state directory, the head lacks steps that the ledger has.
         """
-        if checkpoint.step_id > self.session.last_step_id or self.session.state == "left":
+        session = self.session
+        if (
+            checkpoint.has_lost_steps(session)
+            or not session.last_step_id
+            or session.state == "left"
+        ):
             return False
         if self.description.clinic.freeze_head:
             return True
-        if has_later_step(self.session, release):
+        if has_later_step(session, release):
             return False
         store = CheckpointStore(self.client.state_directory)
-        store.compare_with_ledger(self.session)
+        store.compare_with_ledger(session)
         unrecorded_steps = store.read_unrecorded_steps()
         return not (unrecorded_steps and release.digest in unrecorded_steps.release_digests)
 
@@ -79,11 +84,12 @@ class KeptHeads:
 
         The head is then ahead of them by less than an epoch.
         """
+        is_intact = not checkpoint.has_lost_steps(self.session)
         return [
             release
             for release in self.session.releases
             if self.is_head_matching(release, checkpoint)
-            or (release not in previous.releases and release.version >= start_version)
+            or (release not in previous.releases and release.version >= start_version and is_intact)
         ]
 
     def keep_head(

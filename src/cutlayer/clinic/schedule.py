@@ -4,6 +4,7 @@ The ledger commits that count together with the last step ID, so the data positi
 crash of the clinic and any change of the batch size.
 """
 
+import math
 from collections import Counter
 from collections.abc import Iterable, Sequence
 
@@ -41,6 +42,20 @@ class Fence(msgspec.Struct, frozen=True):
         return digest is not None and self.digest.startswith(digest)
 
 
+class SetChange(msgspec.Struct, frozen=True):
+    """The samples changed at the ledger's `sample_count`, and the next step was `fence`."""
+
+    sample_count: int
+    added_ids: frozenset[int]
+    removed_ids: frozenset[int]
+    fence: Fence | None = None
+
+    @property
+    def first_sample_count(self) -> int:
+        """That of the resulting schedule."""
+        return self.sample_count + (len(self.fence.sample_ids) if self.fence else 0)
+
+
 class Schedule(msgspec.Struct, frozen=True):
     """The order of training from the ledger's `first_sample_count` on, for one set of samples.
 
@@ -49,6 +64,9 @@ class Schedule(msgspec.Struct, frozen=True):
     0.3.0 wrote `leading_ids`, which come first in `first_epoch`, and `uncertain_ids`, which may
     have been trained in it. No step that this state directory has planned takes the ledger past
     `max_sample_count`, which release 0.5.0 did not write.
+
+    `changes` lead from `origin` to this schedule, so each earlier one can be rebuilt after a
+    `recover`. Release 0.5.0 wrote neither.
     """
 
     sample_ids: frozenset[int]
@@ -60,6 +78,8 @@ class Schedule(msgspec.Struct, frozen=True):
     uncertain_ids: frozenset[int] = frozenset()
     fences: tuple[Fence, ...] = ()
     max_sample_count: int | None = None
+    origin: "Schedule | None" = None
+    changes: tuple[SetChange, ...] = ()
 
     @property
     def known_ids(self) -> frozenset[int]:
@@ -88,16 +108,30 @@ class Schedule(msgspec.Struct, frozen=True):
         position = self.get_position(sample_count)
         return self.compute_order(position.epoch)[position.offset :]
 
-    def continue_with(self, sample_ids: frozenset[int], sample_count: int) -> "Schedule":
-        """Return the schedule for `sample_ids` from `sample_count` on.
+    def continue_with(
+        self, sample_ids: frozenset[int], sample_count: int, fence: Fence | None = None
+    ) -> "Schedule":
+        """Return the schedule for `sample_ids` from `sample_count` on, or past the `fence` there.
 
         The current epoch goes on with the samples that it has not trained, new ones included.
         """
         position = self.get_position(sample_count)
-        trained_ids = self.compute_order(position.epoch)[: position.offset]
-        skipped_ids = self._get_skipped_ids(position.epoch).union(trained_ids)
-        retired_ids = (self.retired_ids | self.sample_ids) - sample_ids
-        return Schedule(sample_ids, sample_count, position.epoch, skipped_ids, retired_ids)
+        epoch, fence_ids = (fence.epoch, fence.sample_ids) if fence else (position.epoch, ())
+        skipped_ids = self._get_skipped_ids(epoch).union(fence_ids)
+        if position.offset and position.epoch == epoch:
+            skipped_ids = skipped_ids.union(self.compute_order(epoch)[: position.offset])
+        change = SetChange(
+            sample_count, sample_ids - self.sample_ids, self.sample_ids - sample_ids, fence
+        )
+        return Schedule(
+            sample_ids,
+            change.first_sample_count,
+            epoch,
+            skipped_ids,
+            self.retired_ids.union(self.sample_ids, fence_ids) - sample_ids,
+            origin=self.origin or replace(self, retired_ids=frozenset(), fences=()),
+            changes=(*self.changes, change),
+        )
 
     def skip_unrecorded_steps(self, sample_ids: frozenset[int], sample_count: int) -> "Schedule":
         """Assume that the steps past `sample_count`, which are unknown, trained `sample_ids`.
@@ -114,19 +148,32 @@ class Schedule(msgspec.Struct, frozen=True):
     def follow_ledger(self, session: SessionReply, sample_ids: frozenset[int]) -> "Schedule":
         """Return the schedule that the ledger follows. Past a fence, that is for `sample_ids`."""
         if fence := next((each for each in self.fences if each.is_committed(session)), None):
-            before = self.continue_with(sample_ids, fence.sample_count)
-            return Schedule(
-                sample_ids,
-                fence.sample_count + len(fence.sample_ids),
-                fence.epoch,
-                before._get_skipped_ids(fence.epoch).union(fence.sample_ids),
-                before.retired_ids.union(fence.sample_ids) - sample_ids,
-            )
-        if session.sample_count < self.first_sample_count:
-            # The cluster was recovered from a backup.
-            return self.continue_with(self.sample_ids, session.sample_count)
-        open_fences = tuple(each for each in self.fences if each.step_id > session.last_step_id)
+            return self.continue_with(sample_ids, fence.sample_count, fence)
+        next_step_id = session.last_step_id + 1
+        if session.sample_count < self.first_sample_count or any(
+            each.step_id > next_step_id for each in self.fences
+        ):
+            # The cluster was recovered from a backup, but the head keeps what it has trained on.
+            schedule = self._rewind_to(session.sample_count)
+            return replace(schedule, retired_ids=self.known_ids - schedule.sample_ids)
+        open_fences = tuple(each for each in self.fences if each.step_id == next_step_id)
         return replace(self, fences=open_fences)
+
+    def _rewind_to(self, sample_count: int) -> "Schedule":
+        """Return the schedule that the ledger followed when it had `sample_count` samples."""
+        schedule = self.origin or replace(self, fences=())
+        if (lost_count := schedule.first_sample_count - sample_count) > 0:
+            # Release 0.5.0 kept no earlier schedule. Whole epochs make up for the lost samples.
+            earlier_count = lost_count - len(schedule.skipped_ids & schedule.sample_ids)
+            epoch_count = max(0, math.ceil(earlier_count / len(schedule.sample_ids)))
+            epoch = max(0, schedule.first_epoch - epoch_count)
+            return Schedule(schedule.sample_ids, sample_count, epoch)
+        for change in self.changes:
+            if change.first_sample_count > sample_count:
+                break
+            sample_ids = (schedule.sample_ids | change.added_ids) - change.removed_ids
+            schedule = schedule.continue_with(sample_ids, change.sample_count, change.fence)
+        return schedule
 
     def _get_skipped_ids(self, epoch: int) -> frozenset[int]:
         return self.skipped_ids | self.uncertain_ids if epoch == self.first_epoch else frozenset()

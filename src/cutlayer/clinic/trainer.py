@@ -17,7 +17,7 @@ from tqdm import tqdm
 
 from cutlayer.client.client import Client
 from cutlayer.clinic.checkpoint import MAX_INTERRUPTED_STEP_COUNT, Checkpoint, CheckpointStore
-from cutlayer.clinic.classifier import Classifier, LatestTail
+from cutlayer.clinic.classifier import Classifier, LatestTail, require_label_counts
 from cutlayer.clinic.head_rules import (
     OptimizerName,
     choose_head_optimizer,
@@ -93,6 +93,7 @@ class Trainer:
         name = choose_head_optimizer(self.head) if head is None and not digest else "adam"
         self._checkpoint = Checkpoint(self._description, step_id=0, update_count=0, optimizer=name)
         self._label_counts: tuple[int, ...] = ()
+        self._recovery_number = session.recovery_number
         self._next_save_at = 0.0
         self._load_checkpoint()
         if digest and not (keep_weights or self._checkpoint.update_count):
@@ -180,6 +181,7 @@ class Trainer:
         """Pair the head with the latest tail, or `release` with the head that is kept for it."""
         session, tail = self._client.get_session(), LatestTail(self._client)
         if release is None:
+            require_label_counts(session, self._description, self._checkpoint)
             counts, distinct = (
                 session.label_counts,
                 self._store.count_distinct_labels(self._checkpoint),
@@ -235,7 +237,10 @@ class Trainer:
         summary: TrainingSummary,
     ) -> _Plan:
         """Read the ledger into `summary`, store the schedule, and return the next batches."""
-        self._label_counts = session.label_counts
+        self._label_counts, self._recovery_number = session.label_counts, session.recovery_number
+        if self._checkpoint.has_lost_steps(session):
+            # The head will reach the step ID of its thresholds a second time.
+            self._store.delete_thresholds()
         self._description = msgspec.structs.replace(self._description, task=session.task)
         batch_size = min(batch_size, session.task.max_batch_size)
         if self._checkpoint.update_count and (scaling := session.get_input_scaling()):
@@ -348,6 +353,7 @@ class Trainer:
             input_scaling=self._checkpoint.input_scaling,
             optimizer=self._checkpoint.optimizer,
             label_examples=self._checkpoint.label_examples,
+            recovery_number=self._recovery_number,
         )
         if time.monotonic() >= self._next_save_at:
             self._save_checkpoint()

@@ -210,6 +210,18 @@ def test_head_whose_steps_the_ledger_has_lost_matches_no_release(cluster, client
     assert heads.load_head(release, trainer.head) is None
 
 
+def test_head_ahead_by_its_pending_steps_matches_a_release(cluster, client, trainer):
+    run_admin(cluster, "release", "interrupted")
+    heads, release = open_heads(client)
+    checkpoint = CheckpointStore(client.state_directory).read_checkpoint()
+    ahead = replace(checkpoint, step_id=checkpoint.step_id + 64)
+    assert heads.is_head_matching(release, ahead)
+    assert not heads.is_head_matching(release, replace(ahead, step_id=ahead.step_id + 1))
+    recovered_heads, _ = open_heads(client, recovery_number=1)
+    assert recovered_heads.is_head_matching(release, checkpoint)
+    assert not recovered_heads.is_head_matching(release, ahead)
+
+
 def test_state_that_a_leave_erased_is_not_pinned(cluster, client, trainer):
     run_admin(cluster, "release", "left")
     client.leave()

@@ -18,7 +18,7 @@ from cutlayer.cli.clinic.input import EXISTING_FILE, DatasetSource
 from cutlayer.cli.clinic.scores import format_evaluation
 from cutlayer.cli.options import json_option, proxy_option
 from cutlayer.clinic.checkpoint import CheckpointStore
-from cutlayer.clinic.classifier import Classifier, LatestTail
+from cutlayer.clinic.classifier import Classifier, LatestTail, require_label_counts
 from cutlayer.clinic.kept_heads import KeptHeads
 from cutlayer.clinic.offline_model import OfflineModel
 from cutlayer.clinic.prediction_file import is_prediction_file, write_predictions
@@ -255,6 +255,7 @@ def _open_classifier(
         head_module = store.build_head(description, head)
         checkpoint = store.load_head(head_module.to(device))
         assert checkpoint
+        require_label_counts(session, description, checkpoint)
 
         def save_thresholds(thresholds: Thresholds) -> None:
             heads = KeptHeads(client, client.get_session(), description)
