@@ -6,8 +6,13 @@ import sys
 from pathlib import Path
 
 import pytest
+import torch
 
 from cutlayer import Client
+from cutlayer.bench.cluster.local import LocalCluster
+from cutlayer.reference import model
+from cutlayer.reference.images import SyntheticClinic
+from tests.admin.harness import recover_cluster, run_command
 from tests.client import example_runner
 from tests.client.example_runner import BATCH_COUNT
 from tests.client.steps import test_pending_cluster
@@ -42,3 +47,38 @@ def test_restarted_example_trains_each_batch_once(counting_cluster, client_name,
     epoch_count = int(match[1]) if (match := re.search(r"epochs=(\d+)", source)) else 1
     labels = range(first_label, first_label + BATCH_COUNT)
     assert test_pending_cluster.read_counts(counting_cluster, labels) == [epoch_count] * BATCH_COUNT
+
+
+@pytest.mark.parametrize("name", ["README.md-0", "client.md-0", "client.md-1"])
+def test_example_trains_the_batches_that_a_recovery_lost(tmp_path, monkeypatch, name):
+    def load_batch(index):
+        if index not in loaded_indexes:
+            loaded_indexes.add(index)
+            if index == 50:
+                run_command(cluster, "backup", tmp_path / "backup")
+            elif index == 150:
+                recover_cluster(cluster, tmp_path / "backup", tmp_path / "recovered")
+        return torch.ones(1, 1), torch.tensor([index])
+
+    (tmp_path / "sample_counter.py").write_text(test_pending_cluster.TAIL_SOURCE)
+    (tmp_path / "task.toml").write_text(test_pending_cluster.TASK_SOURCE)
+    head, loaded_indexes = torch.nn.Linear(1, 2), set()
+    monkeypatch.chdir(tmp_path)
+    monkeypatch.setattr(torch, "set_num_threads", lambda count: None)
+    monkeypatch.setattr(model, "build_head", lambda: head)
+    monkeypatch.setattr(
+        SyntheticClinic, "generate_samples", lambda _, rows: load_batch(rows[0] // len(rows))
+    )
+    with LocalCluster(tmp_path, 1, tmp_path / "task.toml") as cluster:
+        invitation = cluster.admin.invite(["clinic"])["clinic"]
+        Client.join(invitation, "state").close()
+        variables = {
+            "invitation": invitation,
+            "head": head,
+            "optimizer": torch.optim.SGD(head.parameters(), lr=1e-3),
+            "load_batch": load_batch,
+            "batch_count": BATCH_COUNT,
+            "test_images": torch.ones(1, 1),
+        }
+        exec(EXAMPLES[name], variables)
+        assert test_pending_cluster.read_counts(cluster, range(BATCH_COUNT)) == [1] * BATCH_COUNT

@@ -140,6 +140,34 @@ async def test_new_addresses_are_fetched_and_stored(mock, make_batch):
     assert list(client.state.read_config().servers) == mock.addresses
 
 
+@pytest.mark.parametrize("method", ["train_step", "submit_step"])
+async def test_one_step_stores_a_new_address(mock, make_batch, method):
+    client = await mock.join()
+    await client.train_step(*make_batch())
+    mock.addresses.reverse()
+    mock.servers_revision = 1
+    await getattr(client, method)(*make_batch())
+    await client.close()
+    assert list(client.state.read_config().servers) == mock.addresses
+
+
+async def test_stall_after_a_recovery_to_fewer_servers_is_waited_out(mock, make_batch):
+    client = await mock.join()
+    mock.unavailable_indexes = {0, 1}
+    mock.addresses, mock.servers_revision = mock.addresses[2:], 1
+    await client.get_session()
+
+    async def stall_server(attempt):
+        mock.paused_indexes.add(2)
+        await asyncio.sleep(4)
+        mock.paused_indexes.clear()
+        await attempt.answer()
+
+    mock.faults.append(stall_server)
+    assert (await client.train_step(*make_batch())).step_id == 1
+    assert client.server_index == 0
+
+
 async def test_servers_of_another_cluster_get_no_batch(mock, tmp_path, make_batch):
     await mock.join()
     async with MockCluster(tmp_path / "other", 1) as other:

@@ -1,6 +1,7 @@
 """What a client knows of its cluster: routes, the highest version and its last step."""
 
 import asyncio
+import contextlib
 from collections.abc import Mapping
 
 from msgspec.structs import replace
@@ -10,6 +11,7 @@ from cutlayer.client.state import ClientConfig, Observation, StateDirectory
 from cutlayer.client.steps.acknowledged import store_session_digests
 from cutlayer.protocol.api import RECEIPT_HEADER, BatchResult, Route, SessionReply
 from cutlayer.protocol.cache_records import ErasureReport
+from cutlayer.protocol.errors import CutlayerError
 from cutlayer.protocol.records import ServerAddress
 from cutlayer.transport.call import Call, logger
 from cutlayer.transport.channel import Channel
@@ -37,7 +39,7 @@ class Session:
         self.reply: SessionReply | None = None
         self.last_step_id = 0
         self._observation = state.read_observation()
-        self._servers_revision = 0
+        self.servers_revision = 0
         weights = dict(enumerate(self._observation.weights))
         routes = [
             Route(address, weights.get(index, 1.0))
@@ -49,6 +51,11 @@ class Session:
     @property
     def version(self) -> int:
         return self._observation.version
+
+    @property
+    def is_reply_outdated(self) -> bool:
+        """Whether a server's address has changed since `reply`."""
+        return self.reply is not None and self.servers_revision > self.reply.servers_revision
 
     def get_receipt_headers(self) -> dict[str, str]:
         receipt = self._observation.receipt
@@ -66,20 +73,20 @@ class Session:
 
     def observe_result(self, result: BatchResult) -> None:
         self.last_step_id = max(self.last_step_id, result.step_id, result.last_step_id)
-        self._servers_revision = result.servers_revision
+        self.servers_revision = result.servers_revision
         if result.move_to is not None:
             self.channel.move_to(result.move_to)
 
     async def get_reply(self, call: Call) -> SessionReply:
-        """Return the last session reply, or a new one if a server's address has changed."""
-        if self.reply is None or self._servers_revision > self.reply.servers_revision:
+        """Return the last session reply, unless it is outdated or the client has left."""
+        if self.reply is None or self.is_reply_outdated or self._reload_config().has_left:
             return await self.refresh(call)
         return self.reply
 
     async def refresh(self, call: Call) -> SessionReply:
         request = Request("GET", "/session", headers=self.get_receipt_headers())
         reply = await self.channel.send(request, self._parse_reply, call, is_read_only=True)
-        if self.config.has_left and reply.state != "left":
+        if self._reload_config().has_left and reply.state != "left":
             # The cluster was recovered from a backup that precedes the leave.
             request = Request("POST", "/leave")
             await self.channel.send(request, lambda _: None, call, is_read_only=True)
@@ -90,13 +97,13 @@ class Session:
             logger.warning("cannot update %s: %s", self.state.acknowledged_file, error)
         self.reply = reply
         self.last_step_id = reply.last_step_id
-        self._servers_revision = reply.servers_revision
+        self.servers_revision = reply.servers_revision
         self.channel.router.routes = reply.routes
         self.channel.min_silence_seconds = reply.failure_timeout_seconds
         servers = tuple(route.address for route in reply.routes)
-        await self._store_config(
-            replace(self.config, servers=servers, has_left=reply.state == "left")
-        )
+        config = self._reload_config()
+        has_left = config.has_left or reply.state == "left"
+        await self._store_config(replace(config, servers=servers, has_left=has_left))
         return reply
 
     async def leave(self, timeout: float | None) -> ErasureReport:
@@ -107,8 +114,15 @@ class Session:
         report = await self.channel.call("POST", "/leave", None, ErasureReport, timeout)
         async with self.channel.lock:
             self.reply = None
-            await self._store_config(replace(self.config, has_left=True))
+            await self._store_config(replace(self._reload_config(), has_left=True))
         return report
+
+    def _reload_config(self) -> ClientConfig:
+        """Another process may have recorded a leave in the state directory."""
+        if not self.config.has_left:
+            with contextlib.suppress(CutlayerError, OSError):
+                self.config = replace(self.config, has_left=self.state.read_config().has_left)
+        return self.config
 
     async def _store_config(self, config: ClientConfig) -> None:
         if config != self.config:

@@ -280,8 +280,14 @@ class Channel:
         self, call: Call, requires_majority: bool, failed_index: int | None
     ) -> Connection:
         next_index, self._next_index = self._next_index, None
-        if self._connection is not None and (self._connection.is_aborted or next_index is not None):
+        if self._connection is not None and (
+            self._connection.is_aborted
+            or next_index is not None
+            or not self.router.has_route(self._connection)
+        ):
             await self.close()
+        if next_index is not None and next_index >= len(self.router.routes):
+            next_index = None
         if self._connection is None:
             if not requires_majority and failed_index is None:
                 # A start delay would cancel out the penalty of a server without a majority.

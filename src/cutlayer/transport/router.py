@@ -72,6 +72,11 @@ class Router:
     def get_address(self, index: int) -> ServerAddress:
         return self._addresses.get(index, self.routes[index].address)
 
+    def has_route(self, connection: Connection) -> bool:
+        """A recovery can give a server another index, and shorten `routes`."""
+        index = connection.index
+        return index < len(self.routes) and self.get_address(index) == connection.address
+
     def shuffle_indexes(self) -> list[int]:
         """Return the server indexes; each is first with a probability that follows its weight."""
 

@@ -93,6 +93,14 @@ async def test_acknowledgement_from_before_a_recovery_is_no_evidence(mock):
         await send_batch(mock.open_client(), step_id=1)
 
 
+async def test_acknowledgement_is_no_evidence_for_a_client_that_idled_through_a_recovery(mock):
+    await send_batch(client := await mock.join())
+    mock.ledger[:] = [bytes(16)] * (1 + MAX_PENDING_STEPS)
+    mock.servers_revision += 1
+    with pytest.raises(StepExpiredError):
+        await send_batch(client, step_id=1)
+
+
 async def test_old_step_is_a_duplicate_only_with_its_acknowledged_payload(mock, make_batch):
     await send_batch(await mock.join())
     mock.ledger += [b"foreign"] * MAX_PENDING_STEPS

@@ -6,6 +6,7 @@ raises StepExpiredError, so the file needs neither fsync nor a lock.
 
 import contextlib
 import os
+from collections.abc import Iterator
 from pathlib import Path
 from typing import BinaryIO
 
@@ -21,38 +22,42 @@ _SLOT_SIZE = 8
 _FORMAT_VERSION = 1
 
 
-def store_acknowledgement(path: Path, key: StepKey) -> None:
+def store_acknowledgement(path: Path, key: StepKey, servers_revision: int) -> None:
     """Raises OSError."""
-    with _open_file(path) as file:
+    with _open_file(path, servers_revision) as file:
         _write_slot(file, key)
 
 
 def store_session_digests(path: Path, session: SessionReply) -> None:
-    """Store the ledger's steps, whose replies may have been lost. Raises OSError.
-
-    A recovery reuses step IDs and raises `servers_revision`, so a new one empties the ring.
-    """
-    header = xxhash.xxh3_64_digest(b"%d" % session.servers_revision)
+    """Store the ledger's steps, whose replies may have been lost. Raises OSError."""
     digests, step_id = bytes.fromhex(session.recent_digests), session.last_step_id
-    with _open_file(path) as file:
-        if file.read(_SLOT_SIZE) != header:
-            file.seek(0)
-            file.truncate()
-            file.write(header)
+    with _open_file(path, session.servers_revision) as file:
         while digest := find_short_digest(digests, session.last_step_id, step_id):
             _write_slot(file, StepKey(step_id, digest))
             step_id -= 1
 
 
-def was_acknowledged(path: Path, key: StepKey) -> bool:
+def was_acknowledged(path: Path, key: StepKey, servers_revision: int) -> bool:
     with contextlib.suppress(OSError), path.open("rb", buffering=0) as file:
-        file.seek(_get_offset(key))
-        return file.read(_SLOT_SIZE) == _hash_key(key)
+        if file.read(_SLOT_SIZE) == _hash_revision(servers_revision):
+            file.seek(_get_offset(key))
+            return file.read(_SLOT_SIZE) == _hash_key(key)
     return False
 
 
-def _open_file(path: Path) -> BinaryIO:
-    return open(os.open(path, os.O_RDWR | os.O_CREAT, 0o600), "r+b", buffering=0)
+@contextlib.contextmanager
+def _open_file(path: Path, servers_revision: int) -> Iterator[BinaryIO]:
+    """A recovery reuses step IDs and raises `servers_revision`, so a new one empties the ring."""
+    with open(os.open(path, os.O_RDWR | os.O_CREAT, 0o600), "r+b", buffering=0) as file:
+        if file.read(_SLOT_SIZE) != (header := _hash_revision(servers_revision)):
+            file.seek(0)
+            file.truncate()
+            file.write(header)
+        yield file
+
+
+def _hash_revision(servers_revision: int) -> bytes:
+    return xxhash.xxh3_64_digest(b"%d" % servers_revision)
 
 
 def _write_slot(file: BinaryIO, key: StepKey) -> None:

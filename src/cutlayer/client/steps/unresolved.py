@@ -143,13 +143,13 @@ class UnresolvedSteps:
         with self._convert_file_error():
             await asyncio.to_thread(self._file.sync_records)
 
-    def record_commit(self, key: StepKey) -> None:
+    def record_commit(self, key: StepKey, servers_revision: int) -> None:
         """Remove the other payloads with the ID of `key`, none of which was applied under it."""
         with self._log_file_error(), self._file.edit_records() as records:
             for other_key in {other for other in records if other.step_id == key.step_id} - {key}:
                 del records[other_key]
         with self._log_file_error():
-            store_acknowledgement(self._acknowledged_file, key)
+            store_acknowledgement(self._acknowledged_file, key, servers_revision)
 
     def record_return(self, key: StepKey) -> None:
         """Record that the program receives the gradient of `key`."""

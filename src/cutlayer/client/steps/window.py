@@ -37,6 +37,7 @@ from cutlayer.transport.finalization import add_exit_check, remove_exit_check
 
 _MAX_MOVE_DELAY_SECONDS = 1.0
 _OUTLIER_FACTOR = 3.0
+_REFRESH_TIMEOUT_SECONDS = 2.0
 
 
 class StepWindow:
@@ -90,7 +91,7 @@ class StepWindow:
             await self.wait_until_empty(call)
 
     async def wait_until_empty(self, call: Call) -> None:
-        if self._task and not self._task.done():
+        if self._task and not self._task.done() and self._task is not asyncio.current_task():
             await self._wait_for_future(self._task, call)
 
     def raise_unreported_error(self) -> None:
@@ -244,6 +245,8 @@ class StepWindow:
                 if self._latency > limit:
                     # Servers may have failed, and the move's target among them.
                     await self._channel.cancel_move()
+                if not self._steps and self._session.is_reply_outdated:
+                    await self._refresh_session()
         except errors.CutlayerError as error:
             self._fail_steps(error)
         except Exception as error:
@@ -253,12 +256,20 @@ class StepWindow:
             if not (self._steps or self._unreported_error):
                 remove_exit_check(self._check_abandoned_steps)
 
+    async def _refresh_session(self) -> None:
+        """Store a new address now, since the program may make no further call."""
+        self._close_stream()
+        with contextlib.suppress(errors.CutlayerError):
+            async with limit_call("the session request", _REFRESH_TIMEOUT_SECONDS) as call:
+                await self._session.refresh(call)
+
     async def _run_attempt(self, attempt: Attempt) -> None:
         """Return once the first step is acknowledged."""
         stream, step = self._stream, self._steps[0]
         # The header holds for every step of a stream, so only a step that is alone may have it.
+        servers_revision = self._session.servers_revision
         is_known_duplicate = step.waits_for_commit and was_acknowledged(
-            self._session.state.acknowledged_file, step.key
+            self._session.state.acknowledged_file, step.key, servers_revision
         )
         if (
             stream is None
@@ -281,6 +292,10 @@ class StepWindow:
             if stream is self._stream:
                 self._close_stream(is_refused=is_refusal(error))
             raise
+        if is_known_duplicate and result.duplicate and result.servers_revision != servers_revision:
+            # A recovery may have lost the step, and the server has only trusted the header.
+            self._session.servers_revision = result.servers_revision
+            return await self._run_attempt(attempt)
         self._acknowledge_step(result)
 
     async def _read_replies(self, stream: StepStream) -> BatchResult:
@@ -325,7 +340,7 @@ class StepWindow:
         step = self._steps.popleft()
         step.may_be_applied |= not result.duplicate
         self._session.observe_result(replace(result, move_to=None))
-        self._records.record_commit(step.key)
+        self._records.record_commit(step.key, result.servers_revision)
         step.outcome.set_result(result)
         step.is_answered.set()
 
