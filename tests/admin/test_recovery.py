@@ -181,6 +181,30 @@ def test_state_directory_repeats_a_leave_that_the_cluster_lost(cluster, make_bat
         assert (status.state, status.last_step_id) == ("left", 0)
 
 
+def test_open_client_repeats_a_leave_of_another_process(cluster, client, make_batch, tmp_path):
+    client.train_step(*make_batch())
+    run_command(cluster, "backup", tmp_path / "backup")
+    with Client(client.state_directory) as leaving_client:
+        leaving_client.leave()
+    cluster.wipe(0)
+    (cluster.get_server_directory(0) / "recovery").unlink(missing_ok=True)
+    recover_cluster(cluster, tmp_path / "backup", tmp_path / "recovered")
+    assert get_client_status(cluster, client.name).state == "active"
+    with pytest.raises(AuthenticationError, match="has left"):
+        client.train_step(*make_batch())
+    status = get_client_status(cluster, client.name)
+    assert (status.state, status.last_step_id) == ("left", 1)
+
+
+def test_erasure_keeps_its_time_through_two_recoveries(cluster, client, make_batch, tmp_path):
+    client.train_step(*make_batch())
+    report = client.leave()
+    for name in ("first", "second"):
+        run_command(cluster, "backup", tmp_path / f"{name}.backup")
+        recover_cluster(cluster, tmp_path / f"{name}.backup", tmp_path / name)
+        assert client.leave().unrecoverable_at == report.unrecoverable_at
+
+
 def test_no_file_of_an_idle_server_keeps_label_counts_after_a_leave(
     cluster, client, make_batch, tmp_path
 ):

@@ -119,11 +119,13 @@ class Recovery(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """The cluster was rebuilt at version `number`, from a backup with `batch_count` batches.
 
     The versions between `backup_number` and `number` are lost, and their step IDs are used again.
+    `erasure_times` say by client when the lost cluster had made its keys unrecoverable.
     """
 
     backup_number: int
     number: int
     batch_count: int
+    erasure_times: dict[str, float] = {}
 
 
 class ServerAddress(msgspec.Struct, frozen=True):

@@ -16,6 +16,7 @@ from msgspec.structs import asdict, replace
 from numpy.typing import NDArray
 
 from cutlayer.protocol.cache_records import CacheEntry, EscrowKey
+from cutlayer.protocol.quorum import get_majority
 from cutlayer.protocol.records import (
     MAX_PENDING_STEPS,
     SHORT_DIGEST_SIZE,
@@ -109,6 +110,17 @@ class Version(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     def recovery_number(self) -> int:
         """The first version after the latest recovery, or 0."""
         return self.recoveries[-1].number if self.recoveries else 0
+
+    def find_erasure_time(self, name: str) -> float | None:
+        """Return when the cache keys of client `name` became unrecoverable, if they have."""
+        for recovery in self.recoveries or ():
+            if name in recovery.erasure_times:
+                return recovery.erasure_times[name]
+        erasures = self.cache[name].erasures if name in self.cache else ()
+        # Erasures on a majority leave less than the majority of shares that rebuilds a key.
+        times = sorted(erasure.erased_at for erasure in erasures)
+        threshold = get_majority(len(self.servers))
+        return times[threshold - 1] if len(times) >= threshold else None
 
     def get_releases(self) -> ReleaseTable:
         return self.releases or EMPTY_TABLE

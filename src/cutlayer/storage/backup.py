@@ -34,6 +34,7 @@ class Backup(msgspec.Struct, frozen=True):
     A server's recovery file has this format too. Once RecoveryFileEraser has put a later, complete
     version in it, `first_record` names the version from which the cluster started.
     `release_files` has the releases by digest. A recovery file has none.
+    `erasure_times` are those of the erasures since the latest recovery, as in Recovery.
     """
 
     cluster_id: str
@@ -43,6 +44,7 @@ class Backup(msgspec.Struct, frozen=True):
     retiring_keys: frozenset[str] = frozenset()
     first_record: CommitRecord | None = None
     release_files: dict[str, Buffer] = {}
+    erasure_times: dict[str, float] = {}
 
     @property
     def membership(self) -> RegistrySnapshot:
@@ -55,7 +57,14 @@ class Backup(msgspec.Struct, frozen=True):
     def from_version(cls, directory: ServerDirectory, version: Version) -> "Backup":
         summary = _summarize_task(directory.task, version.tensors)
         keys = describe_membership(version).retiring_keys
-        return cls(directory.config.cluster_id, time.time(), summary, _strip_version(version), keys)
+        return cls(
+            directory.config.cluster_id,
+            time.time(),
+            summary,
+            _strip_version(version),
+            keys,
+            erasure_times=_list_erasure_times(version),
+        )
 
     @classmethod
     def decode(cls, encoded: Buffer, cluster_id: str) -> "Backup":
@@ -145,7 +154,8 @@ class Backup(msgspec.Struct, frozen=True):
                 f"{time.ctime(now)}; correct the clock"
             )
         digest = blake3(self.version.digest + str(number).encode()).digest()
-        recovery = Recovery(self.version.number, number, self.version.batch_count)
+        erasure_times = _list_erasure_times(self.version) | self.erasure_times
+        recovery = Recovery(self.version.number, number, self.version.batch_count, erasure_times)
         version = replace(
             _strip_version(self.version),
             number=number,
@@ -154,7 +164,7 @@ class Backup(msgspec.Struct, frozen=True):
             servers_revision=number,
             recoveries=(*(self.version.recoveries or ()), recovery),
         )
-        return replace(self, version=version, first_record=None)
+        return replace(self, version=version, first_record=None, erasure_times={})
 
 
 def read_recovery_file(directory: ServerDirectory, tensors: Tensors) -> Backup | None:
@@ -187,6 +197,13 @@ def describe_membership(version: Version) -> RegistrySnapshot:
         clients=version.clients,
         retiring_keys=retiring_keys,
     )
+
+
+def _list_erasure_times(version: Version) -> dict[str, float]:
+    """Return the times that `version.recoveries` do not hold yet."""
+    names = set(version.cache).difference(*(r.erasure_times for r in version.recoveries or ()))
+    times = {name: version.find_erasure_time(name) for name in sorted(names)}
+    return {name: erased_at for name, erased_at in times.items() if erased_at is not None}
 
 
 def _strip_version(version: Version) -> Version:

@@ -5,7 +5,6 @@ import time
 
 from cutlayer.protocol.cache_records import ErasureReport, ErasureRequest
 from cutlayer.protocol.errors import InvalidRequestError, OutcomeUnknownError, UnavailableError
-from cutlayer.protocol.quorum import get_majority
 from cutlayer.protocol.records import Identity
 from cutlayer.replay.quota import EMPTY_CACHE_ENTRY
 from cutlayer.server.ipc.cache_host import VersionSource
@@ -27,16 +26,13 @@ def build_report(version: Version, name: str) -> ErasureReport:
         raise InvalidRequestError(f"no client is named {name!r}; `cutlayer status` lists them")
     entry = version.cache.get(name, EMPTY_CACHE_ENTRY)
     erased_at = {erasure.server_index: erasure.erased_at for erasure in entry.erasures}
-    # Erasures on a majority leave less than the majority of shares that rebuilds a key.
-    threshold = get_majority(len(version.servers))
-    times = sorted(erased_at.values())
     addresses = dict(enumerate(map(str, version.servers)))
     return ErasureReport(
         name=name,
         version=version.number,
         cached_samples=entry.row_count,
         left_at=record.changed_at if record.state == "left" else None,
-        unrecoverable_at=times[threshold - 1] if len(times) >= threshold else None,
+        unrecoverable_at=version.find_erasure_time(name),
         erased_servers={addresses[index]: erased_at[index] for index in sorted(erased_at)},
         pending_servers=tuple(addresses[index] for index in addresses if index not in erased_at),
     )
