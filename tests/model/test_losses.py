@@ -61,7 +61,7 @@ def test_custom_loss_is_used_as_it_is():
 def test_distillation_is_minimal_at_the_teachers_outputs(name):
     loss, teacher = create_balanced_loss(name), create_replay_batch().teacher_outputs
     outputs = teacher.clone().requires_grad_()
-    targets = teacher.softmax(dim=1) if name == "cross_entropy" else teacher.sigmoid()
+    targets = teacher.softmax(dim=1) if name == "cross_entropy" else (teacher > 0).float()
     counts = torch.ones(8, 6 if name == "multilabel" else 3)
     minimum = loss.compute_distillation(outputs, teacher, targets, counts)
     minimum.sum().backward()
@@ -134,7 +134,7 @@ def test_replay_does_not_hold_the_logit_of_a_class_that_the_owner_lacks(name, co
     replay = ReplayBatch(None, torch.zeros(2, 3), targets, torch.tensor([counts] * 2).float(), None)
     compute_replay_losses(create_offset_loss(name), outputs, replay).sum().backward()
     lacked, held = outputs.grad.diagonal()
-    assert 0 < lacked < 0.001 * held
+    assert lacked == 0 < held
 
 
 BUILTIN_SETTINGS = [
@@ -179,6 +179,12 @@ def test_stored_output_of_a_class_that_the_owner_lacks_has_no_effect(settings):
 def test_without_offsets_a_row_is_not_given_a_class_that_its_owner_lacks(settings):
     counts = [0, 5, 5, 10, 5, 5]
     assert compute_replay_gradient(settings, [5, 1, 0], [0, 1, 0], [0, 1, 0], counts)[0] > 0.05
+    assert compute_replay_gradient(settings, [-1, 1, 0], [0, 1, 0], [0, 1, 0], counts)[0] == 0
+
+
+@pytest.mark.parametrize("settings", BUILTIN_SETTINGS[2:])
+def test_output_of_a_mix_with_a_positive_does_not_fall_to_the_mixed_label(settings):
+    assert compute_replay_gradient(settings, [0, 0, 0], [3, 0, 0], [0.5, 0, 0], [5] * 6)[0] < -0.1
 
 
 @pytest.mark.parametrize("settings", BUILTIN_SETTINGS[2:])

@@ -57,7 +57,10 @@ class Loss(ABC):
     def compute_soft_label_loss(
         self, outputs: Tensor, targets: Tensor, label_counts: Tensor
     ) -> Tensor:
-        """Return each row's loss on mixed labels. `label_counts` has one row per output row."""
+        """Return each row's loss on mixed labels. `label_counts` has one row per output row.
+
+        A class that the owner has not trained counts only while the row is wrongly given it.
+        """
 
 
 class BuiltinLoss(Loss):
@@ -106,6 +109,9 @@ class CrossEntropyLoss(BuiltinLoss):
         self, outputs: Tensor, targets: Tensor, label_counts: Tensor
     ) -> Tensor:
         logits, weights = self.add_offset(outputs, label_counts), self.class_weights.to(outputs)
+        is_predicted = logits == logits.amax(dim=1, keepdim=True)
+        is_masked = (label_counts == 0) & (targets == 0) & ~is_predicted
+        logits = logits.masked_fill(is_masked, _MASKED_LOGIT)
         return functional.cross_entropy(logits, targets, weights, reduction="none")
 
     def add_offset(
@@ -165,18 +171,18 @@ class MultilabelLoss(BuiltinLoss):
         cross_entropy = functional.binary_cross_entropy_with_logits(
             student, teacher.sigmoid(), reduction="none"
         )
-        student_loss, teacher_loss = (
-            self._compute_terms(each.detach(), targets, label_counts)
-            for each in (outputs, teacher_outputs)
-        )
-        is_trained = torch.minimum(*label_counts.chunk(2, dim=-1)) > 0
-        is_distilled = is_trained & (targets >= 0) & (student_loss >= teacher_loss)
+        # A mix shows a finding if either row has it. A comparison with the mixed label would let
+        # the outputs of positives fall toward it, which lowers the sensitivity.
+        is_improved = torch.where(targets > 0, student > teacher, student < teacher)
+        is_distilled = _find_trained_findings(label_counts) & (targets >= 0) & ~is_improved
         return TEMPERATURE**2 * (cross_entropy * is_distilled).mean(dim=1)
 
     def compute_soft_label_loss(
         self, outputs: Tensor, targets: Tensor, label_counts: Tensor
     ) -> Tensor:
-        return self._compute_terms(outputs, targets, label_counts).mean(dim=1)
+        is_wrong = (self.add_offset(outputs, label_counts) > 0) != (targets > 0)
+        is_counted = _find_trained_findings(label_counts) | is_wrong
+        return (self._compute_terms(outputs, targets, label_counts) * is_counted).mean(dim=1)
 
     def _compute_terms(self, outputs: Tensor, targets: Tensor, label_counts: Tensor) -> Tensor:
         positive_weights = self.class_weights.to(outputs)
@@ -197,6 +203,11 @@ class MultilabelLoss(BuiltinLoss):
     def _compute_balancing_weights(self, label_counts: Tensor) -> Tensor:
         positives, negatives = (label_counts + 1).chunk(2, dim=-1)
         return (negatives / positives).clamp(1.0, self._max_positive_weight)
+
+
+def _find_trained_findings(label_counts: Tensor) -> Tensor:
+    """Return which findings have both positives and negatives."""
+    return torch.minimum(*label_counts.chunk(2, dim=-1)) > 0
 
 
 class CustomLoss(Loss):
