@@ -46,6 +46,20 @@ def test_shared_offset_does_not_erase_the_rows_of_a_small_batch(shape, row_count
     assert np.abs(decode_rows(codec, split_block(content, row_count)) - activations).mean() < 0.3
 
 
+def test_row_of_a_one_row_batch_does_not_enlarge_its_block():
+    codec, generator = RowCodec(TaskSettings("", (64, 16, 16), 3), (3,)), np.random.default_rng(0)
+    codec.compresses_rows = True
+    activations = generator.standard_normal((8, 64, 16, 16), np.float32).clip(0)
+    batches = np.split(activations, [3, 4])
+    rows = np.concatenate([codec.quantize_rows(each, np.zeros(len(each), int)) for each in batches])
+    codec.add_views(rows, predict, generator)
+    content = codec.serialize_rows(rows)
+    assert len(content) < activations.size / 2
+    assert (decode_rows(codec, split_block(content, 8)) - activations).std(
+        axis=(1, 2, 3)
+    ).max() < 0.15
+
+
 def test_compressed_feature_map_takes_under_3_bits_and_matches_its_teacher(tmp_path):
     cache = Cache(tmp_path, (256, 14, 14))
     cache.codec.compresses_rows = True

@@ -26,6 +26,10 @@ def check_payload_version(payload: bytes) -> None:
         raise ValueError(f"a cached row has payload version {payload[:1]!r}; expected 1 or 2")
 
 
+def is_uncompressed(payload: bytes) -> bool:
+    return payload.startswith(_UNCOMPRESSED_VERSION)
+
+
 class PayloadCodec:
     """Converts between payloads and float32 values of shape (channel, position)."""
 
@@ -59,7 +63,7 @@ class PayloadCodec:
         return payloads
 
     def decode_payload(self, payload: bytes) -> Array:
-        if payload.startswith(_UNCOMPRESSED_VERSION):
+        if is_uncompressed(payload):
             content = np.frombuffer(payload, np.uint8, self.uncompressed_size, offset=1)
             return row_kernels.dequantize_groups(content, *self._group_shape).reshape(self.shape)
         content = np.frombuffer(zstandard.decompress(memoryview(payload)[1:]), np.uint8)

@@ -14,7 +14,7 @@ from cutlayer.protocol.tensors import UNKNOWN_LABEL
 from cutlayer.protocol.transposition import make_contiguous
 from cutlayer.replay import row_kernels
 from cutlayer.replay.held_out import find_held_out_rows
-from cutlayer.replay.row_payloads import PayloadCodec, check_payload_version
+from cutlayer.replay.row_payloads import PayloadCodec, check_payload_version, is_uncompressed
 
 Rows = NDArray[np.void]
 Floats = NDArray[np.float32]
@@ -64,13 +64,17 @@ class RowCodec:
         # Only the rows of releases 0.3.0 and 0.4.0, which have no version, have exactly this size.
         self.uncompressed_row_size = self._header_dtype.itemsize + self._payloads.uncompressed_size
 
+    @property
+    def is_compressing(self) -> bool:
+        return self.compresses_rows or not self._has_channels
+
     def quantize_rows(
         self, activations: Array, labels: Array, indices: Sequence[int] | None = None
     ) -> Rows:
         """Return the rows at `indices`, or all, without views. A custom loss keeps no labels."""
         indices = list(range(len(labels)) if indices is None else indices)
         rows, labels = np.zeros(len(indices), self._dtype), labels[indices]
-        if len(activations) > 1 and (self.compresses_rows or not self._has_channels):
+        if len(activations) > 1 and self.is_compressing:
             other_indices = [index for index in range(len(activations)) if index not in indices]
             indices += other_indices[: max(0, _MIN_MEASURED_ROW_COUNT - len(indices))]
             rows["payload"] = self._payloads.compress_payloads(activations[indices], len(rows))
@@ -81,6 +85,18 @@ class RowCodec:
         elif not self._task.has_custom_loss:
             rows["targets"][np.arange(len(rows)), labels] = 1
         return rows
+
+    def _compress_remaining_rows(self, rows: Rows) -> None:
+        """Compress a block's rows with 8 bits in place, or they would set the size of all others.
+
+        They come from one-row batches, or from blocks that precede the compression.
+        """
+        is_remaining = np.array(list(map(is_uncompressed, rows["payload"])))
+        if self.is_compressing and len(rows) > 1 and is_remaining.any():
+            ordered = rows["payload"][np.argsort(~is_remaining, kind="stable")]
+            values = np.stack(list(map(self._payloads.decode_payload, ordered)))
+            payloads = self._payloads.compress_payloads(values, int(is_remaining.sum()))
+            rows["payload"][is_remaining] = np.array(payloads, object)
 
     def serialize_rows(self, rows: Rows) -> bytes:
         """Return the plaintext of a block."""
@@ -112,6 +128,7 @@ class RowCodec:
         every prefix of the block has a usable view for each of its rows. The others' partners are
         in the same group of 8. A held-out row is its own partner.
         """
+        self._compress_remaining_rows(rows)
         replayed = np.flatnonzero(~find_held_out_rows(len(rows)))
         indices, partners = np.arange(len(replayed)), np.arange(len(rows))
         rows["boxes"] = self._draw_boxes(len(rows), generator)

@@ -13,7 +13,7 @@ from cutlayer.protocol.task import ReplaySettings, Task, TaskSettings
 from cutlayer.protocol.tensors import Batch
 from cutlayer.replay.block_store import BlockStore, encrypt_block
 from cutlayer.replay.key_shares import create_key
-from cutlayer.replay.quota import get_quota
+from cutlayer.replay.quota import Quota, get_quota
 from cutlayer.replay.sampling import ReadableBlock, ReplayRows, ReplaySampler
 from cutlayer.replay.shares import MAX_WEIGHT, ReplayPlan
 from cutlayer.server.ipc.cache_messages import CacheUpdate, ClientCache, PlanUpdate
@@ -135,3 +135,12 @@ async def test_new_worker_keeps_the_rare_positives_of_listed_blocks(tmp_path, po
     for _ in range(2):
         rows = await seal_next_block(tmp_path, blocks, torch.zeros(32, 2))
         assert rows["targets"].sum(axis=0).tolist() == [0, min(2, positive_count)]
+
+
+def test_first_rows_of_a_client_can_fill_a_quota_of_compressed_rows(tmp_path):
+    task = Task(TaskSettings("tail:build", (64, 8, 8), 2))
+    cache = WorkerCache(task, tmp_path, Mock(version=Mock(restores=())), Mock(), Mock(), Mock())
+    # 44 uncompressed rows would fit.
+    cache.handle_instruction(msgspec.msgpack.encode(CacheUpdate(Quota(128, 210_000), 0, {})))
+    batch = Batch(torch.rand(256, 64, 8, 8), torch.zeros(256, dtype=torch.int64), "float32", b"")
+    assert len(cache.select_rows("a", batch, LedgerEntry(sample_count=4096)).rows) == 128

@@ -49,6 +49,7 @@ _FIXED_RATIO_ROW_COUNT = 32
 """A fixed ratio waits until this many rows are pending, as each pass has a fixed cost."""
 _RESEAL_BYTE_COUNT = 2 * REFRESH_BYTE_COUNT
 """Stale blocks fill the node's queue up to this length, so they take precedence over refreshes."""
+_MAX_COMPRESSION_RATIO = 8
 _INSTRUCTION_DECODER = msgspec.msgpack.Decoder(NodeInstruction)
 
 logger = logging.getLogger(__name__)
@@ -233,7 +234,10 @@ class WorkerCache:
         if cache is None:
             return Demand(0, 0, 0, False)
         row_sizes = [readable.block.row_size for readable in cache.readable_blocks]
-        row_limit = self._quota.get_row_limit(max(row_sizes, default=self._uncompressed_row_size))
+        # The size of compressed rows is not known before a block is listed. A surplus is evicted.
+        ratio = _MAX_COMPRESSION_RATIO if self._codec.is_compressing else 1
+        row_size = max(row_sizes, default=self._uncompressed_row_size // ratio)
+        row_limit = self._quota.get_row_limit(row_size)
         missing_count = max(0, row_limit - cache.listed_row_count - cache.queued_row_count)
         is_accepting = is_block_accepted(
             self._queued_byte_count, cache.queued_row_count, missing_count
