@@ -18,7 +18,7 @@ def make_command(client, step_id, row_count=32):
 
 
 def apply_commands(cache, commands, budget_rows=4096, ratio=0.25, **states):
-    replay = ReplaySettings(ratio=ratio, budget_mib=budget_rows * ROW_SIZE / 2**20)
+    replay = ReplaySettings(ratio, budget_rows * ROW_SIZE / 2**20, max_samples_per_client=128)
     clients = {name: ClientRecord(state, "", 0) for name, state in states.items()}
     changes = QuotaPolicy(replay).update_cache(cache, clients, commands)
     return {name: entry for name, entry in (cache | changes).items() if entry}

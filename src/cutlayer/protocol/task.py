@@ -161,7 +161,7 @@ class ReplaySettings(Settings, frozen=True):
 
     ratio: Tunable[Annotated[float, Meta(ge=0, le=4)] | Literal["auto"]] = "auto"
     budget_mib: Tunable[PositiveFloat] = 4096.0
-    max_samples_per_client: Tunable[PositiveInt] = 128
+    max_samples_per_client: Tunable[PositiveInt] = 384
     max_replication_mib_per_second: Tunable[PositiveFloat] = 10.0
 
 

@@ -2,12 +2,22 @@
 
 Every client has a fair share of the tail's gradient. Replay grows with the part of the live rows
 that exceeds its senders' fair shares, and draws from the clients that are below theirs.
+
+Joiners dilute those shares. So replay also grows with the part of the earlier training, and of
+each label's examples, that came from clients that are now absent.
 """
 
+import itertools
 import math
-from collections.abc import Container, Mapping
+from collections.abc import Container, Mapping, Sequence
 
 import msgspec
+import numpy as np
+from numpy.typing import NDArray
+
+from cutlayer.protocol.records import LedgerEntry
+
+Floats = NDArray[np.float64]
 
 FULL_SHARE_SAMPLE_COUNT = 1024
 """A client that has trained fewer samples has less to lose, and a proportionally smaller share."""
@@ -19,6 +29,13 @@ MAX_WEIGHT = 4.0
 MAX_RATIO = 0.5
 MIN_DRAW_FACTOR = 0.125
 """A client at its fair share is drawn this often, relative to an absent one."""
+ABSENT_BATCH_COUNT = 32
+"""A client is wholly absent once its share would have given it this many more batches."""
+MAX_SHARE_FACTOR = 16
+"""An absent client keeps at most this multiple of its fair share, so that a network's first clients
+do not restrain hundreds of later ones."""
+MIN_LABEL_FREQUENCY = 1 / 64
+"""The only client with a label counts fully for it from this frequency, and less below it."""
 
 
 class ReplayPlan(msgspec.Struct, frozen=True):
@@ -45,35 +62,44 @@ def compute_ratio(weight: float) -> float:
 class ShareTracker:
     """Keeps an exponential moving average of each client's share of the live rows."""
 
-    def __init__(self, sample_counts: Mapping[str, int]) -> None:
-        self._sample_counts = sample_counts
+    def __init__(self, ledger: Mapping[str, LedgerEntry]) -> None:
+        self._sample_counts = {client: entry.sample_count for client, entry in ledger.items()}
         self._live_shares: dict[str, float] = {}
         # The fraction of the average that is unknown, because it precedes a restart.
-        self._unknown_fraction = float(any(sample_counts.values()))
+        self._unknown_fraction = float(any(self._sample_counts.values()))
         self._excess = self._unknown_fraction
         self.plan = ReplayPlan()
 
-    def update_plan(self, sample_counts: Mapping[str, int], suspended: Container[str] = ()) -> None:
-        """Count the rows merged since the last call. `sample_counts` are the ledger's totals."""
+    def update_plan(
+        self, ledger: Mapping[str, LedgerEntry], suspended: Container[str] = ()
+    ) -> None:
+        """Count the rows merged since the last call."""
+        sample_counts = {client: entry.sample_count for client, entry in ledger.items()}
         row_counts = {
             client: max(0, count - self._sample_counts.get(client, 0))
             for client, count in sample_counts.items()
             if count and client not in suspended
         }
         self._sample_counts = sample_counts
+        if not row_counts:
+            self.plan = ReplayPlan(0.0)
+            return
         counts = {name: min(sample_counts[name], FULL_SHARE_SAMPLE_COUNT) for name in row_counts}
         fair_shares = _normalize_counts(counts)
         # Weighted by all samples, so that many joiners do not make a trained network look new.
         weighted_sum = sum(sample_counts[name] * count for name, count in counts.items())
-        mean_count = weighted_sum / max(1, sum(sample_counts[name] for name in counts))
+        mean_count = weighted_sum / sum(sample_counts[name] for name in counts)
         if any(row_counts.values()):
             self._add_rows(row_counts, fair_shares)
+        absent_fraction, draw_weights = _weigh_clients(
+            [ledger[client] for client in fair_shares],
+            np.array(list(fair_shares.values())),
+            np.array([self._live_shares.get(client, 0.0) for client in fair_shares]),
+        )
+        min_weight = MIN_WEIGHT * mean_count / FULL_SHARE_SAMPLE_COUNT
         self.plan = ReplayPlan(
-            _compute_weight(self._excess, MIN_WEIGHT * mean_count / FULL_SHARE_SAMPLE_COUNT),
-            {
-                client: max(MIN_DRAW_FACTOR * share, share - self._live_shares.get(client, 0.0))
-                for client, share in fair_shares.items()
-            },
+            _compute_weight(max(self._excess, absent_fraction), min_weight),
+            dict(zip(fair_shares, draw_weights.tolist(), strict=True)),
         )
 
     def _add_rows(self, row_counts: dict[str, int], fair_shares: dict[str, float]) -> None:
@@ -91,6 +117,33 @@ class ShareTracker:
             if self._live_shares[client] > fair_shares[client]
         )
         self._excess = excess + math.exp(-duration) * (self._excess - excess)
+
+
+def _weigh_clients(
+    entries: Sequence[LedgerEntry], fair_shares: Floats, live_shares: Floats
+) -> tuple[float, Floats]:
+    """Return the absent clients' part of the training or of any label, and the draw weights."""
+    sample_counts, step_counts, batch_indices = np.array(
+        [(entry.sample_count, entry.step_id, entry.batch_index) for entry in entries], float
+    ).T.clip(min=1)
+    full_fractions = np.minimum(1, sample_counts / FULL_SHARE_SAMPLE_COUNT)
+    # Each client's share of all samples up to its last step, which later joiners do not change.
+    mean_batch_size = sample_counts.sum() / step_counts.sum()
+    former_shares = full_fractions * np.minimum(1, sample_counts / batch_indices / mean_batch_size)
+    missed_counts = (batch_indices.max() - batch_indices) * np.maximum(fair_shares, former_shares)
+    absences = np.minimum(1, missed_counts / ABSENT_BATCH_COUNT)
+    absent_shares = absences * np.minimum(former_shares, MAX_SHARE_FACTOR * fair_shares)
+
+    columns = list(itertools.zip_longest(*(entry.label_counts for entry in entries), fillvalue=0))
+    frequencies = (np.reshape(columns, (-1, len(entries))) / sample_counts).T
+    examples = fair_shares[:, None] * frequencies
+    min_totals = MIN_LABEL_FREQUENCY * fair_shares / full_fractions
+    label_shares = examples / np.maximum(examples.sum(axis=0), min_totals[:, None])
+
+    deficits = np.maximum(absences, 1 - live_shares / fair_shares).clip(min=MIN_DRAW_FACTOR)
+    shares = np.maximum(fair_shares, label_shares.max(axis=1, initial=0))
+    absent_fraction = (absences @ label_shares).max(initial=absent_shares.sum())
+    return float(absent_fraction), np.maximum(deficits * shares, absent_shares)
 
 
 def _compute_weight(excess: float, min_weight: float) -> float:

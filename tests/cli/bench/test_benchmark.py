@@ -39,7 +39,7 @@ def test_absent_clients_have_a_full_share_and_quota_and_are_not_measured(cluster
     assert (summary["clients"], summary["violations"]) == (1, 0)
     status = json.loads(run_command("status", "--admin", cluster.admin_directory, "--json").stdout)
     clients = [client for client in status["clients"] if client["name"].startswith("peak-")]
-    assert [client["cached_samples"] for client in clients] == [128] * 3
+    assert [client["cached_samples"] for client in clients] == [384] * 3
     assert min(client["sample_count"] for client in clients) >= 1024
 
 

@@ -56,10 +56,12 @@ class CachingClinics:
         client.feature = feature
         return client
 
-    def train(self, client, row_count=32, features=None, step_id=None):
+    def train(self, client, row_count=32, features=None, step_id=None, label=None):
         activations = torch.zeros(row_count, FEATURE_COUNT)
         activations[:, features or [client.feature]] = 1 + torch.rand(1, generator=self.generator)
         labels = torch.randint(3, (row_count,), generator=self.generator)
+        if label is not None:
+            labels.fill_(label)
         if self.loss == "multilabel":
             labels = torch.randint(-1, 2, (row_count, 3), generator=self.generator).float()
         return client.train_step(activations, labels, step_id=step_id, timeout=60)
@@ -169,10 +171,10 @@ def test_suspension_discards_the_replay_pass_that_waits_for_a_step(other_network
 def test_duplicate_never_enters_the_cache(network):
     client, unused_feature = network.join(), next(network.features)
     generator_state = network.generator.get_state()
-    network.train(client, 1)
-    network.train(client, 1)
+    network.train(client, 1, label=0)
+    network.train(client, 1, label=1)  # The rows of a client with one class have no gradient.
     network.generator.set_state(generator_state)
-    assert network.train(client, 1, step_id=1).duplicate
+    assert network.train(client, 1, step_id=1, label=0).duplicate
     with pytest.raises(StepConflictError):
         network.train(client, features=[unused_feature], step_id=1)
     network.wait_for_rows(client, 2)

@@ -56,7 +56,7 @@ class CacheService:
         self._eraser = Eraser(self._peers, self._local, self._escrow)
         self._monitor = HealthMonitor(self._local)
         self._quota = get_quota(self._settings, version.clients)
-        self._shares = ShareTracker(_get_sample_counts(version))
+        self._shares = ShareTracker(version.ledger)
         self._is_plan_stale = True
         self._observe_registry(version.clients)
         host.attach_listener(self)
@@ -167,7 +167,7 @@ class CacheService:
             self._is_plan_stale = False
             records = local.version.clients.items()
             suspended = {client for client, record in records if record.state == "suspended"}
-            self._shares.update_plan(_get_sample_counts(local.version), suspended)
+            self._shares.update_plan(local.version.ledger, suspended)
             self._send_instruction(PlanUpdate(self._shares.plan))
         self._host.publish_health(self._monitor.update_health())
         self._host.update_gauges(
@@ -208,10 +208,6 @@ class CacheService:
             queued_row_count=local.queue.count_rows(client),
             label_counts=local.version.ledger.get(client, EMPTY_ENTRY).label_counts,
         )
-
-
-def _get_sample_counts(version: Version) -> dict[str, int]:
-    return {client: entry.sample_count for client, entry in version.ledger.items()}
 
 
 async def _try_pass(run_pass: Callable[[], Awaitable[None]]) -> bool:
