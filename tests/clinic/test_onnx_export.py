@@ -1,12 +1,16 @@
+from pathlib import Path
+
 import numpy as np
 import onnxruntime
 import pytest
 import torch
+from PIL import ExifTags, Image
 from torch import nn
 
 from cutlayer.clinic import onnx_export
 from cutlayer.clinic.offline_model import ModelHeader, OfflineModel
-from cutlayer.clinic.scans.images import WHITE, resize_image
+from cutlayer.clinic.scans.dataset import preprocess_pixels
+from cutlayer.clinic.scans.images import WHITE, decode_image, resize_image
 from cutlayer.protocol.errors import ConfigurationError
 from cutlayer.protocol.task import ClinicSettings
 from tests.clinic.test_classifier import describe_task
@@ -42,6 +46,24 @@ def test_pixel_that_is_no_brightness_is_refused(session, value):
 def test_untrained_class_is_never_predicted(session):
     probabilities, prediction = session.run(None, {"images": np.ones((1, 1, 8, 8), np.float32)})
     assert (probabilities[0, 1], prediction[0]) == (0, probabilities.argmax())
+
+
+@pytest.mark.parametrize("orientation", [1, 6])
+def test_documented_program_equals_predict_on_a_large_jpeg(tmp_path, monkeypatch, orientation):
+    page = (Path(__file__).parents[2] / "docs/releases.md").read_text()
+    (program,) = (block for block in page.split("```") if "InferenceSession(" in block)
+    model, exif = create_model(), Image.Exif()
+    exif[ExifTags.Base.Orientation] = orientation
+    pixels = np.random.default_rng(0).integers(2, size=(27, 21), dtype="u1") * 255
+    monkeypatch.chdir(tmp_path)
+    Image.fromarray(pixels.repeat(7, 0).repeat(7, 1)).save("film.jpg", exif=exif)
+    Path("model.onnx").write_bytes(onnx_export.encode_onnx(model))
+    variables = {}
+    exec(program.removeprefix("python"), variables)
+    decoded = decode_image(Path("film.jpg"), 8).pixels
+    image = preprocess_pixels(decoded, model.header.description.clinic)
+    expected = model.create_classifier().predict(image[None])
+    np.testing.assert_allclose(variables["probabilities"], expected, atol=1e-5)
 
 
 def test_file_that_differs_from_predict_is_refused(monkeypatch):

@@ -58,6 +58,34 @@ def test_parts_have_the_models_outputs_and_gradients(tmp_path, config, layer):
     assert len(Bfloat16Layers(tail).packed_weights) >= 4
 
 
+def test_backbone_under_another_name_is_refused(tmp_path):
+    config = transformers.ResNetConfig(embedding_size=8, **CNN_SIZES)
+    model = transformers.ResNetPreTrainedModel(config)
+    model.backbone = transformers.ResNetModel(config)
+    model.save_pretrained(tmp_path)
+    with pytest.raises(ConfigurationError, match=r"resnet\.embedder.*would be random"):
+        HubModel(str(tmp_path), class_count=3)
+
+
+def test_only_the_classifier_may_have_another_shape(tmp_path):
+    config = transformers.ResNetConfig(embedding_size=8, num_labels=5, **CNN_SIZES)
+    transformers.ResNetForImageClassification(config).save_pretrained(tmp_path)
+    assert HubModel(str(tmp_path), class_count=3)(torch.zeros(1, 3, 32, 32)).shape == (1, 3)
+    config.num_channels = 1
+    config.save_pretrained(tmp_path)
+    with pytest.raises(ConfigurationError, match="for 1 tensors"):
+        HubModel(str(tmp_path), class_count=3)
+
+
+def test_backbone_may_lack_the_final_layer_norm(tmp_path):
+    config = transformers.ConvNextConfig(num_stages=2, **CNN_SIZES)
+    backbone = transformers.ConvNextBackbone(config)
+    backbone.save_pretrained(tmp_path)
+    weights = HubModel(str(tmp_path), class_count=3).model.base_model.encoder.state_dict()
+    saved_encoder = next(m for name, m in backbone.named_modules() if name.endswith("encoder"))
+    torch.testing.assert_close(weights, saved_encoder.state_dict())
+
+
 def test_head_repeats_an_input_that_no_convolution_reads_and_tail_keeps_dropout():
     original, images = create_model(), torch.randn(2, 1, 8, 8)
     model = split_model(original, "second", (3, 8, 8))

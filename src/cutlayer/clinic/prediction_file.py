@@ -6,6 +6,7 @@ import math
 from collections.abc import Sequence
 from pathlib import Path
 
+import numpy as np
 from torch import Tensor
 
 from cutlayer.clinic.classifier import Classifier
@@ -40,7 +41,8 @@ def write_predictions(
         else:
             prediction = class_names[row.index(max(row))]
         text_cells = map(_escape_formula, [image_name, prediction])
-        numbers = ("" if math.isnan(value) else round(value, 6) for value in row)
+        # A threshold can be 1e-9, so write the shortest digits that identify the float32.
+        numbers = ("" if math.isnan(value) else float(str(np.float32(value))) for value in row)
         writer.writerow([*text_cells, *numbers, _escape_formula(tail_name)])
     text = output.getvalue()
     # Excel reads UTF-8 only after a byte-order mark, which some other readers trip over.

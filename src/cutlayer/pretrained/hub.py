@@ -12,6 +12,7 @@ from torch import Tensor, nn
 from cutlayer.protocol.errors import ConfigurationError
 
 _NORMALIZATION_TOLERANCE = 1e-5
+_FINAL_NORM_PATHS = (["layernorm"], ["layer_norm"], ["norm"], ["pooler", "layernorm"])
 
 
 class HubModel(nn.Module):
@@ -31,13 +32,16 @@ class HubModel(nn.Module):
             import transformers
 
             transformers.logging.set_verbosity_error()
-            self.model: Any = transformers.AutoModelForImageClassification.from_pretrained(
+            loader: Any = transformers.AutoModelForImageClassification
+            model, report = loader.from_pretrained(
                 name,
                 num_labels=class_count,
                 ignore_mismatched_sizes=True,
                 trust_remote_code=False,
                 dtype=torch.float32,
+                output_loading_info=True,
             )
+            self.model: Any = model
             self.channel_count: int = getattr(self.model.config, "num_channels", 3)
             pixel_range = _measure_pixel_range(name, self.model.config, self.channel_count)
         except ImportError as error:
@@ -51,6 +55,13 @@ class HubModel(nn.Module):
                 f"model {name!r} cannot be loaded as an image classifier; name one on the Hugging "
                 f"Face Hub, such as timm/resnet18.a1_in1k, or its directory ({error!s:.300})"
             ) from error
+        unloaded_keys = {*report["missing_keys"], *(key for key, *_ in report["mismatched_keys"])}
+        if keys := sorted(k for k in unloaded_keys if _needs_saved_value(model, k, class_count)):
+            raise ConfigurationError(
+                f"model {name!r} has no weights of the right shape for {len(keys)} tensors of "
+                f"{type(model).__name__}, such as {keys[:3]}, so they would be random; check its "
+                "config.json, or call `save_pretrained` on the backbone itself"
+            )
         self.prefixes = ("model", self.model.base_model_prefix, "timm_model")
         parameters = inspect.signature(self.model.forward).parameters
         self._options = dict.fromkeys(parameters.keys() & {"interpolate_pos_encoding"}, True)
@@ -86,6 +97,18 @@ class _ChannelAffine(nn.Module):
 
     def forward(self, images: Tensor) -> Tensor:
         return images * self.gains + self.offsets
+
+
+def _needs_saved_value(model: Any, key: str, class_count: int) -> bool:
+    """Only the classifier may be new, and the final LayerNorm, which some backbones lack."""
+    path = key.rpartition(".")[0]
+    layer = model.get_submodule(path)
+    if all(layer is not module for module in model.base_model.modules()):
+        return False
+    if isinstance(layer, nn.Linear | nn.Conv2d) and len(layer.weight) == class_count:
+        return False  # The classifier of a timm model is part of its base model.
+    is_final_norm = isinstance(layer, nn.LayerNorm) and path.split(".")[1:] in _FINAL_NORM_PATHS
+    return not is_final_norm and bool(model.state_dict()[key].is_floating_point())
 
 
 def _measure_pixel_range(name: str, config: Any, channel_count: int) -> Tensor | None:

@@ -9,13 +9,15 @@ _PATTERNS = {
     "AP": r"\bap\b|antero ?posterior",
     "FRONTAL": r"\bfrontal\b",
     "LATERAL": r"^l$|\b(ll|rl|lat|lateral)\b",
+    "OBLIQUE": r"\b(obliques?|obl|[lr][ap]o)\b",
 }
+_CONJUNCTION = re.compile(r"[+&/]|\b(and|with)\b", re.IGNORECASE)
 _NON_RADIOGRAPHIC_MODALITIES = ("CT", "MR", "MRI", "US", "NM", "PT", "PET", "XA", "RF")
 
 FRONTAL_VIEWS = frozenset(("PA", "AP", "FRONTAL"))
 KNOWN_VIEWS = (
     *_PATTERNS,
-    *("OBLIQUE", "RLO", "LLO", "RLD", "LLD", "AXIAL", "CORONAL", "SAGITTAL"),
+    *("RLO", "LLO", "RLD", "LLD", "AXIAL", "CORONAL", "SAGITTAL"),
     *_NON_RADIOGRAPHIC_MODALITIES,
 )
 
@@ -32,6 +34,8 @@ def normalize_view(text: str, modality: str = "") -> str:
     views = [view for view, pattern in _PATTERNS.items() if re.search(pattern, words)]
     if not views:
         return words.upper()
+    if views[1:] == ["OBLIQUE"] and not _CONJUNCTION.search(text):  # As in "AP oblique".
+        return "OBLIQUE"
     return views[0] if views[1:] in ([], ["FRONTAL"]) else ""
 
 

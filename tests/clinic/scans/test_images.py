@@ -177,6 +177,41 @@ def test_truncated_jpeg_within_a_complete_dicom_file_is_damaged(path):
     assert "truncated" in decode_image(path, SIZE).detail
 
 
+@pytest.mark.parametrize("syntax", [None, uid.JPEGExtended12Bit, uid.JPEGLosslessSV1])
+def test_truncated_jpeg_with_an_end_marker_is_damaged(path, syntax):
+    pixels = np.random.default_rng(0).integers(256, size=(256, 256), dtype="u1")
+    pixels[-32:] = 128  # A complete image may also end in gray.
+
+    def decode_content(content):
+        path.write_bytes(content)
+        if syntax:
+            dataset = create_dicom(pixels.astype("u2"))
+            dataset.file_meta.TransferSyntaxUID, dataset.PixelData = syntax, encapsulate([content])
+            dataset.save_as(path, enforce_file_format=True)
+        return decode_image(path, SIZE)
+
+    if syntax:
+        content = bytes(ENCODERS[syntax](pixels.astype("u2") * 16))
+    else:
+        Image.fromarray(pixels).save(path, "JPEG", comment=b"\xff\xda a thumbnail \xff\xd9")
+        content = path.read_bytes()
+    assert isinstance(decode_content(content), images.DecodedImage)
+    assert "truncated" in decode_content(content[: len(content) // 2] + b"\xff\xd9").detail
+
+
+def test_exact_window_may_be_narrower_than_1(path):
+    window = {"WindowCenter": 0.2, "WindowWidth": 0.4, "VOILUTFunction": "LINEAR_EXACT"}
+    pixels = np.rint(RAMP * 4000).astype("u2")
+    write_dicom(path, pixels, bits_stored=16, RescaleSlope=0.0001, RescaleIntercept=0, **window)
+    assert_decodes_to(path, RAMP)
+
+
+def test_voi_lut_of_a_16_bit_image_may_start_below_0(path):
+    lut = create_lut(np.arange(4096), 2**16 - 1024, 12)
+    write_dicom(path, quantize(12), bits_stored=16, RescaleIntercept=-1024, VOILUTSequence=lut)
+    assert_decodes_to(path, RAMP)
+
+
 def test_12_bit_jpeg_with_a_wrong_scan_header(path):
     dataset = create_dicom(quantize(12))
     compress(dataset, uid.JPEGExtended12Bit)

@@ -95,6 +95,37 @@ def test_encoding_is_never_guessed(read):
     assert read("image,label\nЖизнь,0\n").rows[0].image == "Жизнь"
 
 
+def test_undecodable_cell_stops_a_condition_that_it_could_change(read):
+    content = "image,label,consent\na,0,révoqué\nb,0,oui\nc,0,non\xa0\n".encode("cp1252")
+    for condition in ("consent!=révoqué", "consent!=non"):
+        with pytest.raises(ConfigurationError, match=r"--where.*--encoding"):
+            read(content, conditions=[condition])
+        options = {"conditions": [condition], "ignored_columns": ["consent"]}
+        assert len(read(content, encoding="cp1252", **options).rows) == 2
+    assert list_rows(read(content, conditions=["consent=oui"])) == [("b", 0, "")]
+
+
+def test_undecodable_reader_stops_a_majority(read):
+    content = "image,label,reader\na,0,Müller\na,0,Möller\n".encode("cp1252")
+    with pytest.raises(ConfigurationError, match="--encoding"):
+        read(content, reader_rule="majority")
+
+
+@pytest.mark.parametrize(
+    ("header", "shifted_row", "other_row"),
+    [
+        ("image,label,patient,notes", "a,Edema,Épanchement,P1,", "b,Edema,P2,"),
+        ("image,label,patient,notes", "a,Edema,Épanchement,P1,", "b,Edema,P2,,"),
+        ("image,label,patient,notes", "a,Edema,Épanchement,P1", "b,Edema,P2"),
+        ("image,ward,Edema,Épanchement", "a,3,1,0,", "b,3,1,0"),
+    ],
+)
+def test_shifted_row_with_an_empty_last_cell_is_skipped(read, header, shifted_row, other_row):
+    label_file = read(f"{header}\n{shifted_row}\n{other_row}\n", is_multilabel=True)
+    assert list_problems(label_file) == [(2, "malformed_row")]
+    assert [row.image for row in label_file.rows] == ["b"]
+
+
 def test_joined_findings(read):
     cells = ["Edema| pleural thickening", "No Finding", "Edema|Flu", "", "No Finding|Edema"]
     content = "image,label\n" + "".join(f"a,{cell}\n" for cell in cells)

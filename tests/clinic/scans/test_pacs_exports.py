@@ -17,6 +17,7 @@ from cutlayer.clinic.scans.images import decode_image
 from cutlayer.clinic.scans.label_rows import LabelOptions
 from cutlayer.clinic.scans.labels import read_labels
 from cutlayer.clinic.scans.samples import collect_samples
+from cutlayer.clinic.scans.training_record import TrainingRecord
 from cutlayer.protocol.errors import ConfigurationError
 from tests.scan_files import create_dicom, write_dicom, write_png, write_report
 
@@ -70,7 +71,7 @@ def get_row_labels(label_file):
         ("Series UID", ["2.25.10", "2.25.11"], "2.25.12"),
         ("image_id", ["2.25.100", "2.25.101"], "2.25.102"),
         ("Path", ["PT000000\\ST000000"], "pt000001/st000000/"),
-        ("Path", ["E:\\export\\PT000000"], "E:\\export\\PT000001"),
+        ("Path", ["E:\\train\\PT000000"], "E:\\train\\PT000001"),
     ],
 )
 def test_row_labels_the_images_of_its_study(images, collect, header, edema_cells, healthy_cell):
@@ -127,7 +128,7 @@ def test_directory_may_have_a_prefix_and_its_reports_are_no_loss(images, collect
 @pytest.mark.parametrize(
     ("cells", "expected"),
     [
-        (["Export-v1/p/1.png", "E:\\scans\\P\\2.png", "/mnt/old/3.png"], ["p/1", "p/2", "3"]),
+        (["Export-v1/p/1.png", "E:\\scans\\P\\2.png", "/mnt/train/3.png"], ["p/1", "p/2", "3"]),
         (["/mnt/old/q/1.png", "../p/2.png", "p/3.png"], []),
         (["/data/test/p/1.png", "sibling/p/2.png"], []),
         (["2025/p/1.png", "2026/p/1.png", "2026/p/2.png"], []),
@@ -139,6 +140,64 @@ def test_foreign_path_matches_unless_it_names_other_images(images, collect, cell
         write_png(images / f"{name}.png")
     inventory = collect("path,label", *(f"{cell},Edema" for cell in cells))
     assert list(get_labels(inventory)) == [f"{name}.png" for name in expected]
+
+
+@pytest.mark.parametrize(
+    ("name", "cell", "is_used"),
+    [
+        ("film-0003.png", "film-0003.png", False),
+        ("PT000001/IM1.png", "PT000001", False),
+        ("20260312-4711.png", "20260312-4711.png", True),
+        pytest.param(
+            *("DICOM/IM1.png", "DICOM/IM1.png", False),
+            marks=pytest.mark.xfail(reason="two exports can have equal directories", strict=True),
+        ),
+    ],
+)
+def test_serial_number_of_another_export_is_no_match(images, collect, name, cell, is_used):
+    write_png(images / name)
+    inventory = collect("path,label", f"E:/export-2025/{cell},Edema")
+    assert len(inventory.samples) == is_used
+    assert ["rename it to 'export-2025'" in p.message for p in inventory.problems] == [True][
+        is_used:
+    ]
+
+
+@pytest.mark.parametrize("other_directory", ["2026/11/s200", "p11/s200", "2026/03/s1/11"])
+@pytest.mark.parametrize("has_own_directory", [True, False])
+def test_study_number_matches_no_other_level(images, collect, other_directory, has_own_directory):
+    parent = "p900" if other_directory.startswith("p") else "2026/03"
+    for number in range(5, 11 + has_own_directory):
+        write_png(images / f"{parent}/s{number}/a.png")
+    write_png(images / other_directory / "a.png")
+    inventory = collect("study,label", *(f"{n},normal" for n in range(5, 11)), "11,Edema")
+    names = [name for name, label in get_labels(inventory).items() if label == EDEMA]
+    assert names == [f"{parent}/s11/a.png"] * has_own_directory
+    assert len(inventory.samples) == 6 + has_own_directory
+    assert [problem.row for problem in inventory.problems] == [8][has_own_directory:]
+
+
+def test_numbers_that_fit_two_levels_are_ambiguous(images, collect):
+    for name in ("1/s2", "1/s3", "2/s1"):
+        write_png(images / name / "a.png")
+    inventory = collect("study,label", "1,Edema", "2,normal")
+    assert [problem.reason for problem in inventory.problems] == ["ambiguous_image"] * 2
+
+
+@pytest.mark.parametrize("pattern", ["{0}/study_{0}", "{0}/series1", "2026/{0}", "s{0}/1"])
+def test_numbered_directory_may_have_numbered_parents_and_children(images, collect, pattern):
+    for number in range(1, 6):
+        write_png(images / pattern.format(number) / "a.png")
+    inventory = collect("study,label", "1,Edema", *(f"{n},normal" for n in range(2, 6)))
+    assert list(get_labels(inventory).values()) == [EDEMA, *[HEALTHY] * 4]
+
+
+@pytest.mark.parametrize(("votes", "expected"), [("1 ? ?", -1), ("0 ? ?", -1), ("1 1 ?", 1)])
+def test_majority_counts_uncertain_readers(images, collect, votes, expected):
+    write_png(images / "a.png")
+    lines = [f"a,R{index},{vote},1" for index, vote in enumerate(votes.split())]
+    inventory = collect("image,reader,Edema,Infiltration", *lines, reader_rule="majority")
+    assert get_labels(inventory) == {"a.png": (expected, 1)}
 
 
 @pytest.mark.parametrize(
@@ -318,6 +377,17 @@ def test_images_of_one_row_are_on_one_side_of_the_holdout(images, collect):
     assert groups[0] == groups[1] != groups[2] == groups[3]
 
 
+def test_study_keeps_its_side_when_its_lateral_film_is_left_out(tmp_path, images, collect):
+    for index in range(80):
+        write_png(images / f"s{index // 2}" / ("frontal.png", "lateral.png")[index % 2], index)
+    lines = ["study,label", *(f"s{index},Edema" for index in range(40))]
+    record, samples = TrainingRecord(tmp_path), collect(*lines, views=["PA", "lateral"]).samples
+    training, held_out = record.split_samples(samples, 0.3, set(), save=True)
+    trained_ids = set(record.identify_samples(training))
+    _, new_held_out = record.split_samples(collect(*lines).samples, 0.3, trained_ids, save=True)
+    assert [s.name for s in new_held_out] == [s.name for s in held_out if "frontal" in s.name]
+
+
 def test_view_column_is_recognized_by_its_cells(read):
     lines = ["image,label,Aufnahme,side", "a,normal,Thorax p.a.,L", "b,normal,Thorax lat.,R"]
     assert list(get_row_labels(read(*lines))) == ["a"]
@@ -331,6 +401,48 @@ def test_study_of_frontal_and_lateral_films_is_not_left_out(images, collect):
         write_png(images / name)
     inventory = collect("study,label,view", "s1,Edema,Frontal and lateral")
     assert sorted(get_labels(inventory)) == names[:2]
+
+
+@pytest.mark.parametrize("conditions", [[], ["view=PA"]])
+def test_rows_for_each_film_of_a_study_leave_the_view_to_the_files(images, collect, conditions):
+    for name in ("s1/frontal1.png", "s1/lateral.png", "s2/a.png", "s2/PA0001.png"):
+        write_png(images / name)
+    write_dicom(images / "s2/b", PIXELS, ViewPosition="PA")
+    lines = [f"{study},Edema,{view}" for study in ("s1", "s2") for view in ("PA", "lateral")]
+    inventory = collect("study,label,view", *lines, conditions=conditions)
+    assert list(get_labels(inventory)) == ["s1/frontal1.png", "s2/b"]
+    assert [(p.row, p.reason) for p in inventory.problems] == [(4, "ambiguous_image")] * 2
+
+
+def test_view_of_a_study_does_not_override_a_lateral_name(images, collect):
+    for name in ("s1/a.png", "s1/lateral.png"):
+        write_png(images / name)
+    assert list(get_labels(collect("study,label,view", "s1,Edema,PA"))) == ["s1/a.png"]
+
+
+def test_further_row_without_a_view_does_not_keep_a_lateral_film(images, collect):
+    write_png(images / "a.png")
+    assert not collect("image,label,view", "a.png,Edema,lateral", "a.png,Infiltration,").samples
+
+
+def test_every_view_column_counts(read):
+    lines = ["image,label,view,projection", "a,Edema,Frontal,PA", "b,Edema,Frontal,AP"]
+    assert list(get_row_labels(read(*lines, views=["PA"]))) == ["a"]
+
+
+def test_oblique_film_is_left_out_and_an_unrecognized_code_stops(images, collect):
+    code = Dataset()
+    code.CodeMeaning = "left anterior oblique"
+    write_dicom(images / "a", PIXELS, SeriesDescription="Ribs PA + oblique")
+    write_dicom(images / "b", PIXELS, ViewPosition="AP OBLIQUE")
+    write_dicom(images / "c", PIXELS, ViewCodeSequence=[code])
+    write_dicom(images / "d", PIXELS, SeriesDescription="Chest Oblique")
+    lines = ["image,label", *(f"{name},Edema" for name in "abcd")]
+    assert list(get_labels(collect(*lines))) == ["a"]
+    code.CodeMeaning = "tangential"
+    write_dicom(images / "c", PIXELS, ViewCodeSequence=[code])
+    with pytest.raises(ConfigurationError, match="TANGENTIAL"):
+        collect(*lines)
 
 
 def test_lateral_film_is_recognized_without_view_position(images, collect):

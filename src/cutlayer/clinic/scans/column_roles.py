@@ -19,7 +19,7 @@ from cutlayer.clinic.scans.label_values import (
 )
 from cutlayer.clinic.scans.table import Cells, Table
 from cutlayer.protocol.errors import ConfigurationError
-from cutlayer.protocol.views import KNOWN_VIEWS, normalize_view
+from cutlayer.protocol.views import normalize_view
 
 
 class ColumnRoles:
@@ -87,14 +87,17 @@ class ColumnRoles:
         images = table.get_column(self._role_columns["image"] or 0)
         return find_possible_patient_headers(table, columns, images)
 
+    @property
+    def patient_column(self) -> int | None:
+        return self._role_columns["patient"]
+
     def get_cell(self, cells: Cells, role: str) -> str:
         column = self._role_columns[role]
         return "" if column is None or column >= len(cells) else cells[column]
 
-    def get_view(self, cells: Cells) -> str:
+    def get_views(self, cells: Cells) -> tuple[str, ...]:
         texts = [cells[i] for i in self._view_columns if i < len(cells) and cells[i]] or [""]
-        views = (normalize_view(text, self.get_cell(cells, "modality")) for text in texts)
-        return max(views, key=KNOWN_VIEWS.__contains__)
+        return tuple(normalize_view(text, self.get_cell(cells, "modality")) for text in texts)
 
     def refuse_other_header(self, number: int, cells: Cells) -> None:
         """The rows below a header with other columns would be read in the wrong order."""

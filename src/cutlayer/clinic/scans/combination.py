@@ -12,8 +12,8 @@ _Rule = Callable[[Sequence[int]], int]
 
 
 def _take_majority(values: Sequence[int]) -> int:
-    margin = values.count(POSITIVE) - values.count(NEGATIVE)
-    return POSITIVE if margin > 0 else NEGATIVE if margin < 0 else UNKNOWN
+    """An uncertain reader counts toward the total, and for neither side."""
+    return next((v for v in (POSITIVE, NEGATIVE) if 2 * values.count(v) > len(values)), UNKNOWN)
 
 
 READER_RULES: dict[str, _Rule] = {"any": max, "majority": _take_majority}

@@ -131,8 +131,9 @@ def _has_table(dataset: pydicom.Dataset, keyword: str) -> bool:
 
 
 def _has_window(dataset: pydicom.Dataset) -> bool:
-    width = dataset.get("WindowWidth") or 0
-    return dataset.get("WindowCenter") is not None and float(np.ravel(width)[0]) >= 1
+    width = float(np.ravel(dataset.get("WindowWidth") or 0)[0])
+    is_valid = width > 0 if dataset.VOILUTFunction in ("LINEAR_EXACT", "SIGMOID") else width >= 1
+    return dataset.get("WindowCenter") is not None and is_valid
 
 
 def _apply_table(
@@ -140,7 +141,8 @@ def _apply_table(
 ) -> NDArray[np.float64]:
     """Look `values` up in a LUT. pydicom's functions fail on tables of 8 or 12 bits."""
     first_value = item.LUTDescriptor[1]
-    if first_value >= 1 << 15 and values.max() < 1 << 15:  # Implicit VR does not record its sign.
+    # Implicit VR does not record its sign. It is signed if the table's input can be negative.
+    if first_value >= 1 << 15 and (values.min() < 0 or values.max() < 1 << 15):
         first_value -= 1 << 16
     indices = values.astype(np.int64) - first_value
     return np.asarray(_read_table_entries(item, dataset).take(indices, mode="clip"))

@@ -19,7 +19,7 @@ COLUMN_HEADERS_BY_KEYWORD = {
 }
 """The DICOM attributes by which a row can name images, from the most specific."""
 
-HEADER_REVISION = 5
+HEADER_REVISION = 6
 """Increase it when `read_header` changes, so that cached headers are read again."""
 
 _VIEW_KEYWORDS = ("ViewPosition", "ViewCodeSequence", "PatientOrientation", "SeriesDescription")
@@ -61,6 +61,8 @@ def _get_view(dataset: Dataset) -> str:
         return view
     if (dataset.get("PatientOrientation") or [""])[0] in ("A", "P"):  # The direction of the rows.
         return "LATERAL"
-    meanings = [code.get("CodeMeaning") for code in dataset.get("ViewCodeSequence") or ()]
-    views = (normalize_view(str(text)) for text in (*meanings, dataset.get("SeriesDescription")))
-    return view or next(filter(KNOWN_VIEWS.__contains__, views), "")
+    codes = dataset.get("ViewCodeSequence") or ()
+    coded_views = [normalize_view(str(code.get("CodeMeaning") or "")) for code in codes]
+    # A description is free text, so it counts only if it names a known view.
+    views = (*coded_views, normalize_view(str(dataset.get("SeriesDescription"))))
+    return view or next(filter(KNOWN_VIEWS.__contains__, views), max(coded_views, default=""))

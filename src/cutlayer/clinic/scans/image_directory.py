@@ -23,7 +23,7 @@ class ImageDirectory:
     """
 
     def __init__(self, root: Path) -> None:
-        self._given_root = root.absolute()
+        self.given_root = root.absolute()
         self.root = root.resolve()
         self.paths: dict[str, Path] = {}
         self.external_links: set[str] = set()
@@ -41,7 +41,7 @@ class ImageDirectory:
         if reference in self.paths:
             return reference
         name = reference.replace("\\", "/")
-        for root in (self._given_root, self.root):
+        for root in (self.given_root, self.root):
             name = name.removeprefix(root.as_posix() + "/")
         parts = split_path(name)
         if PureWindowsPath(name).anchor or ".." in parts or name in self.external_links:
@@ -64,17 +64,15 @@ class ImageDirectory:
                 files[parent].append(name)
         return dict(files)
 
-    def find_directory_files(self, reference: str) -> list[str]:
-        """Return the files under the one directory whose path ends in `reference`.
+    def find_directories(self, reference: str) -> tuple[list[str], list[str]]:
+        """Return the directories whose path ends in `reference`, and those that do with a prefix.
 
-        Failing that, the directory's name may have a prefix, as `s123` or `study_A7` have.
-        Raises RowError.
+        `s123` and `study_A7` have a prefix.
         """
         parts = split_path(fold_case(ZERO_FRACTION.sub(r"\1", reference)))
-        for has_prefix in (False, len(parts) == 1):
-            if matches := self._get_directory_index(len(parts), has_prefix).get("/".join(parts)):
-                return self.files_by_directory[_require_one_match(reference, matches)]
-        raise RowError("missing_image", f"directory {reference!r} is not in {self.root}")
+        key = "/".join(parts)
+        prefixed = self._get_directory_index(1, True).get(key, [])
+        return self._get_directory_index(len(parts), False).get(key, []), prefixed
 
     def _build_directory_index(self, depth: int, has_prefix: bool) -> dict[str, list[str]]:
         index = defaultdict(list)

@@ -10,17 +10,19 @@ import pydicom
 from numpy.typing import NDArray
 from PIL import Image, ImageOps, UnidentifiedImageError
 from pydicom import uid
+from pydicom.encaps import get_frame
 from pydicom.pixels.processing import apply_color_lut
 from pydicom.pixels.utils import pixel_array
 
 from cutlayer.clinic.scans.dicom_display import DisplayError, compute_brightness
 from cutlayer.clinic.scans.jpeg_plugin import select_plugin
+from cutlayer.clinic.scans.jpeg_truncation import END_MARKER, has_uniform_last_row, is_truncated
 
 WHITE = 65535
 REDUCING_GAP = 3
 MAX_PIXEL_COUNT = 64_000_000
 DICOM_PREFIX_SIZE = 132
-DECODER_REVISION = 4
+DECODER_REVISION = 5
 """Raise it when decode_image or read_header changes its result, to renew the cache."""
 
 _LUMA_WEIGHTS = np.array([0.299, 0.587, 0.114], dtype=np.float32)
@@ -34,7 +36,6 @@ _LOW_BYTES_BY_RAW_MODE = {
 }
 _MAX_ROUGHNESS_RATIO = 4
 _MAX_OVERLAY_EDGE_FRACTION = 0.1
-_JPEG_END_MARKER = b"\xff\xd9"
 _TRANSFER_SYNTAX_BY_ENCODING = {
     (True, True): uid.ImplicitVRLittleEndian,
     (False, True): uid.ExplicitVRLittleEndian,
@@ -111,6 +112,9 @@ def _read_raster_image(path: Path, image_size: int) -> Brightness:
         _check_pixel_count(*image.size)
         image.draft("L", (2 * image_size, 2 * image_size))  # JPEG decodes faster at a lower scale.
         raw_mode = str(image.tile[0].args)
+        is_suspect = image.format != "PNG" and has_uniform_last_row(np.asarray(image))
+        if is_suspect and is_truncated(path.read_bytes()):
+            raise _SkippedFileError("damaged", "the JPEG data is truncated")
         ImageOps.exif_transpose(image, in_place=True)
         pixels = np.array(image if image.mode.startswith("I") else image.convert("L"), np.float32)
         # Exporters put 10 to 14 bits in a 16-bit PNG without scaling them or recording the depth.
@@ -135,6 +139,12 @@ def _read_dicom(path: Path) -> tuple[Brightness, str]:
         raise _SkippedFileError("unsupported", f"it has {dataset.NumberOfFrames} frames, not 1")
     _check_pixel_count(dataset.Columns, dataset.Rows)
     pixels = _read_stored_values(dataset)
+    if (
+        dataset.file_meta.TransferSyntaxUID in uid.JPEGTransferSyntaxes
+        and has_uniform_last_row(pixels)
+        and is_truncated(get_frame(dataset.PixelData, 0, number_of_frames=1))
+    ):
+        raise _SkippedFileError("damaged", "the JPEG data in the DICOM file is truncated")
     is_grayscale = dataset.PhotometricInterpretation.startswith("MONOCHROME")
     if not is_grayscale and dataset.get("PresentationLUTShape") == "INVERSE":
         raise _SkippedFileError(
@@ -170,7 +180,7 @@ def _read_dicom_dataset(path: Path) -> pydicom.Dataset:
         transfer_syntax = _TRANSFER_SYNTAX_BY_ENCODING[is_implicit, is_little_endian]
         dataset.file_meta.TransferSyntaxUID = transfer_syntax
     is_jpeg = dataset.file_meta.TransferSyntaxUID in uid.JPEGTransferSyntaxes
-    if is_jpeg and _JPEG_END_MARKER not in dataset.PixelData:  # libjpeg would fill in gray.
+    if is_jpeg and END_MARKER not in dataset.PixelData:  # libjpeg would fill in gray.
         raise _SkippedFileError("damaged", "the JPEG data in the DICOM file is truncated")
     return dataset
 

@@ -47,7 +47,7 @@ class LabelRow:
     patient: str
     finding_count: int = 0
     reader: str = ""
-    view: str = ""
+    views: tuple[str, ...] = ()
 
 
 @dataclass(frozen=True)
@@ -61,7 +61,10 @@ class RejectedRow:
 
 @dataclass(frozen=True)
 class LabelFile:
-    """The valid rows, the skipped rows, and notes on how the file was understood."""
+    """The valid rows, the skipped rows, and notes on how the file was understood.
+
+    `excluded_views` maps an image cell to the views outside the task's that any of its rows states.
+    """
 
     rows: list[LabelRow]
     rejected_rows: list[RejectedRow]
@@ -70,6 +73,7 @@ class LabelFile:
     reader_rule: str
     views: ViewSelection
     possible_patient_headers: list[str]
+    excluded_views: Mapping[str, set[str]]
 
     @property
     def problems(self) -> list[Problem]:

@@ -2,6 +2,7 @@
 
 import contextlib
 import gc
+from collections import defaultdict
 from collections.abc import Iterator, Sequence
 from pathlib import Path
 
@@ -53,11 +54,14 @@ def _parse_table(
     roles, previous_image = parser.roles, ""
     truncated_number = max(table.rows, default=0) if table.may_be_truncated else 0
     roles.select_columns(table)
+    excluded_views = _list_excluded_views(roles, table, views)
     table, notes = _select_rows(roles, table, options.conditions, views)
     notes += parser.inspect_labels(table)
     image_header = roles.get_cell(table.header, "image")
     patient_headers = roles.list_possible_patient_headers(table)
-    label_file = LabelFile([], [], notes, image_header, options.reader_rule, views, patient_headers)
+    label_file = LabelFile(
+        [], [], notes, image_header, options.reader_rule, views, patient_headers, excluded_views
+    )
     for number, cells in table.rows.items():
         image = roles.get_cell(cells, "image")
         previous_image = image or previous_image
@@ -74,12 +78,25 @@ def _parse_table(
     return label_file
 
 
+def _list_excluded_views(
+    roles: ColumnRoles, table: Table, views: ViewSelection
+) -> dict[str, set[str]]:
+    excluded_views = defaultdict(set)
+    for cells in table.rows.values():
+        if (view := views.find_excluded_view(roles.get_views(cells))) is not None:
+            excluded_views[roles.get_cell(cells, "image")].add(view)
+    return dict(excluded_views)
+
+
 def _select_rows(
     roles: ColumnRoles, table: Table, conditions: Sequence[str], views: ViewSelection
 ) -> tuple[Table, list[str]]:
-    tests = {f"--where {text!r}": compile_condition(text, table.header) for text in conditions}
+    tests = {
+        f"--where {text!r}": compile_condition(text, table.header, roles.check_encoding)
+        for text in conditions
+    }
     tests[f"the task's views {views.names}"] = lambda cells: (
-        views.is_accepted(roles.get_view(cells)) is not False
+        False not in map(views.is_accepted, roles.get_views(cells))
     )
     rows, notes = dict(table.rows), []
     for name, is_selected in tests.items():

@@ -7,6 +7,7 @@ the next.
 from collections import defaultdict
 from collections.abc import Callable, Collection, Mapping
 
+from cutlayer.clinic.scans.directory_matching import match_directories
 from cutlayer.clinic.scans.headers import COLUMN_HEADERS_BY_KEYWORD, FileHeader
 from cutlayer.clinic.scans.image_cache import ImageCache
 from cutlayer.clinic.scans.image_directory import IMAGE_EXTENSION, ImageDirectory, split_path
@@ -28,13 +29,18 @@ def match_images(
     if any(IMAGE_EXTENSION.search(c.lower()) or split_path(c)[1:] for c in _select_found(files)):
         return files, []
     headers = cache.read_headers(directory.paths)
-    directories = _match_cells(cells, directory.find_directory_files)
+    directories = match_directories(cells, directory)
     readings = {
         _FILE_NAME: files,
         **{key: _match_identifiers(cells, key, headers) for key in COLUMN_HEADERS_BY_KEYWORD},
         _DIRECTORY: relocate_paths(directories, directory.files_by_directory, directory),
     }
     kind = _select_reading({kind: _select_found(m) for kind, m in readings.items()}, column)
+    if not _select_found(readings[kind]) and any(
+        isinstance(match, RowError) and match.reason == "ambiguous_image"
+        for match in readings[_DIRECTORY].values()
+    ):
+        return readings[_DIRECTORY], []  # Its errors name the remedy.
     note = f"Each row labels all the images whose {kind} is in column {column!r}."
     return readings[kind], [] if kind == _FILE_NAME else [note]
 

@@ -1,5 +1,6 @@
 """Paths that were written on another machine, or under another top directory."""
 
+import re
 from collections import Counter
 from collections.abc import Mapping
 
@@ -10,6 +11,7 @@ Matches = dict[str, list[str] | RowError]
 """For each image cell, the names of its files or the reason why it has none."""
 
 _SPLIT_NAMES = {"train", "training", "val", "valid", "validation", "test", "testing"}
+_SERIAL_NAME = re.compile(r"[^/\d]*0*\d{1,5}[^/\d]*")
 
 
 def relocate_paths(
@@ -17,7 +19,8 @@ def relocate_paths(
 ) -> Matches:
     """Match each cell without files that ends in the whole relative path of one of `targets`.
 
-    The prefix must not be that of other images with equal names, as in `test/1.png`.
+    The prefix must not be that of other images with equal names, as in `test/1.png`. Every
+    export may count from 1, so a serial number needs a directory in common with its target.
     """
     unmatched = {
         cell: parts
@@ -41,12 +44,25 @@ def relocate_paths(
     claim_counts = Counter(name for name, _ in claims)
     shared_names = {prefix: name for name, prefix in sorted(claims) if claim_counts[name] > 1}
     results = matches | relocated
+    root_names = {fold_case(root.name) for root in (directory.root, directory.given_root)}
     for cell, prefix in prefixes.items():
+        parts = unmatched[cell]
         if name := shared_names.get(prefix):
             results[cell] = RowError(
                 "missing_image",
                 f"image {cell!r} is not in {directory.root}, which cannot stand for {prefix!r} "
                 f"because rows name {name!r} under two directories",
+            )
+        elif (
+            prefix == "/".join(parts[:-1])
+            and parts[-2] not in root_names
+            and _SERIAL_NAME.fullmatch(parts[-1])
+        ):
+            results[cell] = RowError(
+                "ambiguous_image",
+                f"image {cell!r} shares only a serial number with one in {directory.root}, which "
+                f"may be another export; if it is the same, rename it to {parts[-2]!r}, or delete "
+                "the prefix from the cells",
             )
     return results
 

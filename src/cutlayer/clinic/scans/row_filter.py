@@ -21,7 +21,9 @@ _AGE_UNIT = re.compile(r"y|yo|yrs?|(year|month|week|day)s?")
 _UNITS_PER_YEAR = {"y": 1, "m": 12, "w": 365.25 / 7, "d": 365.25}
 
 
-def compile_condition(condition: str, header: Cells) -> Callable[[Cells], bool]:
+def compile_condition(
+    condition: str, header: Cells, check_encoding: Callable[[str, str], None]
+) -> Callable[[Cells], bool]:
     """Return the test of a row. Both functions raise ConfigurationError."""
     if not (match := _CONDITION.fullmatch(condition)):
         raise ConfigurationError(f"--where {condition!r} is not of the form COLUMN=VALUE")
@@ -34,14 +36,22 @@ def compile_condition(condition: str, header: Cells) -> Callable[[Cells], bool]:
     # A wildcard stands for characters, so it must see a code's leading zeros.
     patterns = [(compile_wildcards(each), "*" not in each) for each in value.split("|")]
 
+    def is_match(cell: str) -> bool:
+        return any(
+            pattern.fullmatch(normalize_text(cell, converts_numbers))
+            for pattern, converts_numbers in patterns
+        )
+
     def is_selected(cells: Cells) -> bool:
         cell = cells[columns[0]] if columns[0] < len(cells) else ""
         if relation not in _COMPARISONS:
-            is_match = any(
-                pattern.fullmatch(normalize_text(cell, converts_numbers))
-                for pattern, converts_numbers in patterns
-            )
-            return is_match != (relation == "!=")
+            # An undecodable byte can only equal a letter outside ASCII, or be a no-break space.
+            readable_text = cell.replace("\N{REPLACEMENT CHARACTER}", "")
+            if readable_text != cell and (
+                not value.isascii() or is_match(readable_text) != is_match(cell)
+            ):
+                check_encoding(f"the column of --where {condition!r}", cell)
+            return is_match(cell) != (relation == "!=")
         if normalize_text(cell).lstrip("#") in ("", "-", "?", "none", *PLACEHOLDER_KEYS):
             return False
         try:

@@ -2,6 +2,7 @@
 
 import functools
 import re
+import statistics
 from collections import Counter
 from collections.abc import Iterable, Sequence
 
@@ -44,11 +45,15 @@ class RowParser:
         self.roles = ColumnRoles(self._classes, is_multilabel, options)
         self._values = create_finding_values(options.blank or "unknown", options.uncertain)
         self._unreported_indices: set[int] = set()
+        self._max_cell_count = 0
         self._parse_label = functools.cache(self._parse_label_cell)
         self._find_named_classes = functools.cache(self._classes.find_named_classes)
 
     def inspect_labels(self, table: Table) -> list[str]:
         """Prepare for the labels in `table`, and return notes for the user."""
+        # Some programs end every row with a separator, and the header without one.
+        cell_counts = statistics.multimode(map(len, table.rows.values()))
+        self._max_cell_count = max(len(table.header), min(cell_counts, default=0))
         if (column := self.roles.label_column) is None:
             return self._describe_finding_columns() + self._find_unreported_findings(table, ())
         texts = Counter(table.get_column(column))
@@ -96,15 +101,12 @@ class RowParser:
                 "the file ends within this row; copy it again, or end it with a line break if "
                 "the row is complete",
             )
-        if any(cells[len(self.roles.header) :]):
-            raise RowError(
-                "malformed_row",
-                f"it has {len(cells)} cells and the header has {len(self.roles.header)}; "
-                "quote the cells that contain the separator",
-            )
+        self._check_cell_count(cells)
         cells = cells + [""] * (len(self.roles.header) - len(cells))
         image, text, patient, reader = [self.roles.get_cell(cells, role) for role in HEADER_GROUPS]
         self.roles.check_encoding(f"row {number}", image, text)
+        if self._options.reader_rule == "majority":  # Two readers' names could become one.
+            self.roles.check_encoding(f"row {number}", reader)
         for cell in filter(_ROUNDED_NUMBER.fullmatch, (image, patient)):
             raise ConfigurationError(
                 f"row {number} has the ID {cell!r}, whose last digits a spreadsheet has rounded "
@@ -125,8 +127,24 @@ class RowParser:
         if isinstance(label, tuple) and max(label) == UNKNOWN:
             raise RowError("missing_label", "every finding is unknown; see --blank, --unreported")
         return LabelRow(
-            number, image, label, patient, finding_count, reader, self.roles.get_view(cells)
+            number, image, label, patient, finding_count, reader, self.roles.get_views(cells)
         )
+
+    def _check_cell_count(self, cells: Cells) -> None:
+        """An unquoted separator shifts the cells after it, also if the last of them is empty."""
+        header_length, remedy = len(self.roles.header), "quote the cells that contain the separator"
+        if len(cells) > self._max_cell_count or any(cells[header_length:]):
+            raise RowError(
+                "malformed_row",
+                f"it has {len(cells)} cells and the header has {header_length}; {remedy}",
+            )
+        if not self.has_named_findings:
+            return
+        column = (self.roles.label_column or 0) + 1
+        cell = "".join(cells[column : column + 1])
+        may_be_shifted = len(cells) > header_length or column == self.roles.patient_column
+        if may_be_shifted and not cell.isdecimal() and self._classes.find_index(cell) is not None:
+            raise RowError("malformed_row", f"the finding {cell!r} follows its label; {remedy}")
 
     def _ends_within_labels(self, cells: Cells) -> bool:
         """Whether a label may have followed `cells`, which end a file without a line break."""

@@ -9,6 +9,7 @@ import xxhash
 
 from cutlayer.clinic.scans.class_coverage import ListedImage
 from cutlayer.clinic.scans.combination import combine_rows
+from cutlayer.clinic.scans.headers import FileHeader
 from cutlayer.clinic.scans.image_cache import CachedImage, ImageCache
 from cutlayer.clinic.scans.image_directory import ImageDirectory
 from cutlayer.clinic.scans.images import DecodeFailure
@@ -23,6 +24,7 @@ from cutlayer.clinic.scans.patients import (
 )
 from cutlayer.clinic.scans.problems import Problem, RowError
 from cutlayer.clinic.scans.relocation import Matches
+from cutlayer.clinic.scans.views import get_name_view
 from cutlayer.protocol.errors import ConfigurationError
 
 
@@ -93,13 +95,10 @@ def collect_samples(
     headers = cache.read_headers(
         {name: directory.paths[name] for match in matches.values() for name in _list_names(match)}
     )
-    stated_views = {name: [header.view] for name, header in headers.items()}
-    for row in label_file.rows:
-        for name in _list_names(matches[row.image]):
-            stated_views[name].append(row.view)
+    stated_views, view_problems = _list_stated_views(label_file, matches, headers)
     other_views, view_notes = label_file.views.find_excluded(stated_views)
     matches = _remove_files(matches, other_views)
-    rows_by_name, problems = _group_rows(label_file, matches)
+    rows_by_name, problems = _group_rows(label_file, matches, view_problems)
     rows = _select_one_row_per_image(label_file, rows_by_name, problems, notes)
     cached_names = cache.list_file_names()
     results = cache.update([directory.paths[name] for name in rows])
@@ -143,6 +142,34 @@ def collect_samples(
         notes,
         _list_images(label_file, matches, images, problems, file_problems),
     )
+
+
+def _list_stated_views(
+    label_file: LabelFile, matches: Matches, headers: Mapping[str, FileHeader]
+) -> tuple[dict[str, list[str]], dict[str, str]]:
+    """Return each file's views, and a message for each file whose view its rows leave open.
+
+    A row of a study may describe only one of its films, so there a file's name counts too.
+    """
+    stated_views = {name: [header.view] for name, header in headers.items()}
+    messages = {}
+    for row in label_file.rows:
+        names = _list_names(matches[row.image])
+        excluded_views = label_file.excluded_views.get(row.image)
+        for name in names:
+            own_view = headers[name].view
+            if label_file.views.is_accepted(own_view) is None and (excluded_views or names[1:]):
+                name_view = get_name_view(name)
+                own_view = name_view if excluded_views or name_view == "LATERAL" else own_view
+            stated_views[name] += [own_view, *row.views]
+            if excluded_views and not label_file.views.is_distinguished(
+                [own_view or headers[name].view], excluded_views
+            ):
+                messages[name] = (
+                    f"a row of {row.image!r} has the view {min(excluded_views)}, and neither the "
+                    f"header nor the name of {name!r} tells its view; name each file in its row"
+                )
+    return stated_views, messages
 
 
 def _select_one_row_per_image(
@@ -209,7 +236,7 @@ def split_by_patient(
 
 
 def _group_rows(
-    label_file: LabelFile, matches: Matches
+    label_file: LabelFile, matches: Matches, view_problems: Mapping[str, str]
 ) -> tuple[dict[str, list[LabelRow]], list[Problem]]:
     """Return the valid rows by image. An invalid label excludes all rows of its image."""
     rejected_numbers = {
@@ -228,6 +255,8 @@ def _group_rows(
             if number := rejected_numbers.get(name):
                 message = f"row {number} may give image {name!r} another label; correct that row"
                 problems.append(Problem(row.number, "conflicting_rows", message))
+            elif name in view_problems:
+                problems.append(Problem(row.number, "ambiguous_image", view_problems[name]))
             else:
                 rows_by_name[name].append(row)
     return rows_by_name, problems

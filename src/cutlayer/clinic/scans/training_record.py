@@ -93,7 +93,7 @@ class RelatedIds(msgspec.Struct, frozen=True):
                 overrides[group_id] = True
         sample_ids = self.identify_samples(samples, trained_ids)
         if any(
-            _compute_group_id(sample) not in self.by_sample_id.get(sample_id, ())
+            self._is_regrouped(sample, sample_id)
             for sample, sample_id in zip(samples, sample_ids, strict=True)
             if sample_id in trained_ids
         ):
@@ -104,6 +104,14 @@ class RelatedIds(msgspec.Struct, frozen=True):
                 if not earlier_ids.isdisjoint(_compute_key_ids(sample)):
                     overrides[_compute_group_id(sample)] = True
         return overrides
+
+    def _is_regrouped(self, sample: Sample, sample_id: int) -> bool:
+        known_ids = self.by_sample_id.get(sample_id, frozenset())
+        group_id = _compute_group_id(sample)
+        if sample.group == sample.key and group_id not in self.is_held_out:
+            # The key is always recorded, so only a further ID reveals an earlier study or patient.
+            return known_ids != _compute_ids(sample)
+        return group_id not in known_ids
 
 
 class TrainingRecord:

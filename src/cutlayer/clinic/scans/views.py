@@ -2,12 +2,12 @@
 
 import re
 from collections import Counter
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Collection, Iterable, Mapping, Sequence
 from pathlib import PurePath
 
 from cutlayer.clinic.scans.label_values import PLACEHOLDER_KEYS
 from cutlayer.protocol.errors import ConfigurationError
-from cutlayer.protocol.views import KNOWN_VIEWS, expand_views, normalize_view
+from cutlayer.protocol.views import FRONTAL_VIEWS, KNOWN_VIEWS, expand_views, normalize_view
 
 _LATERAL_WORD = re.compile(r"(?<![a-z])lat(eral)?(?![a-z])", re.IGNORECASE)
 _UNSTATED_VIEWS = {"", "NONE", *map(normalize_view, PLACEHOLDER_KEYS)}
@@ -33,6 +33,22 @@ class ViewSelection:
         """Return None if the normalized `view` is unstated or unrecognized."""
         return self._is_accepted.get(view)
 
+    def find_excluded_view(self, stated: Iterable[str]) -> str | None:
+        """Return the one of the `stated` views by which an image is left out, if any."""
+        return self._decide_views(stated).get(False)
+
+    def is_distinguished(self, stated: Iterable[str], excluded_views: Collection[str]) -> bool:
+        """Return whether a file's own `stated` views decide if it has one of `excluded_views`."""
+        is_frontal_enough = FRONTAL_VIEWS.isdisjoint(excluded_views)
+        decisions = self._decide_views(v for v in stated if v != "FRONTAL" or is_frontal_enough)
+        return True in decisions or False in decisions
+
+    def _decide_views(self, stated: Iterable[str]) -> dict[bool | None, str]:
+        decisions = {self.is_accepted(v): v for v in stated if v not in _UNSTATED_VIEWS}
+        if decisions.keys() == {None}:
+            return {self.is_accepted("*"): decisions[None]}
+        return decisions
+
     def find_excluded(self, views: Mapping[str, Iterable[str]]) -> tuple[dict[str, str], list[str]]:
         """Return the view of each image to leave out, and notes for the user.
 
@@ -42,12 +58,10 @@ class ViewSelection:
         excluded, unstated_count = {}, 0
         unrecognized: Counter[str] = Counter()
         for name, stated in views.items():
-            decisions = {self.is_accepted(v): v for v in stated if v not in _UNSTATED_VIEWS}
-            if not decisions and _has_lateral_name(name):
-                decisions = {self.is_accepted("LATERAL"): "LATERAL"}
+            decisions = self._decide_views(stated)
+            if not decisions and get_name_view(name) == "LATERAL":
+                decisions = self._decide_views(["LATERAL"])
             unstated_count += not decisions
-            if decisions.keys() == {None}:
-                decisions = {self.is_accepted("*"): decisions[None]}
             if False in decisions:
                 excluded[name] = decisions[False]
             elif True not in decisions:
@@ -66,7 +80,12 @@ class ViewSelection:
         return excluded, notes
 
 
-def _has_lateral_name(path: str) -> bool:
-    """Directories do not count, since one may be named after a study of several views."""
-    name = PurePath(path).name.replace(".", " ")
-    return bool(_LATERAL_WORD.search(name)) and normalize_view(name) == "LATERAL"
+def get_name_view(path: str) -> str:
+    """Return the frontal or lateral view that a file's name states, or "".
+
+    Directories do not count, since one may be named after a study of several views.
+    """
+    name = re.sub(r"\.|(?<=[a-zA-Z]{3})\d+", " ", PurePath(path).name)  # PA0001 is an ID.
+    view = normalize_view(name)
+    is_stated = view in FRONTAL_VIEWS or (view == "LATERAL" and _LATERAL_WORD.search(name))
+    return view if is_stated else ""
