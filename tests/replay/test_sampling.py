@@ -101,10 +101,11 @@ def test_finding_is_unknown_if_it_is_unknown_in_either_row(tmp_path):
     assert targets.tolist() == [[1, -1, -1]] * 2
 
 
-def test_labels_of_a_custom_loss_are_not_stored(tmp_path):
+@pytest.mark.parametrize("expected", [[1, 0, -1], [0.5, 0.5, 1]])
+def test_targets_of_a_custom_loss_are_stored(tmp_path, expected):
     cache = Cache(tmp_path, loss="module:function")
-    cache.add_block("a", 4, labels=np.ones((4, 7, 7)))
-    assert cache.draw_rows(5).targets.shape == (5, 0)
+    cache.add_block("a", 4, labels=np.array([expected] * 4))
+    assert cache.draw_rows(5).targets.tolist() == [expected] * 5
 
 
 def test_clients_are_drawn_equally_whatever_they_hold(tmp_path):

@@ -97,6 +97,16 @@ def test_rows_of_releases_0_3_0_and_0_4_0_open_and_are_stored_again_unchanged(sh
         content = codec.serialize_rows(rows)
 
 
+def test_row_of_a_custom_loss_from_release_0_5_0_has_undirected_targets():
+    codec = RowCodec(TaskSettings("", (4, 8, 8), 3, "module:function"), (2,))
+    rows = codec.quantize_rows(np.ones((1, 4, 8, 8), np.float32), np.ones((1, 2)))
+    header = np.arange(8, dtype="<f4").tobytes() + bytes(4 * 4 + 4 * 2 * 2 * 4)
+    stored = codec.parse_rows([header + rows["payload"][0]])
+    assert stored["targets"].tolist() == [[0.5, 0.5]]
+    assert stored["outputs"].ravel().tolist() == list(range(8))
+    assert (decode_rows(codec, [codec.serialize_rows(stored)]) == 1).all()
+
+
 def test_new_row_is_never_mistaken_for_one_without_a_version():
     codec = RowCodec(TaskSettings("", (400,), 3), (3,))
     rows = codec.quantize_rows(np.ones((2, 400), np.float32), np.zeros(2, int), [0])

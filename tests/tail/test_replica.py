@@ -170,7 +170,8 @@ def test_structured_outputs_are_concatenated_for_predictions_and_replay(precisio
     expected = torch.cat([logits, logits.sum(dim=1, keepdim=True)], dim=1)
     outputs = harness.replica.predict(batch.activations)
     torch.testing.assert_close(outputs, expected, atol=0.03, rtol=0)
-    replay = dataclasses.replace(create_replay_batch(), teacher_outputs=outputs)
+    targets = Harness(task).train(batch)[0].replay_targets
+    replay = dataclasses.replace(create_replay_batch(), teacher_outputs=outputs, targets=targets)
     assert not np.allclose(harness.train(batch, replay)[1], Harness(task).train(batch)[1])
 
 

@@ -17,6 +17,8 @@ TEMPERATURE = 2.0
 MAX_POSITIVE_WEIGHT = 20.0
 OFFSET_PSEUDOCOUNT = 1e-6
 """It is small, so that no logit of the tail outweighs the offset of a label with a count of 0."""
+UNDIRECTED_TARGET = 0.5
+"""The target of a custom loss's output for which neither a rise nor a fall is always better."""
 _MASKED_LOGIT = -1e9
 
 
@@ -50,7 +52,7 @@ class Loss(ABC):
     ) -> Tensor:
         """Return each row's distance from the teacher, in the outputs that its owner has trained.
 
-        An output that fits `targets` better than the teacher's does not count.
+        An output that has moved from the teacher's toward its target does not count.
         """
 
     @abstractmethod
@@ -225,7 +227,9 @@ class CustomLoss(Loss):
     def compute_distillation(
         self, outputs: Tensor, teacher_outputs: Tensor, targets: Tensor, label_counts: Tensor
     ) -> Tensor:
-        return (outputs - teacher_outputs).square().reshape(len(outputs), -1).mean(dim=1)
+        changes = (outputs - teacher_outputs).reshape(len(outputs), -1)
+        is_improved = torch.where(changes > 0, targets == 1, targets == 0)
+        return (changes.square() * ((targets >= 0) & ~is_improved)).mean(dim=1)
 
     def compute_soft_label_loss(
         self, outputs: Tensor, targets: Tensor, label_counts: Tensor

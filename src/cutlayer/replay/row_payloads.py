@@ -2,12 +2,14 @@
 
 A payload's first byte is its version, and any bytes may follow its end. Version 1 holds float32
 minimums and scales, and then a level from 0 to 255 for each value. Version 2 is one Zstandard
-frame of the levels, exponents and outliers of the encoding "adaptive".
+frame of the levels, exponents and outliers of the encoding "adaptive". Version 3, of a custom loss,
+holds twice each target as an int8, and then a payload of version 1 or 2.
 """
 
 import numpy as np
 import zstandard
 
+from cutlayer.model.losses import UNDIRECTED_TARGET
 from cutlayer.protocol.formats import adaptive, frames, spreads
 from cutlayer.protocol.tensor_body import Array, view_as_tensor
 from cutlayer.protocol.transposition import make_contiguous
@@ -18,12 +20,24 @@ RECTIFIED_SCALE_RATIO = 1.4
 
 _UNCOMPRESSED_VERSION = b"\x01"
 _COMPRESSED_VERSION = b"\x02"
+_TARGETS_VERSION = b"\x03"
 _MIN_VALUES_PER_SCALE = 16
 
 
 def check_payload_version(payload: bytes) -> None:
     if not payload.startswith((_UNCOMPRESSED_VERSION, _COMPRESSED_VERSION)):
         raise ValueError(f"a cached row has payload version {payload[:1]!r}; expected 1 or 2")
+
+
+def prepend_targets(targets: Array, payload: bytes) -> bytes:
+    return _TARGETS_VERSION + bytes((2 * targets).astype(np.int8)) + payload
+
+
+def split_targets(payload: bytes, target_count: int) -> tuple[Array, bytes]:
+    """Undo `prepend_targets`. The rows of releases up to 0.5.0 have no targets."""
+    if not payload.startswith(_TARGETS_VERSION):
+        return np.full(target_count, UNDIRECTED_TARGET), payload
+    return np.frombuffer(payload, np.int8, target_count, offset=1) / 2, payload[1 + target_count :]
 
 
 def is_uncompressed(payload: bytes) -> bool:

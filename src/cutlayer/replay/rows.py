@@ -14,7 +14,13 @@ from cutlayer.protocol.tensors import UNKNOWN_LABEL
 from cutlayer.protocol.transposition import make_contiguous
 from cutlayer.replay import row_kernels
 from cutlayer.replay.held_out import find_held_out_rows
-from cutlayer.replay.row_payloads import PayloadCodec, check_payload_version, is_uncompressed
+from cutlayer.replay.row_payloads import (
+    PayloadCodec,
+    check_payload_version,
+    is_uncompressed,
+    prepend_targets,
+    split_targets,
+)
 
 Rows = NDArray[np.void]
 Floats = NDArray[np.float32]
@@ -60,7 +66,10 @@ class RowCodec:
                 ("boxes", "<u4", (VIEW_COUNT, len(self._shape) - 1, 2)),
             ]
         )
-        self._dtype = np.dtype([*self._header_dtype.descr, ("payload", object)])
+        # A custom loss's targets are stored in the payload, since earlier releases had none.
+        self.target_count = target_count or math.prod(output_shape)
+        targets = ("targets", "<f4", (self.target_count,))
+        self._dtype = np.dtype([targets, *self._header_dtype.descr[1:], ("payload", object)])
         # Only the rows of releases 0.3.0 and 0.4.0, which have no version, have exactly this size.
         self.uncompressed_row_size = self._header_dtype.itemsize + self._payloads.uncompressed_size
 
@@ -71,7 +80,10 @@ class RowCodec:
     def quantize_rows(
         self, activations: Array, labels: Array, indices: Sequence[int] | None = None
     ) -> Rows:
-        """Return the rows at `indices`, or all, without views. A custom loss keeps no labels."""
+        """Return the rows at `indices`, or all, without views.
+
+        With a custom loss, `labels` are the targets of `find_custom_targets`.
+        """
         indices = list(range(len(labels)) if indices is None else indices)
         rows, labels = np.zeros(len(indices), self._dtype), labels[indices]
         if len(activations) > 1 and self.is_compressing:
@@ -80,9 +92,9 @@ class RowCodec:
             rows["payload"] = self._payloads.compress_payloads(activations[indices], len(rows))
         else:
             rows["payload"] = self._payloads.quantize_payloads(activations[indices])
-        if self._task.is_multilabel:
+        if self._task.is_multilabel or self._task.has_custom_loss:
             rows["targets"] = labels
-        elif not self._task.has_custom_loss:
+        else:
             rows["targets"][np.arange(len(rows)), labels] = 1
         return rows
 
@@ -100,12 +112,18 @@ class RowCodec:
 
     def serialize_rows(self, rows: Rows) -> bytes:
         """Return the plaintext of a block."""
-        headers = rows[list(self._header_dtype.fields or ())].astype(self._header_dtype)
-        row_size = self._header_dtype.itemsize + max(map(len, rows["payload"]))
+        headers, payloads = np.zeros(len(rows), self._header_dtype), list(rows["payload"])
+        for name in ("outputs", "partners", "boxes"):
+            headers[name] = rows[name]
+        if self._task.has_custom_loss:
+            payloads = list(map(prepend_targets, rows["targets"], payloads))
+        else:
+            headers["targets"] = rows["targets"]
+        row_size = self._header_dtype.itemsize + max(map(len, payloads))
         row_size += row_size == self.uncompressed_row_size
         return b"".join(
             (header.tobytes() + payload).ljust(row_size, b"\0")
-            for header, payload in zip(headers, rows["payload"], strict=True)
+            for header, payload in zip(headers, payloads, strict=True)
         )
 
     def parse_rows(self, contents: Iterable[bytes]) -> Rows:
@@ -114,9 +132,12 @@ class RowCodec:
         for content in contents:
             if len(content) == self.uncompressed_row_size:
                 content = self._payloads.migrate_row(content)
-            header = np.frombuffer(content, self._header_dtype, count=1).item()
-            check_payload_version(payload := content[self._header_dtype.itemsize :])
-            rows.append((*header, payload))
+            targets, *header = np.frombuffer(content, self._header_dtype, count=1).item()
+            payload = content[self._header_dtype.itemsize :]
+            if self._task.has_custom_loss:
+                targets, payload = split_targets(payload, self.target_count)
+            check_payload_version(payload)
+            rows.append((targets, *header, payload))
         return np.array(rows, self._dtype)
 
     def add_views(

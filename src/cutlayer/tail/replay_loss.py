@@ -18,7 +18,7 @@ class ReplayBatch:
         activations: (R, *activation_shape).
         teacher_outputs: the committed tail's outputs when each row was admitted.
         targets: (R, class_count) soft labels; negative where a multilabel finding is unknown.
-            A custom loss ignores them.
+            A custom loss has one for each output value; see `find_custom_targets`.
         owner_label_counts: (R, K), the label counts of each row's client, as the ledger holds
             them. A custom loss ignores them.
         weights: (R,), the final multiplier of each row's loss. They are on the scale of a live

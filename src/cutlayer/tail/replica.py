@@ -26,6 +26,7 @@ from cutlayer.tail.bound_module import BoundModule
 from cutlayer.tail.comparison import bind_verified_tail
 from cutlayer.tail.cpu import kernels
 from cutlayer.tail.cpu.workspace import reserve_huge_pages
+from cutlayer.tail.custom_targets import find_custom_targets
 from cutlayer.tail.grouping import GroupLimits, find_group_limits
 from cutlayer.tail.local_step import create_local_optimizer
 from cutlayer.tail.merge import MAX_GRADIENT, schedule
@@ -53,7 +54,7 @@ class StepOutput:
     """`gradient` is that of the activations, never clipped, or None with `clinic.freeze_head`.
 
     `label_counts` and `scaling` include the batch. `outputs` precede its local step, and are None
-    with a custom loss.
+    with a custom loss. That has `replay_targets` instead, if they can be derived.
     """
 
     gradient: Tensor | None
@@ -62,6 +63,7 @@ class StepOutput:
     label_counts: LabelCounts
     scaling: InputScaling | None
     outputs: Tensor | None = field(compare=False)
+    replay_targets: Tensor | None = field(compare=False)
 
 
 @dataclass(frozen=True)
@@ -322,6 +324,13 @@ class Replica:
                 torch.tensor(counts, dtype=torch.float32, device=self._device)
                 for counts in label_counts
             ]
+            targets = {
+                index: find_custom_targets(
+                    self._loss, each, labels[index], model.concatenate_outputs
+                )
+                for index, each in enumerate(outputs)
+                if self._task.task.has_custom_loss and self._task.replay.ratio and not is_duplicate
+            }
             losses = list(map(self._loss.compute, outputs, labels, count_tensors))
             gradients, stacks = model.differentiate(
                 losses + replay_losses, inputs * needs_gradient, None if is_duplicate else segments
@@ -340,8 +349,8 @@ class Replica:
         outputs = [each.detach().to("cpu", torch.float32, copy=True) for each in outputs]
         columns = itertools.zip_longest(steps, gradients, loss_values, label_counts, outputs)
         return [
-            StepOutput(gradient, loss, False, counts, step.scaling, output)
-            for step, gradient, loss, counts, output in columns
+            StepOutput(gradient, loss, False, counts, step.scaling, output, targets.get(index))
+            for index, (step, gradient, loss, counts, output) in enumerate(columns)
         ], stacks
 
     def _prepare_replay(self, replay: ReplayBatch) -> tuple[Tensor, Tensor]:

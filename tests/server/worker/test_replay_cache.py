@@ -144,3 +144,15 @@ def test_first_rows_of_a_client_can_fill_a_quota_of_compressed_rows(tmp_path):
     cache.handle_instruction(msgspec.msgpack.encode(CacheUpdate(Quota(128, 210_000), 0, {})))
     batch = Batch(torch.rand(256, 64, 8, 8), torch.zeros(256, dtype=torch.int64), "float32", b"")
     assert len(cache.select_rows("a", batch, LedgerEntry(sample_count=4096)).rows) == 128
+
+
+@pytest.mark.parametrize(
+    ("targets", "expected"), [(torch.ones(4, 2), 1), (torch.ones(4, 3), 0.5), (None, 0.5)]
+)
+def test_rows_of_a_custom_loss_get_the_targets_that_fit_them(tmp_path, targets, expected):
+    task = Task(TaskSettings("tail:build", (16,), 2, "tail:compute_loss"))
+    replica = Mock(predict=lambda activations: activations[:, :2])
+    cache = WorkerCache(task, tmp_path, Mock(version=Mock(restores=())), Mock(), replica, Mock())
+    batch = Batch(torch.rand(4, 16), torch.zeros(4, 7, 7), "float32", b"")
+    selection = cache.select_rows("a", batch, LedgerEntry(sample_count=4), targets)
+    assert np.concatenate(selection.rows)["targets"].tolist() == [[expected] * 2] * 4

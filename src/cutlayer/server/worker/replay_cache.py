@@ -15,6 +15,7 @@ from msgspec.structs import replace
 
 from cutlayer.model.batch_size import REFERENCE_BATCH_SIZE
 from cutlayer.model.input_scaling import scale_activations
+from cutlayer.model.losses import UNDIRECTED_TARGET
 from cutlayer.protocol.bfloat16 import Array, view_as_array, view_as_tensor
 from cutlayer.protocol.errors import InvalidBatchError, UnavailableError
 from cutlayer.protocol.records import LedgerEntry, Restore
@@ -68,6 +69,7 @@ class WorkerCache:
         output_shape = _find_output_shape(task, replica) if task.replay.ratio else None
         self._ratio = 0.0 if output_shape is None else task.replay.ratio
         self._settings = task.replay
+        self._has_custom_loss = task.task.has_custom_loss
         self._plan = shares.ReplayPlan()
         self._replica = replica
         self._link = link
@@ -180,14 +182,26 @@ class WorkerCache:
             is_teacher_stale=torch.tensor(list(map(self.is_rolled_back, rows.teacher_versions))),
         )
 
-    def select_rows(self, client: str, batch: Batch, entry: LedgerEntry) -> Selection | None:
+    def select_rows(
+        self,
+        client: str,
+        batch: Batch,
+        entry: LedgerEntry,
+        custom_targets: torch.Tensor | None = None,
+    ) -> Selection | None:
         """Return the rows to cache once `batch` commits. The ledger entry `entry` includes it."""
         if not self._ratio or batch.labels is None:
             return None
+        labels = batch.labels
+        if self._has_custom_loss:
+            labels = torch.full((len(labels), self._codec.target_count), UNDIRECTED_TARGET)
+            # A tail may return further outputs in training, which are not cached.
+            if custom_targets is not None and custom_targets.shape == labels.shape:
+                labels = custom_targets
         return self._collector.select_rows(
             client,
             view_as_array(scale_activations(batch.activations, entry.input_scaling)),
-            batch.labels.numpy(),
+            labels.numpy(),
             sample_count=entry.sample_count,
             demand=self._get_demand(client),
         )
