@@ -73,7 +73,8 @@ async def swap_until_known(log, expected, new, timeout=60):
 
 
 class EtcdHarness:
-    def __init__(self, directory, server_count):
+    def __init__(self, directory, server_count, host="127.0.0.1"):
+        self._host = host
         self._stack = contextlib.ExitStack()
         self.indexes = range(server_count)
         self.servers = [self.reserve_address() for _ in self.indexes]
@@ -105,12 +106,12 @@ class EtcdHarness:
         directory.path.mkdir()
         config = ServerConfig(cluster_id="test", servers=tuple(self.servers), index=index)
         write_config(directory.config_file, config)
-        directory.write_credentials(self._authority, f"server-{index}", "127.0.0.1")
+        directory.write_credentials(self._authority, f"server-{index}", self._host)
         directory.server_ca_file.write_bytes(encode_certificate(self._authority.certificate))
         return directory
 
     def reserve_address(self):
-        return ServerAddress("127.0.0.1", self._stack.enter_context(reserve_port_block()))
+        return ServerAddress(self._host, self._stack.enter_context(reserve_port_block()))
 
     def open_log(self, index):
         def is_verified():

@@ -285,14 +285,14 @@ async def test_new_cluster_waits_for_every_server_and_survives_crashes(tmp_path)
 async def test_initial_members_start_after_the_first_one_answers(tmp_path, monkeypatch):
     """Members that start together wait 1 s for each other, in turn."""
 
-    async def run_etcd(arguments):
+    async def run_etcd(arguments, proxy_variables):
         if "--name=0" in arguments:
             await wait_until(lambda: harness.members[2].disk.get_report(0).state == "founding")
             await asyncio.sleep(1)
         else:
             probe = harness.gateway.probe_peer_port(0, 30)
             probe_errors.extend(await asyncio.gather(probe, return_exceptions=True))
-        return await etcd_process.run_etcd(arguments)
+        return await etcd_process.run_etcd(arguments, proxy_variables)
 
     probe_errors = []
     monkeypatch.setattr(etcd_member, "run_etcd", run_etcd)
@@ -303,10 +303,10 @@ async def test_initial_members_start_after_the_first_one_answers(tmp_path, monke
 
 
 async def test_new_cluster_forms_if_the_first_member_never_starts(tmp_path, monkeypatch):
-    async def run_etcd(arguments):
+    async def run_etcd(arguments, proxy_variables):
         if "--name=0" in arguments:
             await asyncio.Future()
-        return await etcd_process.run_etcd(arguments)
+        return await etcd_process.run_etcd(arguments, proxy_variables)
 
     monkeypatch.setattr(etcd_member, "run_etcd", run_etcd)
     monkeypatch.setattr("cutlayer.etcd.cluster._FIRST_MEMBER_TIMEOUT_SECONDS", 0.2)
@@ -316,7 +316,7 @@ async def test_new_cluster_forms_if_the_first_member_never_starts(tmp_path, monk
 
 
 async def test_initial_members_killed_before_their_first_entry_start_again(tmp_path, monkeypatch):
-    async def create_wal_header(arguments):
+    async def create_wal_header(arguments, proxy_variables):
         wal_directory = disk_identity.get_wal_directory(harness.data_directories[0])
         wal_directory.mkdir(parents=True)
         (wal_directory / f"{0:016}-{0:016}.wal").write_bytes(((8).to_bytes(8, "little") * 2) * 3)

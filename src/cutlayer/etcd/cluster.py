@@ -23,8 +23,10 @@ from cutlayer.etcd.gateway import (
     cancel_calls,
 )
 from cutlayer.protocol.records import ServerAddress
+from cutlayer.system.resolver import is_host_name
 
 _PEER_FETCH_TIMEOUT_SECONDS = 10.0
+_JOIN_LOOKUP_TIMEOUT_SECONDS = 30.0
 _MAINTENANCE_TIMEOUT_SECONDS = 60.0
 _FIRST_MEMBER_TIMEOUT_SECONDS = 5.0
 _FIRST_MEMBER_POLL_SECONDS = 0.05
@@ -56,8 +58,13 @@ class EtcdCluster:
 
     @property
     def join_timeout(self) -> float:
-        """A joining etcd asks the peers for the member list in turn, and waits for a paused one."""
-        return _PEER_FETCH_TIMEOUT_SECONDS * (self._gateway.majority - 1)
+        """A joining etcd asks the peers for the member list in turn, and waits for a paused one.
+
+        It then tries to resolve every host name in the list, and goes on after a timeout.
+        """
+        has_names = any(is_host_name(server.host) for server in self._gateway.servers)
+        fetch_timeout = _PEER_FETCH_TIMEOUT_SECONDS * (self._gateway.majority - 1)
+        return fetch_timeout + _JOIN_LOOKUP_TIMEOUT_SECONDS * has_names
 
     async def wait_for_first_member(self) -> None:
         """Return once server 0's member answers its peers, or after a timeout.

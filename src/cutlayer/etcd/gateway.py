@@ -1,16 +1,19 @@
 """Calls to the JSON gateway of one etcd member. Bytes are base64, and 64-bit integers strings."""
 
 import asyncio
+import socket
 import ssl
 from collections.abc import Iterable, Mapping, Sequence
 from typing import Any
 
 import aiohttp
 import msgspec
+from aiohttp.abc import AbstractResolver, ResolveResult
 
 from cutlayer.deployment.certificates import SERVER_NAME
 from cutlayer.protocol.quorum import get_majority
 from cutlayer.protocol.records import ServerAddress
+from cutlayer.system.resolver import connect_socket, get_address_family, resolve_host
 
 Reply = dict[str, Any]
 _HANDSHAKE_TIMEOUT_SECONDS = 5.0
@@ -22,6 +25,26 @@ class EtcdError(Exception):
 
 class MissingRevisionError(EtcdError):
     """The member has not reached the requested revision, or has compacted it."""
+
+
+class _PeerResolver(AbstractResolver):
+    async def resolve(
+        self, host: str, port: int = 0, family: socket.AddressFamily = socket.AF_UNSPEC
+    ) -> list[ResolveResult]:
+        return [
+            ResolveResult(
+                hostname=host,
+                host=address,
+                port=port,
+                family=get_address_family(address),
+                proto=socket.IPPROTO_TCP,
+                flags=socket.AI_NUMERICHOST,
+            )
+            for address in await resolve_host(host)
+        ]
+
+    async def close(self) -> None:
+        """The lookups belong to the process."""
 
 
 class EtcdGateway:
@@ -58,8 +81,7 @@ class EtcdGateway:
         try:
             async with asyncio.timeout(_HANDSHAKE_TIMEOUT_SECONDS):
                 _, writer = await asyncio.open_connection(
-                    server.host,
-                    server.etcd_peer_port,
+                    sock=await connect_socket(server.host, server.etcd_peer_port),
                     ssl=self._ssl_context,
                     server_hostname=SERVER_NAME,
                 )
@@ -84,7 +106,8 @@ class EtcdGateway:
         if self._is_closed:
             raise EtcdError(f"{method} at {address}: the gateway is closed")
         if self._session is None:
-            self._session = aiohttp.ClientSession(connector=aiohttp.TCPConnector(limit=0))
+            connector = aiohttp.TCPConnector(limit=0, resolver=_PeerResolver(), use_dns_cache=False)
+            self._session = aiohttp.ClientSession(connector=connector)
         try:
             async with (
                 asyncio.timeout(timeout),

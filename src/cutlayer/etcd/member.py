@@ -24,6 +24,7 @@ from cutlayer.etcd.cluster import EtcdCluster, build_peer_url
 from cutlayer.etcd.disk_identity import DiskMarker, DiskState
 from cutlayer.etcd.disk_tracker import DiskReport, DiskTracker
 from cutlayer.etcd.gateway import EtcdError, EtcdGateway
+from cutlayer.etcd.peer_proxy import serve_peer_proxy
 from cutlayer.etcd.process import EtcdExit, build_flags, find_etcd_command, run_etcd
 from cutlayer.etcd.wal import WalWatermark
 from cutlayer.protocol.records import ServerAddress
@@ -200,7 +201,7 @@ class EtcdMember:
         ]
         await self.disk.update_marker()
         started_at = time.monotonic()
-        process = asyncio.create_task(run_etcd(arguments))
+        process = asyncio.create_task(self._run_process(arguments))
         tasks: list[asyncio.Task[Any]] = [
             process,
             asyncio.create_task(self.disk.track_wal()),
@@ -222,6 +223,10 @@ class EtcdMember:
             await self._handle_exit(process.result())
         elif not self._marker.fault and self._marker.state != "member":
             await self._discard_if_replaceable("its etcd member does not catch up")
+
+    async def _run_process(self, arguments: Sequence[str]) -> EtcdExit:
+        async with serve_peer_proxy(lambda: self._gateway.servers) as proxy_variables:
+            return await run_etcd(arguments, proxy_variables)
 
     async def _handle_exit(self, etcd_exit: EtcdExit) -> None:
         self._set_unavailable(str(etcd_exit))

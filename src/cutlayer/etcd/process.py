@@ -6,7 +6,7 @@ import re
 import shutil
 import socket
 import subprocess
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -140,9 +140,10 @@ def build_flags(
     return flags
 
 
-async def run_etcd(arguments: Sequence[str]) -> EtcdExit:
+async def run_etcd(arguments: Sequence[str], proxy_variables: Mapping[str, str]) -> EtcdExit:
     """Run etcd until it exits. Cancellation kills it."""
-    process = await start_child(arguments, environment=_ENVIRONMENT, stderr=asyncio.subprocess.PIPE)
+    environment = {**_ENVIRONMENT, **proxy_variables}
+    process = await start_child(arguments, environment=environment, stderr=asyncio.subprocess.PIPE)
     assert process.stderr is not None
     chunks: collections.deque[bytes] = collections.deque(maxlen=256)
     try:

@@ -16,6 +16,7 @@ from cutlayer.protocol.records import ServerAddress
 from cutlayer.server.ipc.calls import CallHandler, CallReturn, answer_call
 from cutlayer.server.ipc.channel import STREAM_BUFFER_BYTES, MessageChannel, accept_tls_stream
 from cutlayer.server.ipc.peer_listener import CACHE_PREAMBLE, HANDSHAKE_TIMEOUT_SECONDS
+from cutlayer.system.resolver import connect_socket
 
 _MAX_IDLE_CONNECTION_COUNT = 8
 
@@ -109,7 +110,7 @@ class PeerCalls:
                 return connection
             connection.channel.close()
         reader, writer = await asyncio.open_connection(
-            address.host, address.peer_port, limit=STREAM_BUFFER_BYTES
+            sock=await connect_socket(address.host, address.peer_port), limit=STREAM_BUFFER_BYTES
         )
         channel = MessageChannel[_CalleeHello | CallReturn](
             reader, writer, _CalleeHello | CallReturn

@@ -42,6 +42,7 @@ from cutlayer.server.node.replication.relay import (
 )
 from cutlayer.state.profile import Profile
 from cutlayer.system.buffers import Buffer, encode_parts, split_chunks
+from cutlayer.system.resolver import connect_socket
 
 # If all copies of a delta are smaller together, they go directly, which saves a one-way trip.
 MIN_RELAYED_BYTES = 6 << 20
@@ -206,12 +207,10 @@ class PeerNetwork:
 
     async def _connect_and_send(self, peer: int, lane: Lane, outbox: _Outbox) -> None:
         address = self._servers[peer]
+        connection = await connect_socket(address.host, address.peer_port, CONNECT_TIMEOUT_SECONDS)
         async with asyncio.timeout(CONNECT_TIMEOUT_SECONDS):
             reader, writer = await asyncio.open_connection(
-                address.host,
-                address.peer_port,
-                ssl=self._client_context,
-                server_hostname=SERVER_NAME,
+                sock=connection, ssl=self._client_context, server_hostname=SERVER_NAME
             )
         outbox.writer = writer
         sending = asyncio.create_task(self._send_frames(outbox, writer))
