@@ -42,8 +42,12 @@ def set_stall_timeout(connection: socket.socket, seconds: float) -> None:
 
 
 def create_listener(host: str, port: int) -> socket.socket:
-    family = socket.AF_INET6 if ":" in host else socket.AF_INET
-    listener = socket.create_server((host, port), family=family, backlog=LISTEN_BACKLOG)
+    """An empty `host` stands for all IPv4 and IPv6 addresses of this machine."""
+    is_dual_stack = not host and socket.has_dualstack_ipv6()
+    family = socket.AF_INET6 if is_dual_stack or ":" in host else socket.AF_INET
+    listener = socket.create_server(
+        (host, port), family=family, backlog=LISTEN_BACKLOG, dualstack_ipv6=is_dual_stack
+    )
     listener.setblocking(False)
     return listener
 

@@ -78,7 +78,7 @@ def _choose_listen_host(advertised_host: str) -> str:
     try:
         address = ipaddress.ip_address(advertised_host)
     except ValueError:
-        return "0.0.0.0"
+        return ""  # A name can have addresses of either family.
     return advertised_host if address.is_loopback else str(type(address)(0))
 
 
