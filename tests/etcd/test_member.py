@@ -360,3 +360,23 @@ async def test_missing_binary_is_named(tmp_path, monkeypatch):
     async with EtcdHarness(tmp_path, 3) as harness:
         with pytest.raises(ConfigurationError, match="apt-get install etcd-server"):
             harness.start(0)
+
+
+async def test_member_waits_for_a_late_report_of_a_rollback(harness, monkeypatch):
+    """Server 2 alone remembers a later state of server 0's disk, and misses the first queries."""
+    monkeypatch.setattr(etcd_member, "_REPORT_TIMEOUT_FACTOR", 1000, raising=False)
+    await harness.kill(0)
+    harness.start(0)
+    member = harness.members[0]
+    query_peers, was_ready, disk_id = member._query_peers, [], harness.get_disk_id(0)
+    harness.members[2].disk.remember_stamp(0, disk_identity.DiskStamp(disk_id, 1 << 40))
+
+    async def query_with_distant_peer():
+        was_ready.append(member.is_ready)
+        reports = await query_peers()
+        return reports if len(was_ready) > 3 else {1: reports[1]}
+
+    member._query_peers = query_with_distant_peer
+    await wait_until_replaced(harness, 0, disk_id)
+    assert not any(was_ready[:4])
+    await harness.commit()

@@ -39,6 +39,8 @@ _CRASH_LIMIT = 3
 _STALL_REPORT_SECONDS = 6.0
 _STALL_TIMEOUT_SECONDS = 20.0
 _YIELD_INTERVAL_SECONDS = 30.0
+# In failure timeouts: a peer's connect attempt in progress, two TLS handshakes and one call.
+_REPORT_TIMEOUT_FACTOR = 5
 
 
 class EtcdMember:
@@ -71,6 +73,7 @@ class EtcdMember:
         self._gateway = EtcdGateway(servers, server_directory.create_peer_client_context())
         self._cluster = EtcdCluster(self._gateway, self._index)
         self._crash_count = 0
+        self._report_deadline: float | None = None
         self.disk = DiskTracker(data_directory, server_directory.config.server_name)
 
     @property
@@ -148,6 +151,18 @@ class EtcdMember:
     async def _reaches_majority(self) -> bool:
         return len(await self._collect_reports()) + 1 >= self._gateway.majority
 
+    async def _has_enough_reports(self) -> bool:
+        """A majority suffices only after a timeout: its members may all be behind this disk."""
+        server_count = len(await self._collect_reports()) + 1
+        if server_count < self._gateway.majority:
+            self._set_unavailable("waiting for a majority of the servers")
+            return False
+        if self._report_deadline is None:
+            failure_timeout = self._server_directory.config.failure_timeout_seconds
+            self._report_deadline = time.monotonic() + _REPORT_TIMEOUT_FACTOR * failure_timeout
+        is_complete = server_count == len(self._gateway.servers)
+        return is_complete or time.monotonic() > self._report_deadline
+
     async def _discard_member(self) -> None:
         """Remove this server's member and its data, if the others can commit without it."""
         await self._cluster.remove_own_members(await self._find_quorum_peer())
@@ -164,9 +179,8 @@ class EtcdMember:
         )
 
     async def _restart_member(self) -> None:
-        """Start on the existing data, once a majority has had the chance to report a rollback."""
-        if not self.is_ready and not await self._reaches_majority():
-            self._set_unavailable("waiting for a majority of the servers")
+        """Start on the existing data, once the peers have had the chance to report a rollback."""
+        if not self.is_ready and not await self._has_enough_reports():
             return
         if fault := self._marker.fault or await asyncio.to_thread(
             disk_identity.find_etcd_fault, self._data_directory, self._marker

@@ -54,7 +54,6 @@ from cutlayer.tail.merge import create_merge_rule
 
 GAUGE_SECONDS = 0.1
 LEADER_CHECK_SECONDS = 2.0
-DISK_REPORT_TIMEOUT_SECONDS = 0.5
 DRAIN_SECONDS = 5.0
 
 
@@ -288,7 +287,7 @@ class Node:
             set(range(len(self.servers))) - {self.index},
             "disk_report",
             DiskReport,
-            DISK_REPORT_TIMEOUT_SECONDS,
+            self.directory.config.failure_timeout_seconds,
         )
 
 
