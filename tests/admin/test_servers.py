@@ -14,6 +14,7 @@ from cutlayer.bench.counting.tail import COUNTING_TASK_FILE
 from cutlayer.client.state import StateDirectory
 from cutlayer.commit.messages import Synced
 from cutlayer.deployment.directories import AdminDirectory, ServerDirectory
+from cutlayer.deployment.generations import GenerationTable
 from cutlayer.protocol.records import ServerAddress
 from cutlayer.server.ipc.inbox import create_inbox
 from cutlayer.server.node.replication.peers import PeerNetwork
@@ -107,6 +108,7 @@ async def test_peers_ignore_a_replaced_machine(tmp_path):
                 servers,
                 lambda: None,
                 lambda sender, message: received.append(message.digest),
+                GenerationTable(tmp_path),
             )
             for index, servers in ((0, new_servers), (1, old_servers), (1, new_servers))
         ]

@@ -54,6 +54,18 @@ async def set_server_address(admin: AsyncAdmin, index: int, address: ServerAddre
     await admin.get_status(timeout=COMMAND_TIMEOUT_SECONDS)
 
 
+async def read_server_generation(admin: AsyncAdmin, index: int) -> int:
+    """Return the generation of the latest directory with which server `index` has run."""
+    reply = await admin.call(
+        "GET",
+        "/admin/server-generations",
+        None,
+        operations.GenerationsReply,
+        COMMAND_TIMEOUT_SECONDS,
+    )
+    return reply.generations[index]
+
+
 async def create_backup(admin: AsyncAdmin, timeout: float = COMMAND_TIMEOUT_SECONDS) -> bytes:
     """Raises InvalidRequestError if the cluster has lost versions that this admin has seen."""
     seen_version = 0

@@ -140,16 +140,17 @@ class Authority:
         key: ec.EllipticCurvePublicKey,
         lifetime: datetime.timedelta = CLUSTER_LIFETIME,
         server_host: str | None = None,
+        generation: int = 0,
     ) -> x509.Certificate:
         """Sign a TLS client certificate; with `server_host` it is a server certificate too."""
         # A common name holds at most 64 bytes, and `name` up to 64 characters.
-        subject = x509.Name(
-            [
-                x509.NameAttribute(NameOID.USER_ID, name),
-                x509.NameAttribute(NameOID.COMMON_NAME, "cutlayer"),
-            ]
-        )
-        builder = _start_certificate(subject, key, lifetime, is_ca=False)
+        attributes = [
+            x509.NameAttribute(NameOID.USER_ID, name),
+            x509.NameAttribute(NameOID.COMMON_NAME, "cutlayer"),
+        ]
+        if generation:
+            attributes.append(x509.NameAttribute(NameOID.GENERATION_QUALIFIER, str(generation)))
+        builder = _start_certificate(x509.Name(attributes), key, lifetime, is_ca=False)
         usages = [ExtendedKeyUsageOID.CLIENT_AUTH]
         if server_host is not None:
             usages.append(ExtendedKeyUsageOID.SERVER_AUTH)

@@ -157,11 +157,13 @@ class CredentialDirectory:
         )
 
     def write_credentials(
-        self, authority: Authority, name: str, server_host: str | None = None
+        self, authority: Authority, name: str, server_host: str | None = None, generation: int = 0
     ) -> None:
         """Generate this directory's key, and have `authority` certify it."""
         key = certificates.generate_key()
-        certificate = authority.issue_certificate(name, key.public_key(), server_host=server_host)
+        certificate = authority.issue_certificate(
+            name, key.public_key(), server_host=server_host, generation=generation
+        )
         write_atomically(self.key_file, certificates.encode_key(key))
         write_atomically(self.certificate_file, certificates.encode_certificate(certificate))
 

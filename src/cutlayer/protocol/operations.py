@@ -48,6 +48,12 @@ class ServerAddressRequest(msgspec.Struct, frozen=True):
     seen_version: VersionNumber
 
 
+class GenerationsReply(msgspec.Struct, frozen=True):
+    """Reply of GET /v1/admin/server-generations: each server's highest known generation."""
+
+    generations: list[int]
+
+
 class RestoreRequest(msgspec.Struct, frozen=True):
     """Body of POST /v1/admin/restore, in MessagePack. `backup` is from GET /v1/admin/backup."""
 

@@ -109,6 +109,15 @@ def test_a_peer_that_may_have_missed_a_leave_or_was_replaced_delivers_nothing(di
             assert await calls.call_peer(0, b"current", 5, timeout=30) == b"current"
             with pytest.raises(UnavailableError, match="version 4 is behind"):
                 await calls.call_peer(0, b"stale", 4, timeout=30)
+            calls.generations = {"server-0": 1 << 60}
+            with pytest.raises(UnavailableError, match="has been replaced"):
+                await calls.call_peer(0, b"to a replaced key", 5, timeout=30)
+            calls.generations = {}
+            update = cache.create_update(5)
+            cache.host._apply_update(replace(update, server_generations={"server-1": 1 << 60}))
+            with pytest.raises(OutcomeUnknownError):
+                await calls.call_peer(0, b"from a replaced key", 5, timeout=30)
+            cache.host._apply_update(update)
             calls.servers = (servers[0], replace(servers[1], host="retired"))
             with pytest.raises(OutcomeUnknownError):
                 await calls.call_peer(0, b"replaced", 5, timeout=30)

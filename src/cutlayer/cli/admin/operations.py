@@ -151,7 +151,8 @@ def replace_server_command(
 ) -> None:
     """Move the stopped server INDEX to ADDRESS, and write its new server DIRECTORY.
 
-    With the server's current address, this only writes DIRECTORY.
+    With the server's current address, this only writes DIRECTORY. Once that has run, the
+    other servers refuse the earlier directories of server INDEX.
     """
     from cutlayer.server.setup.initialize import write_server_directory
 
@@ -160,7 +161,8 @@ def replace_server_command(
         raise click.BadParameter(f"{directory} must be a new path in an existing directory")
     with Admin(admin_directory) as admin:
         run_blocking(operations.set_server_address(admin.async_admin, index, new_address))
-        write_server_directory(directory, admin.async_admin.directory, index)
+        generation = run_blocking(operations.read_server_generation(admin.async_admin, index))
+        write_server_directory(directory, admin.async_admin.directory, index, generation)
     click.echo(f"{directory}: run it at {new_address}")
 
 

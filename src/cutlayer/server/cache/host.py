@@ -55,6 +55,7 @@ class ProcessHost:
         self._inbox = inbox
         self._tasks = tasks
         self._peers = PeerCalls(directory, first_update.servers, self.version.number)
+        self._peers.generations = first_update.server_generations
         self._calls = PendingCalls()
         self._worker_serials = itertools.count()
         self._workers: dict[int, MessageChannel[bytes]] = {}
@@ -113,7 +114,7 @@ class ProcessHost:
     def _apply_update(self, update: NodeUpdate) -> None:
         self.version = update.changes.apply_to(self.version)
         self.settings, self.connected_peers = update.settings, update.connected_peers
-        self._peers.servers = update.servers
+        self._peers.servers, self._peers.generations = update.servers, update.server_generations
         self._listener.observe_version(self.version, update.changes.list_changed_clients())
         if update.is_flushing != self._is_flushing:
             self._is_flushing = update.is_flushing

@@ -4,13 +4,14 @@ import asyncio
 import contextlib
 import socket
 from collections import defaultdict
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from typing import NamedTuple
 
 import msgspec
 
 from cutlayer.deployment.certificates import SERVER_NAME
 from cutlayer.deployment.directories import ServerDirectory
+from cutlayer.deployment.generations import PeerIdentity
 from cutlayer.protocol.errors import OutcomeUnknownError, UnavailableError
 from cutlayer.protocol.records import ServerAddress
 from cutlayer.server.ipc.calls import CallHandler, CallReturn, answer_call
@@ -36,6 +37,7 @@ class _CacheCall(msgspec.Struct):
 class _PooledConnection(NamedTuple):
     channel: MessageChannel[_CalleeHello | CallReturn]
     first_version_number: int
+    identity: PeerIdentity
 
 
 class PeerCalls:
@@ -52,6 +54,7 @@ class PeerCalls:
         first_version_number: int,
     ) -> None:
         self.servers = servers
+        self.generations: Mapping[str, int] = {}
         self._index = directory.config.index
         self._handshake = _CalleeHello(first_version_number)
         self._client_context = directory.create_peer_client_context()
@@ -71,6 +74,8 @@ class PeerCalls:
             async with asyncio.timeout(timeout):
                 connection = await self._acquire_connection(address)
                 cleanup.callback(connection.channel.close)
+                if connection.identity.is_replaced(self.generations):
+                    raise UnavailableError(f"the machine at {address} has been replaced")
                 if version_number < connection.first_version_number:
                     raise UnavailableError(f"version {version_number} is behind server {index}")
                 connection.channel.send(_CacheCall(self.servers[self._index], index, payload))
@@ -93,12 +98,13 @@ class PeerCalls:
                 streams = await accept_tls_stream(connection, self._server_context)
         except OSError:
             return
+        identity = PeerIdentity.from_connection(streams[1])
         channel = MessageChannel[_CacheCall](*streams, _CacheCall)
         with contextlib.closing(channel), contextlib.suppress(msgspec.DecodeError):
             channel.send(self._handshake)
             # A sender that is not in `servers` has been replaced.
             while (call := await channel.receive()) and call.sender in self.servers:
-                if call.recipient != self._index:
+                if call.recipient != self._index or identity.is_replaced(self.generations):
                     return
                 sender = self.servers.index(call.sender)
                 channel.send(await answer_call(answer_peer(sender, call.payload)))
@@ -119,8 +125,9 @@ class PeerCalls:
             cleanup.callback(channel.close)
             writer.write(CACHE_PREAMBLE)
             await writer.start_tls(self._client_context, server_hostname=SERVER_NAME)
+            identity = PeerIdentity.from_connection(writer)
             handshake = await channel.receive()
             if not isinstance(handshake, _CalleeHello):
                 raise ConnectionResetError
             cleanup.pop_all()
-        return _PooledConnection(channel, handshake.first_version_number)
+        return _PooledConnection(channel, handshake.first_version_number, identity)

@@ -56,6 +56,7 @@ class NodeUpdate(_SupervisorMessage, frozen=True):
     servers: tuple[ServerAddress, ...]
     connected_peers: frozenset[int]
     is_flushing: bool = False
+    server_generations: dict[str, int] = {}
 
 
 class RetireCache(_SupervisorMessage, frozen=True):

@@ -18,11 +18,13 @@ from cutlayer.commit.machine import CommitMachine
 from cutlayer.commit.messages import Message
 from cutlayer.commit.timeouts import create_timeouts
 from cutlayer.deployment.directories import ServerDirectory
+from cutlayer.deployment.generations import GenerationTable
 from cutlayer.etcd.disk_tracker import DiskReport
 from cutlayer.etcd.log import EtcdLog
 from cutlayer.etcd.member import EtcdMember
 from cutlayer.model.layout import Layout, build_tail
 from cutlayer.protocol.errors import ConfigurationError, CutlayerError
+from cutlayer.protocol.records import ServerAddress
 from cutlayer.protocol.scores import CacheEvaluation
 from cutlayer.protocol.task import Task
 from cutlayer.replay.quota import QuotaPolicy
@@ -112,8 +114,15 @@ class Node:
         # A new server directory has newer addresses than the versions that it catches up on.
         version = machine.chain.version
         latest = version if version.servers_revision > config.servers_revision else config
+        self._require_own_address(latest.servers)
         self.servers, self._servers_revision = latest.servers, latest.servers_revision
-        self.peers = PeerNetwork(directory, self.servers, self._get_profile, self._receive_message)
+        self.peers = PeerNetwork(
+            directory,
+            self.servers,
+            self._get_profile,
+            self._receive_message,
+            GenerationTable(data_directory),
+        )
         self._etcd: tuple[EtcdMember, EtcdLog] | None = None
         self._log: CommitLog
         if len(self.servers) == 1:
@@ -252,10 +261,19 @@ class Node:
 
     def _update_servers(self, previous: Version, version: Version) -> None:
         if version.servers_revision > self._servers_revision:
+            self._require_own_address(version.servers)
             self.servers, self._servers_revision = version.servers, version.servers_revision
             self.peers.set_servers(version.servers)
             for part in self._etcd or ():
                 part.set_servers(version.servers)
+
+    def _require_own_address(self, servers: tuple[ServerAddress, ...]) -> None:
+        """With the new address, the peers would take this machine for its successor."""
+        if servers[self.index] != self.directory.config.servers[self.index]:
+            raise ConfigurationError(
+                f"server {self.index} has moved to {servers[self.index]}; run the directory that "
+                f"`cutlayer replace-server` wrote instead of {self.directory.path}"
+            )
 
     async def _update_gauges(self) -> None:
         updated_at = time.monotonic()

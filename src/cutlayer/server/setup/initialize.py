@@ -4,6 +4,7 @@ import contextlib
 import itertools
 import secrets
 import tempfile
+import time
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from pathlib import Path
 
@@ -20,6 +21,7 @@ from cutlayer.deployment.directories import (
     check_addresses,
     write_config,
 )
+from cutlayer.deployment.generations import get_certificate_name
 from cutlayer.model.layout import Layout, build_tail
 from cutlayer.model.normalization import calibrate_statistics
 from cutlayer.protocol.api import DEFAULT_FAILURE_SECONDS, MAX_FAILURE_SECONDS
@@ -182,11 +184,20 @@ def _write_admin_directory(
     write_config(admin.config_file, config)
 
 
-def write_server_directory(path: Path, admin: AdminDirectory, index: int) -> ServerDirectory:
-    """Create `path` for server `index`, with a new key. Of the CA keys it gets the clients'."""
+def write_server_directory(
+    path: Path, admin: AdminDirectory, index: int, replaced_generation: int = 0
+) -> ServerDirectory:
+    """Create `path` for server `index`, with a new key. Of the CA keys it gets the clients'.
+
+    Its generation is the time in milliseconds, which also orders directories that have never run,
+    and is above `replaced_generation` whatever the clock says.
+    """
     server, config = ServerDirectory(path), admin.config
     copy_shared_files(admin, [admin.get_ca_key_file("client")], server.path)
     host = config.servers[index].host
-    server.write_credentials(admin.load_authority("server"), f"server-{index}", host)
+    generation = max(time.time_ns() // 1_000_000, replaced_generation + 1)
+    server.write_credentials(
+        admin.load_authority("server"), get_certificate_name(index), host, generation
+    )
     write_config(server.config_file, ServerConfig(**msgspec.structs.asdict(config), index=index))
     return server

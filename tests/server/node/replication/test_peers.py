@@ -14,6 +14,7 @@ from cutlayer.bench.cluster.ports import reserve_port_block
 from cutlayer.commit.log import CommitRecord
 from cutlayer.commit.messages import Committed, Proposal
 from cutlayer.deployment.directories import ServerDirectory
+from cutlayer.deployment.generations import GenerationTable
 from cutlayer.protocol.records import ServerAddress
 from cutlayer.server.ipc.calls import CallReturn
 from cutlayer.server.ipc.inbox import create_inbox
@@ -33,7 +34,8 @@ def directories(tmp_path_factory):
 
 
 def create_network(directory, on_message=lambda sender, message: None):
-    return PeerNetwork(directory, directory.config.servers, lambda: None, on_message)
+    generations = GenerationTable(directory.path)
+    return PeerNetwork(directory, directory.config.servers, lambda: None, on_message, generations)
 
 
 async def reset_during_handshake(listener, context):

@@ -8,6 +8,7 @@ from msgspec import UNSET
 from msgspec.structs import replace
 
 from cutlayer.deployment.directories import check_addresses, parse_address, store_addresses
+from cutlayer.deployment.generations import get_certificate_name
 from cutlayer.deployment.membership import RegistrySnapshot
 from cutlayer.protocol import operations
 from cutlayer.protocol.errors import InvalidRequestError
@@ -33,6 +34,7 @@ class Administration:
         node.driver.version_listeners.append(RecoveryFileEraser(node.directory).observe_version)
         node.api.add_route("GET", "/admin/invitations", "admin", self._list_invitations)
         node.api.add_route("GET", "/admin/membership", "admin", self._get_membership)
+        node.api.add_route("GET", "/admin/server-generations", "admin", self._list_generations)
         node.api.add_route("GET", "/admin/backup", "admin", self._create_backup)
         for path, handler, request_type in (
             ("/admin/client-state", self._set_client_state, operations.ClientStateRequest),
@@ -75,6 +77,14 @@ class Administration:
 
     async def _get_membership(self, identity: Identity, body: bytes) -> RegistrySnapshot:
         return describe_membership(await self._driver.read())
+
+    async def _list_generations(
+        self, identity: Identity, body: bytes
+    ) -> operations.GenerationsReply:
+        latest, indexes = self._node.peers.generations.latest, range(len(self._node.servers))
+        return operations.GenerationsReply(
+            [latest.get(get_certificate_name(index), 0) for index in indexes]
+        )
 
     async def _list_invitations(
         self, identity: Identity, body: bytes

@@ -27,7 +27,8 @@ logger = logging.getLogger(__name__)
 class Hello(msgspec.Struct, frozen=True, tag="_Hello"):
     """Every release decodes this, so unknown fields are ignored and the tag stays.
 
-    A sender with an `exit_reason` only reports why it stops.
+    A sender with an `exit_reason` only reports why it stops. A sender repeats its hello whenever
+    its `generations`, those of its GenerationTable, change.
     """
 
     sender: int
@@ -38,6 +39,7 @@ class Hello(msgspec.Struct, frozen=True, tag="_Hello"):
     exit_reason: str = ""
     min_protocol_version: int = MIN_PEER_PROTOCOL_VERSION
     protocol_version: int = PEER_PROTOCOL_VERSION
+    generations: dict[str, int] = {}
 
 
 class Handshake:

@@ -19,6 +19,7 @@ from cutlayer.commit.messages import BulkMessage, Committed, Message, Proposal
 from cutlayer.commit.schedule import MAX_SUBMITTED_COUNT
 from cutlayer.deployment.certificates import SERVER_NAME
 from cutlayer.deployment.directories import ServerDirectory
+from cutlayer.deployment.generations import GenerationTable, PeerIdentity
 from cutlayer.protocol.errors import CutlayerError, OutcomeUnknownError
 from cutlayer.protocol.records import ServerAddress
 from cutlayer.server.ipc.calls import CallHandler, CallReturn, PendingCalls, answer_call
@@ -50,6 +51,10 @@ MAX_RELAY_SILENCE_SECONDS = 3 * HEARTBEAT_SECONDS
 CONNECT_TIMEOUT_SECONDS = 1.0
 RECONNECT_SECONDS = 0.1
 STALL_TIMEOUT_SECONDS = 3.0
+_REPLACED_REASON = (
+    "it runs a directory that a later one has replaced; "
+    "run the latest one, or write a new one with `cutlayer replace-server`"
+)
 
 ReplyT = TypeVar("ReplyT")
 _QUEUE_LENGTHS: dict[Lane, int] = {
@@ -79,6 +84,7 @@ class _Outbox:
         self.sending: list[Buffer] | None = None
         self.has_frames = asyncio.Event()
         self.writer: asyncio.StreamWriter | None = None
+        self.recipient: PeerIdentity | None = None
 
     def disconnect(self) -> None:
         if self.writer:
@@ -94,8 +100,10 @@ class PeerNetwork:
         servers: Sequence[ServerAddress],
         get_profile: Callable[[], Profile | None],
         on_message: Callable[[int, Message], None],
+        generations: GenerationTable,
     ) -> None:
         self.on_message = on_message
+        self.generations = generations
         self.sent_bytes = 0
         self.handshake = Handshake(get_profile)
         self._directory = directory
@@ -109,6 +117,7 @@ class PeerNetwork:
             if peer != self._index
         }
         self._inbound: dict[tuple[int, Lane], MessageChannel[_Frame]] = {}
+        self._refused_identities: set[PeerIdentity] = set()
         self._handlers: dict[str, CallHandler] = {}
         self._calls = PendingCalls()
         self._relay = Relay(self._index, self.send, self._deliver_relayed)
@@ -216,13 +225,17 @@ class PeerNetwork:
         sending = asyncio.create_task(self._send_frames(outbox, writer))
         try:
             set_stall_timeout(writer.get_extra_info("socket"), STALL_TIMEOUT_SECONDS)
-            own_address = self._servers[self._index]
-            hello = Hello(self._index, peer, lane, own_address, self.handshake.get_profile())
-            writer.write(encode_frame(hello))
-            await reader.read()
+            outbox.recipient = PeerIdentity.from_connection(writer)
+            if not outbox.recipient.is_replaced(self.generations.latest):
+                writer.write(encode_frame(self._create_hello(peer, lane)))
+                await reader.read()
         finally:
             sending.cancel()
             outbox.disconnect()
+
+    def _create_hello(self, peer: int, lane: Lane) -> Hello:
+        address, profile = self._servers[self._index], self.handshake.get_profile()
+        return Hello(self._index, peer, lane, address, profile, generations=self.generations.latest)
 
     async def _send_frames(self, outbox: _Outbox, writer: asyncio.StreamWriter) -> None:
         with contextlib.suppress(OSError):
@@ -243,30 +256,60 @@ class PeerNetwork:
                 await writer.drain()
 
     def _accept_connection(self, streams: Streams) -> None:
-        self._tasks.create_task(self._receive_frames(MessageChannel(*streams, _Frame)))
+        identity = PeerIdentity.from_connection(streams[1])
+        self._tasks.create_task(self._receive_frames(MessageChannel(*streams, _Frame), identity))
 
-    async def _receive_frames(self, channel: MessageChannel[_Frame]) -> None:
+    async def _receive_frames(
+        self, channel: MessageChannel[_Frame], identity: PeerIdentity
+    ) -> None:
         with contextlib.closing(channel):
             try:
                 hello = await channel.receive()
-                if isinstance(hello, Hello) and self._register_inbound(hello, channel):
+                if isinstance(hello, Hello) and self._register_inbound(hello, channel, identity):
+                    self._merge_generations(
+                        hello.generations | {identity.name: identity.generation}
+                    )
                     while frame := await channel.receive():
+                        if identity.is_replaced(self.generations.latest):
+                            return
                         self._dispatch_frame(hello.sender, frame)
                         del frame  # An idle connection must not keep a snapshot in memory.
             except msgspec.DecodeError as error:
                 logger.error("closed a peer connection after a malformed message: %s", error)
 
-    def _register_inbound(self, hello: Hello, channel: MessageChannel[_Frame]) -> bool:
+    def _register_inbound(
+        self, hello: Hello, channel: MessageChannel[_Frame], identity: PeerIdentity
+    ) -> bool:
         if hello.recipient != self._index or (hello.sender, hello.lane) not in self._outboxes:
             return False
         if hello.address != self._servers[hello.sender]:
             return False  # The sender was replaced, or this node has yet to learn its address.
+        if identity.is_replaced(self.generations.latest):
+            self._report_replaced_peer(hello.sender, identity)
+            return False
         if not self.handshake.accept_hello(hello):
             return False
         if previous := self._inbound.get((hello.sender, hello.lane)):
             previous.close()
         self._inbound[hello.sender, hello.lane] = channel
         return True
+
+    def _report_replaced_peer(self, sender: int, identity: PeerIdentity) -> None:
+        """`status` shows the refusal only while no successor is connected."""
+        if identity not in self._refused_identities:
+            self._refused_identities.add(identity)
+            logger.warning("a machine is refused as server %d: %s", sender, _REPLACED_REASON)
+        successor = self._inbound.get((sender, "control"))
+        if not (successor and successor.is_open):
+            self.handshake.refusals[sender] = _REPLACED_REASON
+
+    def _merge_generations(self, generations: dict[str, int]) -> None:
+        if self.generations.merge_generations(generations):
+            for (peer, lane), outbox in self._outboxes.items():
+                if outbox.recipient and outbox.recipient.is_replaced(self.generations.latest):
+                    outbox.disconnect()
+                elif lane == "control" and outbox.writer:
+                    self._enqueue_frame([peer], lane, self._create_hello(peer, lane))
 
     def _dispatch_frame(self, sender: int, frame: _Frame) -> None:
         self._received_at[sender] = time.monotonic()
@@ -276,7 +319,9 @@ class PeerNetwork:
             self._calls.resolve(frame)
         elif isinstance(frame, Piece | PieceRequest):
             self._relay.receive(sender, frame)
-        elif not isinstance(frame, Hello):
+        elif isinstance(frame, Hello):
+            self._merge_generations(frame.generations)
+        else:
             if isinstance(frame, Committed):
                 self._relay.request_late_pieces(sender)
             self.on_message(sender, frame)

@@ -256,7 +256,14 @@ class CacheSupervisor:
             changes = VersionChanges.from_version(self._sent_version, changed)
             peers = frozenset(node.driver.get_status().connected_peers)
             self._channel.send(
-                NodeUpdate(changes, node.task.replay, node.servers, peers, self._flush.is_due())
+                NodeUpdate(
+                    changes,
+                    node.task.replay,
+                    node.servers,
+                    peers,
+                    self._flush.is_due(),
+                    node.peers.generations.latest,
+                )
             )
 
     def _list_changed_clients(self, previous: Version, version: Version) -> ChangedClients:
