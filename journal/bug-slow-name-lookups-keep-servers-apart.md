@@ -14,9 +14,10 @@ connect timeout. It answers with the last addresses while it refreshes them, and
 0.1 s apart. The node, the cache process and the calls to etcd use it. etcd's own connections to named
 peers go through a CONNECT proxy in the node, which uses it too.
 
-**Attempts.** Without the proxy the nodes reconnected, but etcd did not, and nothing committed. With it,
-a wiped server still could not rejoin: a joining etcd resolves all members itself for up to 30 s before
-it goes on, and was stopped as stalled. The join's timeout now includes that. IP addresses in etcd's peer
+**Attempts.** With lookups of 5 s and no proxy, restarted etcd members did reconnect, probably because
+overlapping dials share a lookup. But a wiped server failed to fetch the member list for the whole 100 s.
+With the proxy it was healthy after 54 s. A joining etcd also resolves all members itself for up to 30 s
+before it goes on, and was at first stopped as stalled. The join's timeout now includes that. IP addresses in etcd's peer
 URLs were not tried: certificates name the host, and changing a URL needs the quorum that is missing.
 
 **Cost.** With host names, each Raft message passes through the event loop of one node, and a hung node

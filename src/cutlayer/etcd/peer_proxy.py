@@ -1,7 +1,7 @@
 """An HTTP CONNECT proxy on loopback, through which etcd reaches the peers that have host names.
 
-etcd looks a name up for each connection, within a timeout of under 2 s that no flag sets, so it
-connects to no peer while lookups are slow. TLS stays end to end, and the proxy forwards only to
+etcd looks a name up for each connection, within a timeout of under 2 s that no flag sets, so while
+lookups are slow it cannot join its peers. TLS stays end to end, and the proxy forwards only to
 the etcd peer ports of the current servers.
 """
 
