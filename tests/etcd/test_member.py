@@ -102,7 +102,7 @@ async def test_peers_notice_a_rollback_that_keeps_the_file_identity(
     await harness.kill(1)
     copy = shutil.copytree(harness.data_directories[1], tmp_path / "copy")
     if predates_watermark:
-        marker = disk_identity._read_marker(copy / disk_identity.MARKER_NAME)
+        marker = disk_identity.read_marker(copy / disk_identity.MARKER_NAME)
         disk_identity.write_marker(copy, replace(marker, watermark=disk_identity.WalWatermark()))
     harness.start(1)
     await wait_for_marker_write(harness, 1)
