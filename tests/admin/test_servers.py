@@ -68,8 +68,12 @@ def test_server_is_replaced_at_a_new_address(cluster, port, tmp_path):
             assert message in output
             assert not directory.exists()
 
+        cluster.join_clients(["leaver"])
         cluster.stop(2)
+        run_command(cluster, "remove", "leaver")
         run_command(cluster, "replace-server", 2, address, directory)
+        receipt = json.loads(run_command(cluster, "audit", "leaver", "--json"))
+        assert receipt["pending_servers"] == [str(address), str(cluster.addresses[2])]
         assert f"server 2 ({address}) is unreachable" in run_command(cluster, "status")
         old_machine.addresses = list(cluster.addresses)
         old_machine.admin_directory.parent.mkdir(parents=True)

@@ -38,7 +38,13 @@ def format_report(report: ErasureReport) -> str:
     if report.unrecoverable_at is not None:
         keys = f"became unrecoverable at {_format_time(report.unrecoverable_at)}"
     rows = [(address, _format_time(time)) for address, time in report.erased_servers.items()]
-    rows += [(address, "not yet; at its next contact") for address in report.pending_servers]
+    for address in report.pending_servers:
+        if address in report.replaced_servers:
+            rows.append(
+                (address, "never confirmed: it was replaced, and its disk must be destroyed")
+            )
+        else:
+            rows.append((address, "not yet; at its next contact"))
     return (
         f"{report.name} left at {_format_time(report.left_at)} (as of version {report.version}).\n"
         f"The keys of its cached activations {keys}.\n\n"

@@ -92,6 +92,7 @@ def merge_round(
         invitations=registry.invitations,
         cache=cache,
         servers=registry.servers,
+        retired_servers=registry.retired_servers,
         update=update,
         escrow_keys=registry.escrow_keys,
         releases=registry.releases,

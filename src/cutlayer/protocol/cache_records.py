@@ -40,6 +40,18 @@ class Erasure(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     erased_at: float
 
 
+class RetiredServer(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """The machine that was server `index` before version `version`.
+
+    `pending_clients` had left by then, and it had not confirmed their erasure.
+    """
+
+    index: int
+    address: str
+    version: int
+    pending_clients: tuple[str, ...]
+
+
 class EscrowKey(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """A server's public key, to which its peers seal the key shares that it has not confirmed."""
 
@@ -133,7 +145,8 @@ class ErasureReport(msgspec.Struct, frozen=True):
     """The receipt of a leave, and the result of an audit. Times are Unix seconds.
 
     `left_at` is None for a client that has not left. `unrecoverable_at` is None while the servers
-    in `pending_servers` could still rebuild a key.
+    in `pending_servers` could still rebuild a key. A machine that was replaced before it had
+    confirmed stays in `pending_servers`, and is also in `replaced_servers`.
     """
 
     name: str
@@ -143,3 +156,4 @@ class ErasureReport(msgspec.Struct, frozen=True):
     unrecoverable_at: float | None
     erased_servers: dict[str, float]
     pending_servers: tuple[str, ...]
+    replaced_servers: tuple[str, ...] = ()

@@ -9,7 +9,7 @@ from collections import ChainMap
 import msgspec
 from msgspec.structs import replace
 
-from cutlayer.protocol.cache_records import EscrowKey
+from cutlayer.protocol.cache_records import CacheEntry, EscrowKey, RetiredServer
 from cutlayer.protocol.records import ClientRecord, ClientState, InvitationRecord, ServerAddress
 from cutlayer.state.release_table import ReleaseTable
 from cutlayer.state.task_state import omit_below_level_3
@@ -107,6 +107,7 @@ class RegistryChanges:
         self.clients: dict[str, ClientRecord] = {}
         self.invitations: dict[str, InvitationRecord | None] = {}
         self.servers: tuple[ServerAddress, ...] | None = None
+        self.retired_servers: tuple[RetiredServer, ...] | msgspec.UnsetType = msgspec.UNSET
         self.tensors: Tensors | None = None
         self.backup_number: int | None = None
         self.escrow_keys: dict[int, EscrowKey] = {}
@@ -136,10 +137,9 @@ class RegistryChanges:
             case SetClientState():
                 self._set_client_state(command)
             case SetServerAddress() if self._version.servers_revision <= command.seen_version:
-                servers = list(self._version.servers)
-                servers[command.index] = command.address
                 # A round applies only the first: the others were not checked against its address.
-                self.servers = self.servers or tuple(servers)
+                if not self.servers:
+                    self._replace_server(command.index, command.address)
             case SetEscrowKey():
                 current = self._version.escrow_keys.get(command.index, EscrowKey())
                 if command.key.generation == current.generation + 1:
@@ -148,6 +148,25 @@ class RegistryChanges:
                 self.releases = self.releases or table
             case RestoreTail() if self._version.restored_number <= command.seen_version:
                 self.tensors, self.backup_number = command.tensors, command.backup_number
+
+    def _replace_server(self, index: int, address: ServerAddress) -> None:
+        version = self._version
+        self.servers = (*version.servers[:index], address, *version.servers[index + 1 :])
+        pending_clients = tuple(
+            name
+            for name, record in version.clients.items()
+            if record.state == "left"
+            and all(
+                erasure.server_index != index
+                for erasure in version.cache.get(name, CacheEntry()).erasures
+            )
+        )
+        retired = RetiredServer(
+            index, str(version.servers[index]), version.number + 1, pending_clients
+        )
+        self.retired_servers = omit_below_level_3(
+            (*(version.retired_servers or ()), retired), version.feature_level
+        )
 
     def _set_client_state(self, command: SetClientState) -> None:
         record = self._all_clients.get(command.name)

@@ -15,7 +15,7 @@ from blake3 import blake3
 from msgspec.structs import asdict, replace
 from numpy.typing import NDArray
 
-from cutlayer.protocol.cache_records import CacheEntry, EscrowKey
+from cutlayer.protocol.cache_records import CacheEntry, EscrowKey, RetiredServer
 from cutlayer.protocol.quorum import get_majority
 from cutlayer.protocol.records import (
     MAX_PENDING_STEPS,
@@ -105,6 +105,7 @@ class Version(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     releases: ReleaseTable | msgspec.UnsetType = msgspec.UNSET
     closed_invitations: dict[str, int] | msgspec.UnsetType = msgspec.UNSET
     recoveries: tuple[Recovery, ...] | msgspec.UnsetType = msgspec.UNSET
+    retired_servers: tuple[RetiredServer, ...] | msgspec.UnsetType = msgspec.UNSET
 
     @property
     def recovery_number(self) -> int:
@@ -157,6 +158,7 @@ class Delta(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     feature_level: int = 0
     state_checksum: StateChecksum | None = None
     releases: ReleaseTable | msgspec.UnsetType = msgspec.UNSET
+    retired_servers: tuple[RetiredServer, ...] | msgspec.UnsetType = msgspec.UNSET
 
 
 @dataclass(frozen=True)
@@ -309,6 +311,7 @@ def build_version(parent: Version, candidate: Candidate, tensors: Tensors) -> Ve
         releases=delta.releases or parent.releases,
         closed_invitations=_close_invitations(parent, delta),
         recoveries=parent.recoveries,
+        retired_servers=delta.retired_servers or parent.retired_servers,
     )
 
 

@@ -27,6 +27,13 @@ def build_report(version: Version, name: str) -> ErasureReport:
     entry = version.cache.get(name, EMPTY_CACHE_ENTRY)
     erased_at = {erasure.server_index: erasure.erased_at for erasure in entry.erasures}
     addresses = dict(enumerate(map(str, version.servers)))
+    replaced_servers: tuple[str, ...] = ()
+    for retired in reversed(version.retired_servers or ()):
+        if name in retired.pending_clients:
+            replaced_servers = (retired.address, *replaced_servers)
+        elif record.state == "left" and record.changed_version < retired.version:
+            addresses[retired.index] = retired.address  # Each index confirms only once.
+    pending_servers = [addresses[index] for index in addresses if index not in erased_at]
     return ErasureReport(
         name=name,
         version=version.number,
@@ -34,7 +41,8 @@ def build_report(version: Version, name: str) -> ErasureReport:
         left_at=record.changed_at if record.state == "left" else None,
         unrecoverable_at=version.find_erasure_time(name),
         erased_servers={addresses[index]: erased_at[index] for index in sorted(erased_at)},
-        pending_servers=tuple(addresses[index] for index in addresses if index not in erased_at),
+        pending_servers=(*pending_servers, *replaced_servers),
+        replaced_servers=replaced_servers,
     )
 
 
