@@ -44,7 +44,7 @@ async def test_worker_stalls_only_once_its_large_message_does(tmp_path, monkeypa
 
 
 def test_a_message_of_over_2_gib_arrives_in_order():
-    body = mmap.mmap(-1, (1 << 31) + 1, mmap.MAP_PRIVATE)  # Unwritten pages take no memory.
+    body = mmap.mmap(-1, (1 << 31) + (1 << 26), mmap.MAP_PRIVATE)  # Unwritten pages take no memory.
 
     async def count_bytes():
         sending_end, receiving_end = socket.socketpair()
