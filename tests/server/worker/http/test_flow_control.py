@@ -8,6 +8,7 @@ import pytest
 from cutlayer.protocol.errors import UnavailableError
 from cutlayer.server.worker.compute.scheduler import ReplicaScheduler
 from cutlayer.server.worker.http.flow_control import MAX_CHARGE_SHARE, POOL_BYTES, FlowControl
+from tests.virtual_time import use_virtual_time
 
 WINDOW_SIZE = 64
 ROW_SIZE = 128 << 10
@@ -116,6 +117,45 @@ async def test_one_slow_client_cannot_fill_a_pool():
     await run_ready_tasks()
     await asyncio.wait_for(worker.send_batch("other", 1, size), 10)
     assert all(reader.cancel() for reader in readers)
+
+
+async def test_one_client_cannot_fill_a_pool_with_replies_that_exceed_their_bodies():
+    worker = SimulatedWorker(window_size=384)
+    readers = [worker.start_batch("slow", 248, 1 << 20, unread_size=31 << 20) for _ in range(8)]
+    await run_ready_tasks()
+    await asyncio.wait_for(worker.send_batch("other", 8, 1 << 20), 10)
+    assert all(reader.cancel() for reader in readers)
+
+
+@pytest.mark.parametrize(("client_count", "is_any_aborted"), [(5, False), (30, True)])
+@use_virtual_time
+async def test_links_that_become_slow_delay_a_fast_client_only_briefly(
+    client_count, is_any_aborted
+):
+    worker, size = SimulatedWorker(), 32 << 20
+
+    async def upload_forever(client):
+        credit = worker.flow.open_credit(client, size)
+        credit.abort_connection = asyncio.current_task().cancel
+        try:
+            await worker.flow.reserve_body(credit, ROW_SIZE)
+            await asyncio.Future()
+        finally:
+            worker.flow.mark_answered(credit, 0)
+
+    for client in range(client_count):
+        await worker.send_batch(client, 1, size)
+    uploads = [asyncio.create_task(upload_forever(client)) for client in range(client_count)]
+    await run_ready_tasks()
+    fast = worker.start_batch("fast", 4096, 1 << 20)
+    for _ in range(2 * client_count):
+        await asyncio.sleep(1)
+        worker.flow.move_slow_transfers()
+    assert fast.done()
+    assert any(upload.cancelled() for upload in uploads) == is_any_aborted
+    assert sum(not upload.done() for upload in uploads) * size <= 3 * POOL_BYTES
+    for upload in uploads:
+        upload.cancel()
 
 
 async def test_unread_replies_that_exceed_their_bodies_are_bounded():

@@ -109,7 +109,7 @@ class HttpApi:
             raise errors.InvalidBatchError("Content-Length is missing; send the body's size")
         is_streamed = api.STREAM_CONTENT_TYPE in request.headers.get("Accept", "")
         reply = (StreamReply if is_streamed else PlainReply)(request)
-        job = self._batches.open_job(caller, step_id, request.content_length, request.content)
+        job = self._batches.open_job(caller, step_id, request.content_length, request)
         job.release_call = release_call
         try:
             if job.body_size <= self._batches.max_body_size:

@@ -10,7 +10,7 @@ from functools import partial
 from typing import TypeVar
 
 import torch
-from aiohttp import StreamReader
+from aiohttp import web
 
 from cutlayer.protocol import api, errors
 from cutlayer.protocol.records import Identity, InputScaling, LedgerEntry
@@ -123,6 +123,7 @@ class BatchService:
 
     def refuse_waiting_jobs(self) -> None:
         """End each wait for credit that can lead to no answer. Call this periodically."""
+        self._flow.move_slow_transfers()
         for job in self._uncomputed_jobs:
             if reason := self._link.unavailable_reason or job.upload.content.exception():
                 self._flow.refuse_waiter(job.credit, str(reason) or "the connection was lost")
@@ -149,11 +150,13 @@ class BatchService:
         return is_node_running and not job.upload.has_stalled_since(started_at)
 
     def open_job(
-        self, caller: Caller, step_id: int, body_size: int, content: StreamReader
+        self, caller: Caller, step_id: int, body_size: int, request: web.BaseRequest
     ) -> BatchJob:
         identity = caller.identity
         credit = self._flow.open_credit(identity.name, body_size, identity.key_fingerprint)
-        upload = Upload(content, is_contended=lambda: credit.pool.upload_waiters)
+        if request.transport:
+            credit.abort_connection = request.transport.abort
+        upload = Upload(request.content, is_contended=lambda: credit.pool.upload_waiters)
         return BatchJob(caller, step_id, body_size, credit, upload, self._link.open_request())
 
     def mark_answered(self, job: BatchJob) -> None:

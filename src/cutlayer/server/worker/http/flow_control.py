@@ -5,6 +5,7 @@ order of these tags it takes credit twice, and then its turn on the replica:
 
 1. Bytes of a transfer pool, from before its upload until its reply is sent. Transfers that are
    expected to be fast, slow or either have separate pools, so that slow ones delay no others.
+   A transfer that turns out to be slow leaves its pool when others need the space.
 2. Rows of the compute window, from before its decoding until its reply is encoded.
 """
 
@@ -19,6 +20,8 @@ from dataclasses import dataclass, field
 from cutlayer.protocol.errors import UnavailableError
 
 POOL_BYTES = 128 << 20
+MAX_POOL_BYTES = 2 * POOL_BYTES
+"""Replies that exceed their bodies, and transfers from other pools, may fill a pool up to this."""
 MAX_CHARGE_SHARE = 0.4
 """A batch is charged at most this share of a limit, so any two fit, and leave space for others."""
 MAX_BATCHES_PER_CLIENT = 8
@@ -46,6 +49,7 @@ class _Account:
     mean_row_count: float = 0.0
     batch_count: int = 0
     byte_count: int = 0
+    reply_byte_count: int = 0
     max_fast_body_size: float = INITIAL_FAST_BODY_BYTES
     is_slow: bool = False
     rows_per_byte: float = 0.0
@@ -57,12 +61,16 @@ class _Account:
 @dataclass
 class _Pool:
     byte_count: int = 0
+    is_blocking: bool = False
     upload_waiters: list["Credit"] = field(default_factory=list)
 
 
 @dataclass(eq=False)
 class Credit:
-    """What one batch holds. `finish_tag` is an estimate until the body has arrived."""
+    """What one batch holds. `finish_tag` is an estimate until the body has arrived.
+
+    `reply_byte_count` is the size of a dense reply during the computation, and then the real one.
+    """
 
     account: _Account
     pool: _Pool
@@ -72,10 +80,13 @@ class Credit:
     row_count: int = 0
     charged_byte_count: int = 0
     charged_row_count: int = 0
+    dense_row_size: int = 0
+    reply_byte_count: int = 0
     transfer_seconds: float = 0.0
     received_at: float = 0.0
     is_answered: bool = False
     grant: asyncio.Future[str] | None = None
+    abort_connection: Callable[[], None] = lambda: None
 
 
 class FlowControl:
@@ -93,6 +104,7 @@ class FlowControl:
         self._fast_pool, self._unmeasured_pool, self._slow_pool = _Pool(), _Pool(), _Pool()
         self._compute_waiters: list[Credit] = []
         self._window: set[Credit] = set()
+        self._transfer_start_times: dict[Credit, float] = {}
         self._recent_accounts: deque[_Account] = deque(maxlen=RECENT_BATCH_COUNT)
         self._batch_count = self._row_count = 0
 
@@ -118,10 +130,13 @@ class FlowControl:
         """Wait until the whole body fits, because partial uploads could deadlock."""
         rows_per_byte = credit.account.rows_per_byte or 1 / dense_row_size
         credit.finish_tag = credit.start_tag + credit.body_size * rows_per_byte
+        credit.dense_row_size = dense_row_size
         await self._wait_for_grant(credit, credit.pool.upload_waiters)
+        self._transfer_start_times[credit] = time.monotonic()
 
     async def reserve_rows(self, credit: Credit, row_count: int) -> None:
         account, credit.row_count, credit.received_at = credit.account, row_count, time.monotonic()
+        self._transfer_start_times.pop(credit, None)
         pause_seconds = credit.received_at - (account.computed_at or -math.inf)
         account.is_backlogged = pause_seconds < MAX_PAUSE_RATIO * account.wait_seconds
         credit.start_tag = max(credit.start_tag, account.finish_tag)
@@ -150,6 +165,8 @@ class FlowControl:
         """Free the decoded batch and its body. What remains has `held_byte_count` bytes."""
         credit.account.computed_at = time.monotonic()
         credit.account.wait_seconds = credit.account.computed_at - credit.received_at
+        self._transfer_start_times[credit] = credit.account.computed_at
+        _set_reply_size(credit, held_byte_count)
         self._set_charges(credit, held_byte_count, 0)
         self._grant_credit()
 
@@ -165,8 +182,27 @@ class FlowControl:
                 account.max_fast_body_size = size * FAST_TRANSFER_SECONDS / credit.transfer_seconds
             elif credit.row_count:
                 account.max_fast_body_size = max(account.max_fast_body_size, 2 * size)
+        self._transfer_start_times.pop(credit, None)
+        _set_reply_size(credit, 0)
         self._set_charges(credit, held_byte_count, 0)
         self._grant_credit()
+
+    def move_slow_transfers(self) -> None:
+        """Move to the slow pool the slow transfers that others wait for. Call this periodically.
+
+        One that does not fit there loses its connection, and its resend starts in the slow pool.
+        """
+        slow_pool, threshold = self._slow_pool, time.monotonic() - FAST_TRANSFER_SECONDS
+        for credit, started_at in list(self._transfer_start_times.items()):
+            if started_at < threshold and credit.pool.is_blocking and credit.pool is not slow_pool:
+                del self._transfer_start_times[credit]
+                if slow_pool.byte_count + credit.charged_byte_count > MAX_POOL_BYTES:
+                    credit.abort_connection()
+                    continue
+                credit.pool.byte_count -= credit.charged_byte_count
+                slow_pool.byte_count += credit.charged_byte_count
+                credit.pool = slow_pool
+                self._grant_credit()
 
     def refuse_waiter(self, credit: Credit, reason: str) -> None:
         """If `credit` waits for a grant, raise UnavailableError there."""
@@ -185,11 +221,13 @@ class FlowControl:
 
     def _grant_credit(self) -> None:
         for pool in (self._fast_pool, self._unmeasured_pool, self._slow_pool):
+            pool.is_blocking = False
             for credit in pool.upload_waiters:
                 assert credit.grant
                 if credit.grant.done() or credit.account.byte_count > MAX_CHARGE_SHARE * POOL_BYTES:
                     continue
                 if pool.byte_count + _limit_charge(credit.body_size, POOL_BYTES) > POOL_BYTES:
+                    pool.is_blocking = True
                     break
                 self._set_charges(credit, credit.body_size, 0)
                 credit.grant.set_result("")
@@ -197,13 +235,20 @@ class FlowControl:
         for credit in self._compute_waiters:
             assert credit.grant
             # A reply can exceed its body. Replies leave by themselves, so this cannot deadlock.
-            if credit.grant.done() or credit.pool.byte_count > 2 * POOL_BYTES:
+            if (
+                credit.grant.done()
+                or credit.account.reply_byte_count > MAX_CHARGE_SHARE * POOL_BYTES
+            ):
+                continue
+            if credit.pool.byte_count > MAX_POOL_BYTES:
+                credit.pool.is_blocking = True
                 continue
             row_count = _limit_charge(credit.row_count, window_size)
             is_overtaking = any(credit.finish_tag < each.finish_tag for each in self._window)
             if self._row_count + row_count > window_size * OVERTAKING_FACTOR**is_overtaking:
                 break
             self._set_charges(credit, credit.body_size, row_count)
+            _set_reply_size(credit, credit.row_count * credit.dense_row_size)
             self._virtual_time = max(self._virtual_time, credit.start_tag)
             self._recent_accounts.append(credit.account)
             credit.grant.set_result("")
@@ -215,6 +260,11 @@ class FlowControl:
         self._row_count += row_count - credit.charged_row_count
         credit.charged_byte_count, credit.charged_row_count = byte_count, row_count
         (self._window.add if row_count else self._window.discard)(credit)
+
+
+def _set_reply_size(credit: Credit, byte_count: int) -> None:
+    credit.account.reply_byte_count += byte_count - credit.reply_byte_count
+    credit.reply_byte_count = byte_count
 
 
 def _limit_charge(amount: int, limit: int) -> int:

@@ -27,7 +27,7 @@ class StepStreamHandler:
         self, request: web.BaseRequest, caller: Caller, batches: BatchService, link: NodeLink
     ) -> None:
         avoid_idle_restart(request.transport)
-        self._content = request.content
+        self._request = request
         self._reply = StreamReply(request)
         self._reply.response.force_close()
         self._caller = caller
@@ -62,7 +62,7 @@ class StepStreamHandler:
                 raise InvalidRequestError(
                     f"step_id is {step_id}; the next in this stream is {previous.step_id + 1}"
                 )
-            job = self._batches.open_job(self._caller, step_id, body_size, self._content)
+            job = self._batches.open_job(self._caller, step_id, body_size, self._request)
             self._open_jobs.append(job)
             try:
                 parts, _ = await self._batches.compute_tensors(job, previous)
@@ -89,7 +89,7 @@ class StepStreamHandler:
         """Return the next step's ID and body size, or None at the end of the stream."""
         try:
             async with asyncio.timeout(IDLE_SECONDS) as self._idle_timeout:
-                return None if self._has_failed else await _read_step_header(self._content)
+                return None if self._has_failed else await _read_step_header(self._request.content)
         except READ_ERRORS:
             return None
         finally:
