@@ -307,7 +307,9 @@ class BatchService:
         job.entry = record_step(job.entry, step, self._link.version.batch_count)
         self._label_monitor.add_batch(job.caller.identity.name, batch, output.outputs)
         self._cache.schedule_replay(job.caller.identity.name, len(batch.activations))
-        job.cache_rows = self._cache.select_rows(job.caller.identity.name, batch, job.entry)
+        job.cache_rows = self._cache.select_rows(
+            job.caller.identity.name, batch, job.entry, output.replay_targets
+        )
         self._link.stage_times.seconds["gradient"].append(job.computed_at - job.started_at)
         return encode_gradient(output.gradient, batch)
 
