@@ -108,10 +108,9 @@ def test_a_class_that_the_other_clients_never_taught_cannot_be_harmed():
 @pytest.mark.parametrize(
     ("conflicts", "is_harmful"),
     [
-        ([Conflict(1, 2, 2.0), Conflict(2, 1, 2.0)], True),
-        ([Conflict(1, 1, 2.0)], True),
-        ([Conflict(1, 2, 2.0), Conflict(2, None, 2.0)], False),
-        ([Conflict(1, 2, 0.8), Conflict(2, 1, 0.8)], False),
+        ([Conflict(1, 2, 2.0, is_permutation=True)], True),
+        ([Conflict(1, 2, 2.0)], False),
+        ([Conflict(1, 2, 0.8, is_permutation=True)], False),
     ],
 )
 def test_only_a_lasting_permutation_is_harmful_without_a_loss(conflicts, is_harmful):
@@ -120,3 +119,35 @@ def test_only_a_lasting_permutation_is_harmful_without_a_loss(conflicts, is_harm
     harms = [tracker.find_harm(outputs, conflicts) for _ in range(MIN_PERMUTATION_COUNT)]
     assert not any(harms[:-1])
     assert harms[-1] == ((conflicts[0], 0) if is_harmful else None)
+
+
+@pytest.mark.parametrize(("own_weight", "is_permutation"), [(0.6, True), (2.0, False)])
+def test_a_swap_is_a_permutation_although_the_tail_has_learned_half_of_it(
+    own_weight, is_permutation
+):
+    outputs, labels = draw_rows(512)
+    outputs[:, [0, 1]] = outputs[:, [1, 0]] + outputs[:, [0, 1]] * np.float32([0, own_weight])
+    (conflict,) = find_conflicts(outputs, labels, is_multilabel=True)
+    assert (conflict.class_index, conflict.is_permutation) == (0, is_permutation)
+
+
+@pytest.mark.parametrize(
+    ("matching_index", "evaluation_count", "is_harmful"),
+    [(2, 2, True), (2, 1, False), (None, 2, False)],
+)
+def test_a_loss_counts_after_the_tail_has_adopted_swapped_labels(
+    matching_index, evaluation_count, is_harmful
+):
+    outputs, labels = draw_rows()
+    tracker, conflict = MarginTracker(labels, is_multilabel=True), Conflict(1, matching_index, 2.0)
+    for _ in range(evaluation_count):
+        assert tracker.find_harm(outputs, [conflict]) is None
+    assert tracker.find_harm(0.85 * outputs, []) is None
+    assert bool(tracker.find_harm(0.75 * outputs, [])) == is_harmful
+
+
+@pytest.mark.xfail(reason="an output that still predicts its labels has no conflict", strict=True)
+def test_a_wider_definition_of_a_finding_conflicts():
+    outputs, labels = draw_rows(2048)
+    labels[:, 0] = labels[:, :2].max(axis=1)
+    assert list_matches(outputs, labels)

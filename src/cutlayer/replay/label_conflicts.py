@@ -26,6 +26,7 @@ MIN_RELATED_EFFECT = 0.75
 MIN_STANDARD_ERROR_COUNT = 4
 MAX_MARGIN_LOSS = 0.1
 MAX_MARGIN_LOSS_WITHOUT_MATCH = 0.2
+"""The limit for a class whose output matches no other labels, or no longer does."""
 MIN_PERMUTATION_COUNT = 5
 """Labels that are a permutation at this many evaluations are harmful without a loss of margin.
 
@@ -61,19 +62,23 @@ class Margins:
         return is_related
 
     def find_matching_class(self, index: int) -> int | None:
-        """Return the class that output `index` predicts, or `index` for its own inverted labels."""
+        """Return a class that output `index` fits better than its own, or `index` if inverted."""
         effects = self._outputs[:, index] @ self._weights / self.deviations[index]
         effects[index] *= -1
-        is_related = self.find_related_classes(effects)
+        is_related = self.find_related_classes(effects) & (effects > self.effects[index])
         return int((effects * is_related).argmax()) if is_related.any() else None
 
 
 class Conflict(NamedTuple):
-    """The output `class_index` misses its labels. `deviation` is its standard deviation."""
+    """The output `class_index` misses its labels. `deviation` is its standard deviation.
+
+    With `is_permutation`, the output `matching_index` fits other labels better than its own too.
+    """
 
     class_index: int
     matching_index: int | None
     deviation: float
+    is_permutation: bool = False
 
 
 def find_conflicts(outputs: Floats, labels: Floats, is_multilabel: bool) -> list[Conflict]:
@@ -96,9 +101,10 @@ def find_conflicts(outputs: Floats, labels: Floats, is_multilabel: bool) -> list
         is_undecided &= ~is_predicted
         is_missed = margins.is_judged & (effects + 2 * errors < MAX_UNRELATED_EFFECT)
         for index in np.flatnonzero(is_undecided & is_missed).tolist():
-            matching_index = margins.find_matching_class(index)
-            conflicts[index] = Conflict(index, matching_index, float(deviations[index]))
-            is_undecided[index] = matching_index is None
+            match = margins.find_matching_class(index)
+            is_permutation = match is not None and margins.find_matching_class(match) is not None
+            conflicts[index] = Conflict(index, match, float(deviations[index]), is_permutation)
+            is_undecided[index] = match is None
         if row_count >= len(labels) or not is_undecided.any():
             break
     matched = [each for each in conflicts.values() if each.matching_index is not None]
@@ -106,13 +112,19 @@ def find_conflicts(outputs: Floats, labels: Floats, is_multilabel: bool) -> list
 
 
 class MarginTracker:
-    """Follows the margins of fixed held-out rows of the other clients, which have `labels`."""
+    """Follows the margins of fixed held-out rows of the other clients, which have `labels`.
+
+    `repeated_matches` has each conflict that had a matching class at two evaluations. It stays,
+    because a conflict also ends when the tail adopts the client's labels.
+    """
 
     def __init__(self, labels: Floats, is_multilabel: bool) -> None:
         self._labels = labels
         self._is_multilabel = is_multilabel
         self._max_values = np.zeros(labels.shape[1], np.float32)
         self._permutation_count = 0
+        self._previous_matches: set[int] = set()
+        self.repeated_matches: dict[int, Conflict] = {}
 
     def is_learned(self, index: int) -> bool:
         """Return whether any call of `find_harm` showed that the tail predicted class `index`."""
@@ -134,14 +146,16 @@ class MarginTracker:
             if self.is_learned(each.class_index)
             and each.deviation >= MIN_DEVIATION_RATIO * margins.deviations[each.class_index]
         ]
-        for conflict in confirmed:
-            index, has_match = conflict.class_index, conflict.matching_index is not None
+        matches = {each.class_index: each for each in confirmed if each.matching_index is not None}
+        self.repeated_matches |= {i: matches[i] for i in matches.keys() & self._previous_matches}
+        self._previous_matches |= matches.keys()
+        for conflict in (*confirmed, *self.repeated_matches.values()):
+            index = conflict.class_index
             loss = float(1 - margins.values[index] / self._max_values[index])
-            if loss > (MAX_MARGIN_LOSS if has_match else MAX_MARGIN_LOSS_WITHOUT_MATCH):
+            if loss > (MAX_MARGIN_LOSS if index in matches else MAX_MARGIN_LOSS_WITHOUT_MATCH):
                 return conflict, loss
-        matched = {each.class_index for each in conflicts if each.matching_index is not None}
-        if permuted := [each for each in confirmed if each.matching_index in matched]:
+        if permutations := [each for each in confirmed if each.is_permutation]:
             self._permutation_count += 1
             if self._permutation_count >= MIN_PERMUTATION_COUNT:
-                return permuted[0], 0.0
+                return permutations[0], 0.0
         return None

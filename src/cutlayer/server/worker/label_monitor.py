@@ -35,7 +35,10 @@ CHECK_ROW_COUNT = WINDOW_ROW_COUNTS[0]
 """A client is checked after each this many of its rows."""
 MIN_CONFLICT_ROW_COUNT = 256
 """The tail has this many rows of a client, after their first conflict, to adapt to them."""
-MAX_EVALUATION_GAP_ROW_COUNT = 1024
+MAX_EVALUATION_GAP_ROW_COUNT = 512
+MAX_CONFLICT_GAP_ROW_COUNT = 2048
+MAX_MATCH_GAP_ROW_COUNT = 16384
+"""An episode ends after this many rows without a conflict, if it has a repeated match."""
 MAX_AGE_SAMPLE_COUNT = 8192
 """Rows expire after this many samples of all clients. A client with a tiny share is not checked."""
 REFERENCE_ROW_COUNT = 256
@@ -61,6 +64,10 @@ class _Episode:
     last_row_count: int = 0
     next_evaluation_row_count: int = 0
     reference: tuple[list[Tensor], MarginTracker] | None = None
+
+    @property
+    def has_repeated_match(self) -> bool:
+        return bool(self.reference and self.reference[1].repeated_matches)
 
 
 @dataclass
@@ -132,16 +139,25 @@ class LabelMonitor:
             return
         is_multilabel = self._settings.is_multilabel
         conflicts = find_conflicts(np.concatenate(outputs), np.concatenate(labels), is_multilabel)
-        if window.episode and row_count > window.episode.last_row_count + WINDOW_ROW_COUNTS[-1]:
-            window.episode = None
-        if not conflicts:
-            return
-        episode = window.episode = window.episode or _Episode(row_count)
-        episode.last_row_count, duration = row_count, row_count - episode.first_row_count
+        if episode := window.episode:
+            has_match = episode.has_repeated_match
+            max_gap = MAX_MATCH_GAP_ROW_COUNT if has_match else MAX_CONFLICT_GAP_ROW_COUNT
+            if row_count > episode.last_row_count + max_gap:
+                episode = window.episode = None
+        if conflicts:
+            episode = window.episode = episode or _Episode(row_count)
+            episode.last_row_count = row_count
+        if episode and (conflicts or episode.has_repeated_match):
+            await self._evaluate_episode(client, window, episode, conflicts)
+
+    async def _evaluate_episode(
+        self, client: str, window: _ClientWindow, episode: _Episode, conflicts: list[Conflict]
+    ) -> None:
+        row_count = window.checked_row_count
         if row_count < episode.next_evaluation_row_count:
             return
         # A conflict that lasts without harm must not cost an evaluation at every check.
-        gap = min(duration // 4, MAX_EVALUATION_GAP_ROW_COUNT)
+        gap = min((row_count - episode.first_row_count) // 4, MAX_EVALUATION_GAP_ROW_COUNT)
         episode.next_evaluation_row_count = max(
             row_count + gap, episode.first_row_count + MIN_CONFLICT_ROW_COUNT
         )
@@ -171,7 +187,8 @@ class LabelMonitor:
         batches, tracker = episode.reference
         outputs = torch.cat([replica.predict(batch, is_teacher=True) for batch in batches])
         harm = tracker.find_harm(outputs.numpy(), conflicts)
-        if not any(tracker.is_learned(each.class_index) for each in conflicts):
+        is_learned = any(tracker.is_learned(each.class_index) for each in conflicts)
+        if not (is_learned or episode.has_repeated_match):
             episode.reference = None  # By the next evaluation, other rows may be cached.
         return harm
 
