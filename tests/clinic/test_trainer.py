@@ -16,6 +16,7 @@ from torch import nn
 from torch.utils.data import TensorDataset
 
 from cutlayer import PendingStep, StepGapError, Trainer
+from cutlayer.client.state import DirectSteps, StateDirectory
 from cutlayer.client.steps.sender import SendMode
 from cutlayer.clinic import tensor_file, trainer
 from cutlayer.clinic.checkpoint import Checkpoint, CheckpointStore
@@ -295,6 +296,27 @@ def test_samples_of_a_lost_first_step_for_a_new_set_count_as_trained(ledger):
     train(ledger, range(8), epochs=2)
     assert Counter(ledger.list_samples()) == Counter([*range(8)] * 2)
     assert len(CheckpointStore(ledger.state_directory).read_trained_ids()) == 12
+
+
+@pytest.mark.parametrize("backup_step_id", [None, 1, 2, 4, 5, 9])
+def test_direct_steps_within_an_epoch_skip_no_sample(ledger, backup_step_id):
+    crash(ledger, 3, "before commit")
+    StateDirectory(ledger.state_directory).write_direct_steps(DirectSteps(first_sample_count=8))
+    ledger.batches += [[999] * 5] * 3
+    train(ledger)
+    if backup_step_id:
+        ledger.recover_from(backup_step_id)
+        train(ledger)
+    ledger.batches = [batch for batch in ledger.batches if 999 not in batch]
+    assert_each_epoch_has_each_sample_once(ledger)
+
+
+def test_steps_of_another_copy_after_a_recovery_are_unrecorded(ledger):
+    train(ledger, epochs=3)
+    ledger.recover_from(8)
+    train(ledger, epochs=1)
+    ledger.batches.append([999] * 4)
+    assert CheckpointStore(ledger.state_directory).compare_with_ledger(ledger.get_session()) == 4
 
 
 def test_schedule_of_release_0_5_0_makes_up_for_the_lost_epochs(ledger):

@@ -337,9 +337,12 @@ class AsyncClient:
         step_id: int | None,
         timeout: float | None,
         mode: SendMode = SendMode.PENDING,
+        is_scheduled: bool = False,
     ) -> AsyncPendingStep:
         """Do the part of submit_step that follows `encode_step`."""
-        return await self._sender.send_step(batch, step_id, timeout, mode)
+        return await self._sender.send_step(
+            batch, step_id, timeout, mode, is_scheduled=is_scheduled
+        )
 
     def discard_result(self, batch: EncodedBatch, step: AsyncPendingStep | StepResult) -> None:
         """Record that `step` did not reach the program, so that a later `batch` repeats it."""

@@ -146,7 +146,9 @@ class Client(BlockingWrapper[AsyncClient]):
         batch = client.encode_step(activations, labels)
         if record_digest:
             record_digest(compute_batch_digest(batch.body))
-        submission = client.submit_batch(batch, step_id=step_id, timeout=math.inf, mode=mode)
+        submission = client.submit_batch(
+            batch, step_id=step_id, timeout=math.inf, mode=mode, is_scheduled=True
+        )
         return start_coroutine(submission)
 
     def close(self, timeout: float | None = None) -> None:

@@ -30,6 +30,12 @@ class Observation(ConfigFile, frozen=True, kw_only=True):
     weights: tuple[float, ...] = ()
 
 
+class DirectSteps(ConfigFile, frozen=True, kw_only=True):
+    """From the ledger's `first_sample_count` on, a program sent steps without Trainer."""
+
+    first_sample_count: int
+
+
 class StateDirectory:
     """`identity_file` holds the key and the certificate, so that one rename replaces both."""
 
@@ -41,6 +47,7 @@ class StateDirectory:
         self.receipt_file = self.path / "receipt"
         self.steps_file = self.path / "steps"
         self.acknowledged_file = self.path / "acknowledged"
+        self.direct_steps_file = self.path / "direct-steps.json"
 
     def read_config(self) -> ClientConfig:
         hint = "run `cutlayer join INVITATION --state DIR` or Client.join first"
@@ -48,6 +55,14 @@ class StateDirectory:
 
     def write_config(self, config: ClientConfig) -> None:
         write_config(self.config_file, config)
+
+    def read_direct_steps(self) -> DirectSteps | None:
+        if not self.direct_steps_file.exists():
+            return None
+        return read_config(self.direct_steps_file, DirectSteps, "try again")
+
+    def write_direct_steps(self, steps: DirectSteps) -> None:
+        write_config(self.direct_steps_file, steps)
 
     def read_observation(self) -> Observation:
         """Return the stored observation, or an empty one if the file is missing or torn."""

@@ -43,17 +43,21 @@ class Fence(msgspec.Struct, frozen=True):
 
 
 class SetChange(msgspec.Struct, frozen=True):
-    """The samples changed at the ledger's `sample_count`, and the next step was `fence`."""
+    """The samples changed at the ledger's `sample_count`, and the next step was `fence`.
+
+    Or else the ledger's next `direct_count` samples were of steps that followed no schedule.
+    """
 
     sample_count: int
     added_ids: frozenset[int]
     removed_ids: frozenset[int]
     fence: Fence | None = None
+    direct_count: int = 0
 
     @property
     def first_sample_count(self) -> int:
         """That of the resulting schedule."""
-        return self.sample_count + (len(self.fence.sample_ids) if self.fence else 0)
+        return self.sample_count + (len(self.fence.sample_ids) if self.fence else self.direct_count)
 
 
 class Schedule(msgspec.Struct, frozen=True):
@@ -63,7 +67,7 @@ class Schedule(msgspec.Struct, frozen=True):
     an earlier schedule and are not in this one. At most one of `fences` can commit. Only release
     0.3.0 wrote `leading_ids`, which come first in `first_epoch`, and `uncertain_ids`, which may
     have been trained in it. No step that this state directory has planned takes the ledger past
-    `max_sample_count`, which release 0.5.0 did not write.
+    `max_sample_count` since recovery `recovery_number`; release 0.5.0 did not write these.
 
     `changes` lead from `origin` to this schedule, so each earlier one can be rebuilt after a
     `recover`. Release 0.5.0 wrote neither.
@@ -78,6 +82,7 @@ class Schedule(msgspec.Struct, frozen=True):
     uncertain_ids: frozenset[int] = frozenset()
     fences: tuple[Fence, ...] = ()
     max_sample_count: int | None = None
+    recovery_number: int = 0
     origin: "Schedule | None" = None
     changes: tuple[SetChange, ...] = ()
 
@@ -109,7 +114,11 @@ class Schedule(msgspec.Struct, frozen=True):
         return self.compute_order(position.epoch)[position.offset :]
 
     def continue_with(
-        self, sample_ids: frozenset[int], sample_count: int, fence: Fence | None = None
+        self,
+        sample_ids: frozenset[int],
+        sample_count: int,
+        fence: Fence | None = None,
+        direct_count: int = 0,
     ) -> "Schedule":
         """Return the schedule for `sample_ids` from `sample_count` on, or past the `fence` there.
 
@@ -121,7 +130,11 @@ class Schedule(msgspec.Struct, frozen=True):
         if position.offset and position.epoch == epoch:
             skipped_ids = skipped_ids.union(self.compute_order(epoch)[: position.offset])
         change = SetChange(
-            sample_count, sample_ids - self.sample_ids, self.sample_ids - sample_ids, fence
+            sample_count,
+            sample_ids - self.sample_ids,
+            self.sample_ids - sample_ids,
+            fence,
+            direct_count,
         )
         return Schedule(
             sample_ids,
@@ -141,6 +154,13 @@ class Schedule(msgspec.Struct, frozen=True):
         if len(sample_ids) > len(self.sample_ids):
             return self.continue_with(sample_ids, max(sample_count, self.first_sample_count))
         return replace(self, retired_ids=self.retired_ids | (sample_ids - self.sample_ids))
+
+    def skip_direct_steps(self, first_sample_count: int, sample_count: int) -> "Schedule":
+        """Keep the position of `first_sample_count`, although the ledger has `sample_count`."""
+        start = max(first_sample_count, self.first_sample_count)
+        if start >= sample_count:
+            return self
+        return self.continue_with(self.sample_ids, start, direct_count=sample_count - start)
 
     def add_fence(self, fence: Fence, digest: bytes) -> "Schedule":
         return replace(self, fences=(*self.fences, replace(fence, digest=digest)))
@@ -169,10 +189,12 @@ class Schedule(msgspec.Struct, frozen=True):
             epoch = max(0, schedule.first_epoch - epoch_count)
             return Schedule(schedule.sample_ids, sample_count, epoch)
         for change in self.changes:
-            if change.first_sample_count > sample_count:
-                break
-            sample_ids = (schedule.sample_ids | change.added_ids) - change.removed_ids
-            schedule = schedule.continue_with(sample_ids, change.sample_count, change.fence)
+            if change.direct_count:
+                end = min(change.first_sample_count, sample_count)
+                schedule = schedule.skip_direct_steps(change.sample_count, end)
+            elif change.first_sample_count <= sample_count:
+                sample_ids = (schedule.sample_ids | change.added_ids) - change.removed_ids
+                schedule = schedule.continue_with(sample_ids, change.sample_count, change.fence)
         return schedule
 
     def _get_skipped_ids(self, epoch: int) -> frozenset[int]:

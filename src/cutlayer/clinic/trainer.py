@@ -16,6 +16,7 @@ from torch.utils.data import DataLoader, Dataset
 from tqdm import tqdm
 
 from cutlayer.client.client import Client
+from cutlayer.client.state import StateDirectory
 from cutlayer.clinic.checkpoint import MAX_INTERRUPTED_STEP_COUNT, Checkpoint, CheckpointStore
 from cutlayer.clinic.classifier import Classifier, LatestTail, require_label_counts
 from cutlayer.clinic.head_rules import (
@@ -36,6 +37,7 @@ from cutlayer.clinic.whitened_muon import WhitenedMuon
 from cutlayer.protocol.api import SessionReply
 from cutlayer.protocol.errors import ConfigurationError
 from cutlayer.protocol.releases import find_release
+from cutlayer.system.files import sync_directory
 
 MIN_CHECKPOINT_INTERVAL_SECONDS = 2.0
 MAX_CHECKPOINT_BYTES_PER_SECOND = 1 << 20
@@ -94,6 +96,7 @@ class Trainer:
         self._checkpoint = Checkpoint(self._description, step_id=0, update_count=0, optimizer=name)
         self._label_counts: tuple[int, ...] = ()
         self._recovery_number = session.recovery_number
+        self._trained_sample_count = 0  # The ledger's count after this object's last step.
         self._next_save_at = 0.0
         self._load_checkpoint()
         if digest and not (keep_weights or self._checkpoint.update_count):
@@ -247,8 +250,12 @@ class Trainer:
             self._checkpoint = msgspec.structs.replace(
                 self._checkpoint, input_scaling=scaling, is_scaling_current=True
             )
+        state = StateDirectory(self._client.state_directory)
+        direct_steps = state.read_direct_steps()
         lost_update_count = session.last_step_id - self._checkpoint.step_id
-        if not summary.trained_steps and lost_update_count > MAX_INTERRUPTED_STEP_COUNT:
+        if lost_update_count > MAX_INTERRUPTED_STEP_COUNT and not (
+            summary.trained_steps or direct_steps
+        ):
             _logger.warning(
                 "the head's checkpoint is from step %d, and the servers have applied step %d; "
                 "the batches in between are not sent again",
@@ -256,11 +263,18 @@ class Trainer:
                 session.last_step_id,
             )
         id_set = frozenset(sample_ids)
-        unrecorded_count = self._store.compare_with_ledger(session)
+        recorded_count = session.sample_count - self._store.compare_with_ledger(session)
         previous = self._store.read_schedule() or Schedule(id_set)
         stored = previous.follow_ledger(session, id_set)
-        if unrecorded_count:
-            stored = stored.skip_unrecorded_steps(id_set, session.sample_count - unrecorded_count)
+        scheduled_count = session.sample_count
+        if direct_steps:
+            # This run's own steps can follow a program's call that sent nothing.
+            first_direct_count = max(direct_steps.first_sample_count, self._trained_sample_count)
+            scheduled_count = min(scheduled_count, first_direct_count)
+        if recorded_count < scheduled_count:
+            stored = stored.skip_unrecorded_steps(id_set, recorded_count)
+        stored = stored.skip_direct_steps(scheduled_count, session.sample_count)
+        self._trained_sample_count = session.sample_count
         is_changed = stored.sample_ids != id_set
         schedule = stored.continue_with(id_set, session.sample_count) if is_changed else stored
         epoch = schedule.get_position(session.sample_count).epoch
@@ -271,9 +285,15 @@ class Trainer:
             next_ids = sorted(next_ids, key=scheduled_id.__eq__)[:batch_size]
             fence = Fence(session.last_step_id + 1, session.sample_count, epoch, tuple(next_ids))
         planned_count = session.sample_count + (len(next_ids) if epoch < epochs else 0)
-        max_count = max(planned_count, previous.max_sample_count or 0)
-        stored = msgspec.structs.replace(stored, max_sample_count=max_count)
+        if previous.recovery_number == session.recovery_number:
+            planned_count = max(planned_count, previous.max_sample_count or 0)
+        stored = msgspec.structs.replace(
+            stored, max_sample_count=planned_count, recovery_number=session.recovery_number
+        )
         self._store.save_schedule(stored)
+        if direct_steps:
+            state.direct_steps_file.unlink(missing_ok=True)
+            sync_directory(state.path)
         index_by_id = {sample_id: index for index, sample_id in enumerate(sample_ids)}
         indices = [index_by_id[sample_id] for sample_id in next_ids]
         batches, ids_by_batch = (
@@ -321,6 +341,7 @@ class Trainer:
             summary.last_step_id += step_count
             summary.trained_steps += step_count
             summary.trained_samples += row_count
+            self._trained_sample_count += row_count
             summary.loss = loss_sum / row_count
             seconds = time.monotonic() - started_at
             _logger.info(

@@ -9,8 +9,9 @@ import sys
 import pytest
 import safetensors.torch
 import torch
+from torch.utils.data import TensorDataset
 
-from cutlayer import Client, OutcomeUnknownError, UnavailableError
+from cutlayer import Client, OutcomeUnknownError, Trainer, UnavailableError
 from cutlayer.bench.cluster.local import LocalCluster
 from tests.scan_files import write_scans
 
@@ -181,3 +182,16 @@ def test_each_image_counts_once_per_epoch_after_kills_of_the_command(
     ]
     assert exit_codes == [-signal.SIGKILL, -signal.SIGKILL, 0]
     assert read_counts(cluster, samples) == [2] * len(samples)
+
+
+def test_direct_steps_do_not_advance_the_epochs_of_a_trainer(counting_cluster, client_name):
+    samples = range(SAMPLE_COUNT - 20, SAMPLE_COUNT)
+    dataset = TensorDataset(torch.ones(len(samples), 1), torch.tensor(samples))
+    direct_batch = torch.ones(8, 2), torch.full((8,), samples.start - 1)
+    with Client(counting_cluster.join_clients([client_name])[0]) as client:
+        trainer = Trainer(client, torch.nn.Linear(1, 2))
+        for epochs in (1, 2):
+            client.train_step(*direct_batch)
+            client.submit_step(*direct_batch)
+            assert trainer.train(dataset, epochs, batch_size=8).trained_samples == len(samples)
+    assert read_counts(counting_cluster, samples) == [2] * len(samples)

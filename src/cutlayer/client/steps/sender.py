@@ -15,6 +15,7 @@ import msgspec
 import torch
 
 from cutlayer.client.session import Session
+from cutlayer.client.state import DirectSteps
 from cutlayer.client.steps.encoded_batch import EncodedBatch
 from cutlayer.client.steps.file import StepKey
 from cutlayer.client.steps.pending_step import AsyncPendingStep
@@ -25,7 +26,7 @@ from cutlayer.protocol import errors
 from cutlayer.protocol.api import MAX_STEP_ID, BatchResult
 from cutlayer.protocol.releases import LABEL_COUNTS_HEADER, RELEASES_PATH, Release
 from cutlayer.protocol.tensors import compute_batch_digest, compute_content_digest, decode_batch
-from cutlayer.transport.call import Call, limit_call
+from cutlayer.transport.call import Call, limit_call, logger
 from cutlayer.transport.connection import BadReplyError, Reply, Request, decode_message
 
 _MAX_FRAME_SIZE = 1 << 32
@@ -57,6 +58,7 @@ class _StepSubmission:
     digest: bytes
     content_digest: bytes
     mode: SendMode
+    is_scheduled: bool
     needs_synced_record: bool
     call: Call
     held_lock: contextlib.AsyncExitStack
@@ -70,6 +72,7 @@ class BatchSender:
         self._channel = session.channel
         self._records = records
         self._window = window
+        self._can_record_direct_steps = True
         self.was_last_step_cancelled = False
 
     async def send_prediction(
@@ -103,8 +106,15 @@ class BatchSender:
             return await self._channel.send(request, parse_reply, call, is_read_only=True)
 
     async def send_step(
-        self, batch: EncodedBatch, step_id: int | None, timeout: float | None, mode: SendMode
+        self,
+        batch: EncodedBatch,
+        step_id: int | None,
+        timeout: float | None,
+        mode: SendMode,
+        *,
+        is_scheduled: bool = False,
     ) -> AsyncPendingStep:
+        """A step `is_scheduled` if it is Trainer's."""
         if step_id is not None:
             step_id = _check_step_id(step_id)
         digest, content_digest = (
@@ -116,7 +126,14 @@ class BatchSender:
         needs_sync = step_id is None or mode.waits_for_commit
         async with self._limit_call(digest, timeout) as call:
             step = _StepSubmission(
-                batch, digest, content_digest, mode, needs_sync, call, contextlib.AsyncExitStack()
+                batch,
+                digest,
+                content_digest,
+                mode,
+                is_scheduled,
+                needs_sync,
+                call,
+                contextlib.AsyncExitStack(),
             )
             self._find_unresolved_step(step, step_id)
             async with step.held_lock:
@@ -133,6 +150,17 @@ class BatchSender:
         if mode is not SendMode.STARTED:
             self._records.record_return(StepKey(result.step_id, digest))
         return result
+
+    async def _record_direct_steps(self, call: Call) -> None:
+        """Tell the next Trainer where its own steps end. A full disk must not fail a step."""
+        state = self._session.state
+        if self._can_record_direct_steps and not state.direct_steps_file.exists():
+            steps = DirectSteps(first_sample_count=(await self._session.refresh(call)).sample_count)
+            try:
+                await asyncio.to_thread(state.write_direct_steps, steps)
+            except OSError as error:
+                self._can_record_direct_steps = False
+                logger.warning("cannot write %s: %s", state.direct_steps_file, error)
 
     @contextlib.asynccontextmanager
     async def _limit_call(self, digest: bytes, timeout: float | None) -> AsyncIterator[Call]:
@@ -186,6 +214,8 @@ class BatchSender:
     async def _send_numbered_step(self, step: _StepSubmission, step_id: int) -> AsyncPendingStep:
         batch, call, key = step.batch, step.call, StepKey(step_id, step.digest)
         call.description = f"step {step_id}"
+        if not step.is_scheduled:
+            await self._record_direct_steps(call)
         is_pipelined = step.mode is SendMode.PIPELINED
         is_old_id = step.mode is SendMode.PENDING and step_id < self._window.next_step_id
         waits_for_commit = step.mode.waits_for_commit or is_old_id
