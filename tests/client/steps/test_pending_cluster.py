@@ -188,10 +188,11 @@ def test_direct_steps_do_not_advance_the_epochs_of_a_trainer(counting_cluster, c
     samples = range(SAMPLE_COUNT - 20, SAMPLE_COUNT)
     dataset = TensorDataset(torch.ones(len(samples), 1), torch.tensor(samples))
     direct_batch = torch.ones(8, 2), torch.full((8,), samples.start - 1)
-    with Client(counting_cluster.join_clients([client_name])[0]) as client:
-        trainer = Trainer(client, torch.nn.Linear(1, 2))
+    (state_directory,) = counting_cluster.join_clients([client_name])
+    with Client(state_directory) as client, Client(state_directory) as training_client:
+        trainer = Trainer(training_client, torch.nn.Linear(1, 2))
         for epochs in (1, 2):
             client.train_step(*direct_batch)
-            client.submit_step(*direct_batch)
+            client.submit_step(*direct_batch).wait()
             assert trainer.train(dataset, epochs, batch_size=8).trained_samples == len(samples)
     assert read_counts(counting_cluster, samples) == [2] * len(samples)

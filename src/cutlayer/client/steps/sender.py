@@ -155,7 +155,11 @@ class BatchSender:
         """Tell the next Trainer where its own steps end. A full disk must not fail a step."""
         state = self._session.state
         if self._can_record_direct_steps and not state.direct_steps_file.exists():
-            steps = DirectSteps(first_sample_count=(await self._session.refresh(call)).sample_count)
+            session = await self._session.get_reply(call)
+            if session.version != state.read_observation().version:
+                # A Trainer of this state directory may have trained since that reply.
+                session = await self._session.refresh(call)
+            steps = DirectSteps(first_sample_count=session.sample_count)
             try:
                 await asyncio.to_thread(state.write_direct_steps, steps)
             except OSError as error:
