@@ -141,6 +141,7 @@ class Authority:
         lifetime: datetime.timedelta = CLUSTER_LIFETIME,
         server_host: str | None = None,
         generation: int = 0,
+        issued_at: float | None = None,
     ) -> x509.Certificate:
         """Sign a TLS client certificate; with `server_host` it is a server certificate too."""
         # A common name holds at most 64 bytes, and `name` up to 64 characters.
@@ -150,7 +151,9 @@ class Authority:
         ]
         if generation:
             attributes.append(x509.NameAttribute(NameOID.GENERATION_QUALIFIER, str(generation)))
-        builder = _start_certificate(x509.Name(attributes), key, lifetime, is_ca=False)
+        builder = _start_certificate(
+            x509.Name(attributes), key, lifetime, is_ca=False, issued_at=issued_at
+        )
         usages = [ExtendedKeyUsageOID.CLIENT_AUTH]
         if server_host is not None:
             usages.append(ExtendedKeyUsageOID.SERVER_AUTH)
@@ -174,9 +177,14 @@ def _parse_general_name(host: str) -> x509.GeneralName:
 
 
 def _start_certificate(
-    subject: x509.Name, key: ec.EllipticCurvePublicKey, lifetime: datetime.timedelta, *, is_ca: bool
+    subject: x509.Name,
+    key: ec.EllipticCurvePublicKey,
+    lifetime: datetime.timedelta,
+    *,
+    is_ca: bool,
+    issued_at: float | None = None,
 ) -> x509.CertificateBuilder:
-    now = datetime.datetime.now(datetime.UTC)
+    now = datetime.datetime.fromtimestamp(issued_at or time.time(), datetime.UTC)
     usage = x509.KeyUsage(
         digital_signature=True,
         content_commitment=False,

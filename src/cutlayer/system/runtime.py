@@ -1,5 +1,6 @@
 """Process-wide tuning for programs that move batches."""
 
+import contextlib
 import ctypes
 import os
 import platform
@@ -60,9 +61,10 @@ class HeapTrimmer:
 
     def trim_if_grown(self) -> None:
         max_size = MAX_HEAP_GROWTH_FACTOR * self._trimmed_size + self._max_growth
-        if self._libc and self._get_private_size() > max_size:
-            self._libc.malloc_trim(0)
-            self._trimmed_size = max(self._trimmed_size, self._get_private_size())
+        with contextlib.suppress(OSError):  # Reading the size takes a file descriptor.
+            if self._libc and self._get_private_size() > max_size:
+                self._libc.malloc_trim(0)
+                self._trimmed_size = max(self._trimmed_size, self._get_private_size())
 
     def _get_private_size(self) -> int:
         memory = self._process.memory_info()

@@ -25,6 +25,11 @@ def is_caused_by_input(error: torch.AcceleratorError) -> bool:
     return _INPUT_FAILURE.search(str(error)) is not None
 
 
+def is_lasting_failure(error: torch.OutOfMemoryError) -> bool:
+    """After one failed allocation, oneDNN generates no further kernel in this process."""
+    return "could not create a primitive" in str(error)
+
+
 @contextmanager
 def convert_allocation_failure() -> Iterator[None]:
     """Raise torch.OutOfMemoryError if an allocation in the block fails."""

@@ -40,6 +40,7 @@ from cutlayer.server.ipc.worker_messages import (
 from cutlayer.server.node.control.api import ControlApi
 from cutlayer.server.node.data_owner import check_owner, store_owner
 from cutlayer.server.node.local_task import LocalTask
+from cutlayer.server.node.replication.clock import ClusterClock
 from cutlayer.server.node.replication.commit_driver import CommitDriver
 from cutlayer.server.node.replication.peers import PeerNetwork
 from cutlayer.server.node.steps.receipts import read_receipt
@@ -139,6 +140,7 @@ class Node:
             self.peers.register("disk_report", functools.partial(_answer_disk_report, member))
 
         self.driver = CommitDriver(machine, store, self._log, self.peers)
+        self.clock = ClusterClock(self.driver, self.peers, len(self.servers))
         self.driver.version_listeners.append(self._update_servers)
         self.driver.version_listeners.append(self._update_task)
         worker_task = TaskUpdate(task, local_task.code.digest)

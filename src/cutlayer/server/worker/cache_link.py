@@ -44,7 +44,12 @@ class CacheLink:
                 await channel.flush_and_close()
 
     async def _open_channel(self, version_number: int) -> MessageChannel[bytes]:
-        own_end, cache_end = socket.socketpair()
+        while True:
+            try:
+                own_end, cache_end = socket.socketpair()
+                break
+            except OSError:  # The worker is at its limit of descriptors.
+                await asyncio.sleep(_RETRY_SECONDS)
         with cache_end:
             message = WorkerConnection(version_number)
             while not send_connection(self._inbox, message, cache_end.fileno()):

@@ -20,6 +20,7 @@ from cutlayer.server.worker.compute.runner import ComputeRunner
 from cutlayer.server.worker.compute.scheduler import IO_ITERATIONS_PER_COMPUTATION
 from cutlayer.server.worker.node_link import PendingRequest
 from cutlayer.system.stage_times import StageTimes
+from cutlayer.tail.allocation import convert_allocation_failure
 from cutlayer.tail.bound_module import BoundModule
 from cutlayer.tail.cpu import kernels
 from cutlayer.tail.grouping import GroupLimits
@@ -532,3 +533,15 @@ async def test_a_worker_whose_loads_are_always_overwritten_refuses_its_requests(
         await queue.run_committed(8, Mock(), is_retryable=True)
     with pytest.raises(UnavailableError, match="faster than this worker"):
         await queue.train(PendingRequest(1), "clinic", 1, batch, ())
+
+
+@pytest.mark.parametrize(
+    ("message", "should_exit"), [("could not create a primitive", True), ("std::bad_alloc", False)]
+)
+@use_runner
+async def test_a_worker_that_can_generate_no_more_kernels_exits(runner, message, should_exit):
+    queue = create_overtaken_queue(runner, is_overwritten=False)
+    compute = convert_allocation_failure()(Mock(side_effect=RuntimeError(message), __name__="pass"))
+    with pytest.raises(UnavailableError, match="out of memory"):
+        await queue.run_committed(8, compute)
+    assert bool(queue.device_error) == should_exit

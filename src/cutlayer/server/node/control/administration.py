@@ -89,7 +89,7 @@ class Administration:
     async def _list_invitations(
         self, identity: Identity, body: bytes
     ) -> operations.InvitationsReply:
-        version, now = await self._driver.read(), time.time()
+        version, now = await self._driver.read(), await self._node.clock.fetch_time()
         return operations.InvitationsReply(
             [
                 replace(each, version=UNSET)
@@ -152,7 +152,11 @@ class Administration:
     async def _create_backup(self, identity: Identity, body: bytes) -> Buffer:
         version = await self._driver.read()
         files = await self._releases.read_files(version)
-        backup = replace(Backup.from_version(self._node.directory, version), release_files=files)
+        backup = replace(
+            Backup.from_version(self._node.directory, version),
+            created_at=await self._node.clock.fetch_time(),
+            release_files=files,
+        )
         return await asyncio.to_thread(backup.encode)
 
     async def _restore_backup(

@@ -1,7 +1,5 @@
 """Invitations, joins, certificate renewals and a client's session."""
 
-import time
-
 from msgspec.structs import asdict, replace
 
 from cutlayer.deployment.certificates import get_request_fingerprint
@@ -37,7 +35,7 @@ class Enrollment:
     async def _add_invitations(
         self, identity: Identity, request: api.InviteRequest
     ) -> api.InviteReply:
-        version, now = await self._node.driver.read(), time.time()
+        version, now = await self._node.driver.read(), await self._node.clock.fetch_time()
         self._check_invited_names(version, request)
         invitations = {
             digest: InvitationRecord(name, now + request.lifetime_seconds, request.replaces_key)
@@ -77,14 +75,15 @@ class Enrollment:
         fingerprint = get_request_fingerprint(request.certificate_request)
         digest = digest_secret(request.secret)
         version = driver.version if digest in driver.version.invitations else await driver.read()
+        now = await self._node.clock.fetch_time()
         if invitation := version.invitations.get(digest):
-            if invitation.expires_at <= time.time():
+            if invitation.expires_at <= now:
                 raise AuthenticationError("the invitation has expired; ask for a new one")
             name = invitation.name
             certificate, expiry = directory.issue_client_certificate(
-                name, request.certificate_request
+                name, request.certificate_request, now
             )
-            version = await driver.submit(Enroll(digest, fingerprint, expiry, time.time()))
+            version = await driver.submit(Enroll(digest, fingerprint, expiry, now))
         else:
             clients = version.clients.items()
             name = next((name for name, each in clients if each.invitation_digest == digest), "")
@@ -95,7 +94,9 @@ class Enrollment:
                 "the invitation was already used, has expired or was revoked; ask for a new one"
             )
         if not certificate:
-            certificate, _ = directory.issue_client_certificate(name, request.certificate_request)
+            certificate, _ = directory.issue_client_certificate(
+                name, request.certificate_request, now
+            )
         return api.CertificateReply(name, certificate)
 
     async def _renew_certificate(
@@ -106,7 +107,7 @@ class Enrollment:
         fingerprint = get_request_fingerprint(request.certificate_request)
         record = authenticate_client(await driver.read(), Identity("client", name, fingerprint))
         certificate, expiry = self._node.directory.issue_client_certificate(
-            name, request.certificate_request
+            name, request.certificate_request, await self._node.clock.fetch_time()
         )
         if record.state != "left":
             await driver.submit(RenewCertificate(name, fingerprint, expiry))

@@ -48,7 +48,7 @@ class HistoryApi:
             followers = {index, *status.connected_peers} - {status.coordinator}
             if index == max(followers, default=index) and not status.unavailable_reason:
                 with contextlib.suppress(CutlayerError):
-                    now = await self._replica.fetch_time()
+                    now = await self._node.clock.fetch_time()
                     await self._sample_network(now)
                     if time.monotonic() >= self._sample_clients_at:
                         await self._sample_clients(now)
@@ -93,7 +93,7 @@ class HistoryApi:
         await self._replica.pull_points()
         network = {}
         if request.includes_network:
-            now = await self._replica.fetch_time()
+            now = await self._node.clock.fetch_time()
             await self._sample_network(now)
             await self._sample_clients(now)
             network = await self._read_network(active_clients, now)

@@ -53,7 +53,7 @@ class QualityApi:
         self._count_report(identity)
         require_active_client(await self._node.driver.read(), identity)
         _check_report(report, self._node.task.task)
-        now = await self._replica.fetch_time()
+        now = await self._node.clock.fetch_time()
         if previous := self._replica.reports.get(name):
             now = max(now, previous.reported_at + 0.001)  # The clocks may have been set back.
         quality = ClientQuality(**asdict(report), reported_at=now)

@@ -8,7 +8,6 @@ import contextlib
 import logging
 import secrets
 import sqlite3
-import statistics
 import time
 from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
@@ -18,7 +17,6 @@ import msgspec
 
 from cutlayer.protocol.errors import CutlayerError, UnavailableError
 from cutlayer.protocol.quality import ClientQuality
-from cutlayer.protocol.quorum import get_majority
 from cutlayer.server.node.node import Node
 from cutlayer.storage.history import FILE_NAME, NETWORK, HistoryPoint, HistoryStore
 
@@ -62,7 +60,6 @@ class HistoryReplica:
         self._pull_lock = asyncio.Lock()
         node.peers.register("history_push", self._answer_push)
         node.peers.register("history_pull", self._answer_pull)
-        node.peers.register("history_time", _answer_time)
 
     async def run(self) -> None:
         """A failure of the history leaves training alone."""
@@ -79,10 +76,6 @@ class HistoryReplica:
                     await self.call_store(HistoryStore.sync_file)
                 self.problem = ""
             await asyncio.sleep(POLL_SECONDS)
-
-    async def fetch_time(self) -> float:
-        """Return the median of the servers' clocks, so that a wrong one dates no point."""
-        return statistics.median_low(await self._collect_times())
 
     async def call_store(self, function: Callable[[HistoryStore], _Result]) -> _Result:
         """Run `function` in the store's thread, after any erasure. Raises UnavailableError."""
@@ -168,20 +161,13 @@ class HistoryReplica:
 
         await self.call_store(add_points)
 
-    async def _collect_times(self) -> list[float]:
-        peers = self._node.driver.get_status().connected_peers
-        replies = await self._node.peers.collect_replies(
-            peers, "history_time", float, PUSH_TIMEOUT_SECONDS
-        )
-        return [time.time(), *replies.values()]
-
     async def _downsample_points(self) -> bool:
         """Return False without the clocks of a majority: one that is ahead would delete points."""
-        times = await self._collect_times()
-        if len(times) < get_majority(len(self._node.servers)):
+        try:
+            now = await self._node.clock.fetch_time()
+        except UnavailableError:
             return False
         clients = [NETWORK, *self._node.driver.version.clients]
-        now = statistics.median_low(times)
         await self.map_clients(HistoryStore.downsample_points, clients, now)
         await self.call_store(self._load_reports)
         return True
@@ -216,10 +202,6 @@ class HistoryReplica:
                 store.close()
             for path in self._node.data_directory.glob(f"{FILE_NAME}*"):
                 path.unlink()
-
-
-async def _answer_time(sender: int, payload: bytes) -> bytes:
-    return msgspec.msgpack.encode(time.time())
 
 
 def _decode_reports(points: Sequence[HistoryPoint]) -> dict[str, ClientQuality]:

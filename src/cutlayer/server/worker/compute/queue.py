@@ -27,7 +27,11 @@ from cutlayer.server.worker.compute.scheduler import ReplicaScheduler
 from cutlayer.server.worker.compute.slot_pool import SlotPool
 from cutlayer.server.worker.node_link import NodeLink, PendingRequest
 from cutlayer.state.ledger import Step
-from cutlayer.tail.allocation import convert_allocation_failure, is_caused_by_input
+from cutlayer.tail.allocation import (
+    convert_allocation_failure,
+    is_caused_by_input,
+    is_lasting_failure,
+)
 from cutlayer.tail.replay_loss import ReplayBatch
 from cutlayer.tail.replica import GroupOutput, Replica, StepInput, StepOutput
 
@@ -267,7 +271,7 @@ class ComputeQueue:
 
     def _record_step(self, queued: _QueuedStep, output: StepOutput | Exception) -> None:
         if isinstance(output, torch.OutOfMemoryError):
-            output = _report_lack_of_memory(queued.row_count, output)
+            output = self._report_lack_of_memory(queued.row_count, output)
         if isinstance(output, Exception):
             self._base = None
             queued.result.set_exception(output)
@@ -343,7 +347,7 @@ class ComputeQueue:
         try:
             result = await self._watch_computation(compute, row_count)
         except torch.OutOfMemoryError as error:
-            raise _report_lack_of_memory(row_count, error) from None
+            raise self._report_lack_of_memory(row_count, error) from None
         except torch.AcceleratorError as error:
             self.device_error = error
             if not is_caused_by_input(error):
@@ -373,6 +377,16 @@ class ComputeQueue:
             timer.cancel()
             self._scheduler.is_overdue = False
 
+    def _report_lack_of_memory(
+        self, row_count: int, error: torch.OutOfMemoryError
+    ) -> UnavailableError:
+        logger.error("%d rows did not fit the device; lower --workers: %s", row_count, error)
+        if is_lasting_failure(error):
+            self.device_error = error
+        return UnavailableError(
+            "not applied: this worker's device is out of memory, or a CUDA library failed"
+        )
+
     def _refuse_waiters(self) -> None:
         logger.warning("a computation is overdue; refusing other batches until it ends")
         self._scheduler.refuse_waiters()
@@ -384,10 +398,3 @@ def _remove_failed_steps(steps: list[_QueuedStep]) -> list[_QueuedStep]:
         if step.request.error:
             step.result.set_exception(step.request.error.error.to_error())
     return [step for step in steps if not step.request.error]
-
-
-def _report_lack_of_memory(row_count: int, error: Exception) -> UnavailableError:
-    logger.error("%d rows did not fit the device; lower --workers: %s", row_count, error)
-    return UnavailableError(
-        "not applied: this worker's device is out of memory, or a CUDA library failed"
-    )

@@ -1,0 +1,15 @@
+# One server's wrong clock deleted invitations, locked clinics out and spoiled backups
+
+**Found by** independent tests of enrollment, of stress and of the operator's tools, run by models.
+
+**Symptom.** A server that was eight days ahead deleted every open invitation. One that was 100 days behind issued expired certificates.
+`recover` refused a backup from a fast server until that time had come.
+
+**Cause.** The answering server's own clock decided for the cluster.
+
+**Fix.** Invitations, certificates, backups and the history share one clock: the median of the servers' clocks, read from at least a
+majority. With an even number of replies the earlier value wins, which deletes nothing.
+
+**Cost.** A round trip to the peers, at most once a second. These requests wait for up to the failure timeout when a peer has just failed.
+
+**Test.** `tests/server/node/test_wrong_clock.py`.
