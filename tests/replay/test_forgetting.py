@@ -147,3 +147,12 @@ def test_the_loss_of_one_of_14_findings_is_flagged_and_named(seed):
 @pytest.mark.parametrize("seed", range(3))
 def test_small_changes_of_single_findings_flag_none_of_600_clients(seed):
     assert not any(each.forgotten for each in assess_findings(600, 8, [0.05] * 14, seed))
+
+
+def test_a_resumed_client_is_not_blamed_for_its_earlier_rows():
+    tracker = ScoreTracker({"absent": 9000, "resumed": 9000})
+    tracker.add_evaluation(create_evaluation("absent"))
+    tracker.assign_blame({"absent": 9000}, 1.0)
+    tracker.add_evaluation(create_evaluation("absent", 20))
+    tracker.assign_blame({"absent": 9000, "resumed": 9000, "joiner": 100}, 1.0)
+    assert tracker.report.blame == pytest.approx({"absent": 0, "resumed": 0, "joiner": 20})

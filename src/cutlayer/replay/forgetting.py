@@ -55,6 +55,10 @@ class ScoreTracker:
             self._unassigned_loss += _count_lost_labels(evaluation) - _count_lost_labels(previous)
         self.report.evaluations[evaluation.client] = evaluation
 
+    def skip_rows(self, sample_counts: Mapping[str, int]) -> None:
+        """Blame nobody for the rows up to these totals."""
+        self._sample_counts = {**self._sample_counts, **sample_counts}
+
     def assign_blame(self, sample_counts: Mapping[str, int], elapsed_seconds: float) -> None:
         """Count the rows merged since the last call. `sample_counts` are the ledger's totals."""
         row_decay = math.exp(-elapsed_seconds / RECENT_ROWS_SECONDS)
@@ -74,7 +78,8 @@ class ScoreTracker:
             client: retention * blame.get(client, 0.0) + loss_per_row * row_count
             for client, row_count in self._recent_row_counts.items()
         }
-        self._sample_counts, self._unassigned_loss = sample_counts, 0
+        self.skip_rows(sample_counts)  # A suspended client keeps its total until it resumes.
+        self._unassigned_loss = 0
 
     def discard_superseded(self, reports: Iterable[ScoreReport]) -> None:
         """An old evaluation would count again when the server with the newer one restarts."""

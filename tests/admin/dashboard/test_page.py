@@ -233,3 +233,22 @@ def test_page_without_the_token_shows_no_data(admin, page):
     page.goto(str(admin.server.make_url("/")))
     expect(page.get_by_role("status")).to_contain_text("open the whole address")
     assert "Clinic 0" not in page.content()
+
+
+def test_forgetting_is_unknown_until_every_cached_clinic_is_scored(admin, page):
+    scored = create_client("scored", cache_scores={"accuracy": create_cache_score(0.9, 0)})
+    admin.status = create_status([scored, create_client("waiting", cached_samples=128)])
+    admin.open_page(page)
+    expect(page.locator("#forgetting .answer")).to_have_text("Unknown for 1 of 2 clinics")
+    admin.status = create_status([scored])
+    expect(page.locator("#forgetting .answer")).to_have_text("None detected")
+
+
+@pytest.mark.xfail(strict=True, reason="ages are computed with the dashboard's own clock")
+def test_ages_do_not_depend_on_the_dashboards_clock(admin, page, monkeypatch):
+    now = time.time()
+    admin.status = create_status([create_client("training", seen_at=now)])
+    monkeypatch.setattr(server, "time", types.SimpleNamespace(time=lambda: now + 7200))
+    admin.open_page(page)
+    expect(get_cells(page, "#clients", 0).first).to_have_text("training")
+    assert "h ago" not in get_cells(page, "#clients", 0).nth(8).inner_text()

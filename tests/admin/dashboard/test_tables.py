@@ -1,8 +1,18 @@
 import pytest
 
-from cutlayer.admin.dashboard.tables import ClientQuery, create_client_row, select_page
+from cutlayer.admin.dashboard.tables import (
+    ClientQuery,
+    create_client_row,
+    list_server_rows,
+    select_page,
+)
 from cutlayer.protocol.cache_records import ErasureReport
-from tests.admin.dashboard.statuses import create_cache_score, create_client
+from tests.admin.dashboard.statuses import (
+    create_cache_score,
+    create_client,
+    create_server,
+    create_status,
+)
 
 NAMES = ["Hospital São João", "Tromsø", "Łódź", "St Mary\u2019s", "İzmir", "Gießen", "A & 診療所"]
 
@@ -68,3 +78,14 @@ def test_row_of_removed_client_has_its_erasure(unrecoverable_at, pending, expect
     report = ErasureReport("gone", 7, 0, 1.0, unrecoverable_at, {}, pending)
     row = create_client_row(create_client("gone", state="left", erasure=report), None)
     assert (row.flags, row.loss, row.cache_share) == (expected, None, None)
+
+
+def test_the_name_that_equals_the_search_comes_first():
+    names = ["Ardent", "Bradford", "R&D"]
+    assert list_names(map(create_client, names), search="r&d") == ["R&D", "Ardent", "Bradford"]
+
+
+def test_a_server_that_takes_batches_is_not_said_to_refuse_them():
+    servers = [create_server(0, healthy=False), create_server(1, healthy=False, gauges={})]
+    rows = list_server_rows(create_status(servers=servers))
+    assert [row.state for row in rows] == ["up, degraded", "up, refusing batches"]

@@ -3,6 +3,7 @@
 import asyncio
 from unittest.mock import AsyncMock, Mock
 
+import msgspec
 import pytest
 import torch
 from torch.nn import functional
@@ -115,6 +116,20 @@ async def test_a_client_is_flagged_if_it_stopped_after_the_last_periodic_update(
     node.on_evaluation(create_evaluation("a", lost_count=20, sample_count=0))
 
     assert (await monitor.assess_clients(timeout=1))["a"].forgotten
+
+
+async def test_a_replaced_server_blames_nobody_for_the_rows_that_it_catches_up_on(monkeypatch):
+    node = create_node(sample_count=0)
+    monitor = forgetting.ForgettingMonitor(node)
+    node.driver.version.ledger["a"].sample_count = 9000
+    for lost_count in (0, 20):
+        node.on_evaluation(create_evaluation("a", lost_count))
+    with monkeypatch.context() as patch, pytest.raises(InterruptedError):
+        patch.setattr(asyncio, "sleep", AsyncMock(side_effect=[None, InterruptedError]))
+        await monitor.run()
+
+    report = msgspec.msgpack.decode(await monitor._answer_scores(1, b""), type=ScoreReport)
+    assert report.blame == {"a": 0}
 
 
 async def test_old_loss_does_not_return_when_the_new_scoring_server_restarts(monkeypatch):

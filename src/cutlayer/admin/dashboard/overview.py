@@ -26,6 +26,7 @@ class Overview(msgspec.Struct, frozen=True):
     quality: NetworkQuality | None
     score_metric: str | None
     scored_client_count: int
+    unscored_client_count: int
     oldest_scored_at: float | None
     forgotten: ClientGroup
     causes: ClientGroup
@@ -47,6 +48,10 @@ def summarize_status(status: StatusReply, time: float) -> tuple[Overview, list[C
         quality=status.quality,
         score_metric=metric,
         scored_client_count=len(score_times),
+        unscored_client_count=sum(
+            each.state == "active" and each.cached_samples > 0 and not each.cache_scores
+            for each in status.clients
+        ),
         oldest_scored_at=min(score_times, default=None),
         forgotten=_create_group([row for each, row in pairs if each.forgotten], "cache_change"),
         causes=_create_group([row for row in rows if row.name in causes], "harm_share", True),

@@ -84,9 +84,13 @@ def _create_server_row(server: ServerStatus, status: StatusReply) -> ServerRow:
         # Without a majority, the dashboard or the answering server may be the one that is cut off.
         return ServerRow(server.address, "down" if status.can_commit else "unreachable")
     state = describe_server_state(server) if status.can_commit else "unavailable"
+    if state == "unavailable":
+        has_problem = server.report and server.report.problem
+        takes_batches = status.can_commit and server.gauges.get("workers") and not has_problem
+        state = "up, degraded" if takes_batches else "up, refusing batches"
     return ServerRow(
         address=server.address,
-        state="up, refusing batches" if state == "unavailable" else state,
+        state=state,
         version=server.version,
         digest=server.digest[:12] or None,
         worker_count=server.gauges.get("workers"),
@@ -138,15 +142,21 @@ def _describe_erasure(report: ErasureReport | None) -> list[str]:
 
 
 def select_page(rows: Sequence[ClientRow], query: ClientQuery) -> ClientPage:
-    """Each word of the search must be part of the name, or a word of the state or the flags."""
+    """Each word of the search must be part of the name, or a word of the state or the flags.
+
+    A name that equals the search comes first.
+    """
     search = _fold_text(query.search)
     words = re.findall(r"\w+", search) or search.split()
     matches = [row for row in rows if all(_has_word(row, word) for word in words)]
     page_count = max(1, -(-len(matches) // PAGE_ROW_COUNT))
     page = min(query.page, page_count - 1)
     start = page * PAGE_ROW_COUNT
-    page_rows = sort_rows(matches, query.sort, query.descending)[start : start + PAGE_ROW_COUNT]
-    return ClientPage(page_rows, page, page_count, len(matches), len(rows))
+    matches = sort_rows(matches, query.sort, query.descending)
+    matches.sort(key=lambda row: _fold_text(row.name) != search.strip())
+    return ClientPage(
+        matches[start : start + PAGE_ROW_COUNT], page, page_count, len(matches), len(rows)
+    )
 
 
 def sort_rows(rows: Iterable[ClientRow], field: str, descending: bool) -> list[ClientRow]:

@@ -12,7 +12,7 @@ export const formatScore = (value, metric) => (metric === "mean_auroc" ? value.t
 export function describeQuality({ quality, forgotten, score_metric: metric, time: statusTime }, series, now) {
   if (!metric) {
     return [
-      createParagraph("answer", "No held-out scores yet"),
+      createParagraph("answer", "No held-out scores of active clinics"),
       createParagraph("muted", "Clinics report them if they run cutlayer train with --report-scores. Until then, see the training loss below."),
     ];
   }
@@ -46,12 +46,13 @@ function listClients(group, columns) {
 }
 
 export function describeForgetting(overview, now, formatCacheScore) {
-  const { forgotten, causes, suspects, scored_client_count: scoredCount } = overview;
+  const { forgotten, causes, suspects, scored_client_count: scoredCount, unscored_client_count: unscoredCount } = overview;
   const age = formatAge(now - overview.oldest_scored_at);
   const scope = `${formatCount(scoredCount, "clinic")} scored on held-out cached rows; oldest score ${age}`;
   const suspectList = suspects.count > 0 && listClients(suspects, [["Suspect labels", "name"]]);
   if (!scoredCount) return [createParagraph("answer", "Unknown"), createParagraph("muted", "No clinic's cached rows are scored yet.")];
-  if (!forgotten.count) return [createParagraph("answer", "None detected"), createParagraph("muted", `${scope}.`), suspectList];
+  const answer = unscoredCount ? `Unknown for ${formatInteger(unscoredCount)} of ${formatCount(scoredCount + unscoredCount, "clinic")}` : "None detected";
+  if (!forgotten.count) return [createParagraph("answer", answer), createParagraph("muted", `${scope}.`), suspectList];
   return [
     createParagraph("answer bad", formatCount(forgotten.count, "clinic")),
     createParagraph("muted", `Of ${scope}.`),

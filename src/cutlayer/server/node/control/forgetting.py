@@ -32,9 +32,13 @@ class ForgettingMonitor:
         node.peers.register("scores", self._answer_scores)
 
     async def run(self) -> None:
+        has_caught_up = False
         for update_index in itertools.count():
             await asyncio.sleep(UPDATE_SECONDS)
             version = self._node.driver.version
+            if not has_caught_up:  # The rows that a starting server learns of may be of any age.
+                self._tracker.skip_rows(_get_sample_counts(version))
+                has_caught_up = not self._node.driver.get_status().unavailable_reason
             self._tracker.assign_blame(_get_sample_counts(version), UPDATE_SECONDS)
             cached = _list_cached_clients(version)
             self._tracker.retain_evaluations(set(cached))
