@@ -190,6 +190,13 @@ class RareViewTail(nn.Conv2d):
         return self.output(images.view(len(images), -1) if is_large else images.flatten(1))
 
 
+class Float32OnlyTail(TwoLayerTail):
+    """`index_add` refuses the bfloat16 values that autocast gives it."""
+
+    def compute_features(self, rows):
+        return torch.zeros(len(rows), 16).index_add(1, torch.arange(16), self.hidden(rows))
+
+
 def build_channels_last():
     """The dropout may work in place only because `Flatten` copies a channels-last tensor."""
     layers = nn.Conv2d(4, 4, 3), nn.ReLU(), nn.Flatten(), nn.Dropout(0.1, inplace=True)

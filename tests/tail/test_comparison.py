@@ -196,3 +196,8 @@ def test_reference_tail_keeps_bfloat16_and_shared_passes():
     replica = Harness(Task(structs.replace(settings, precision="bfloat16"))).replica
     assert replica.committed.is_bfloat16
     assert replica.group_limits == (8, True)
+
+
+def test_tail_that_fails_under_autocast_trains_after_a_change_to_bfloat16():
+    harness = create_harness("stateful_tails:Float32OnlyTail", "bfloat16")
+    assert_step_matches_export(harness, create_batch(), 1e-5)
