@@ -108,6 +108,13 @@ def test_targets_of_a_custom_loss_are_stored(tmp_path, expected):
     assert cache.draw_rows(5).targets.tolist() == [expected] * 5
 
 
+def test_mix_of_a_custom_loss_may_rise_if_either_row_may():
+    codec = RowCodec(TaskSettings("", (4,), 3, "module:function"), (4,))
+    targets = np.array([[1, 1, 1, 0], [0, 0.5, -1, 0]])
+    rows = codec.quantize_rows(np.eye(2, 4, dtype=np.float32), targets)
+    assert codec.mix_rows(rows, rows[::-1], np.zeros(2, int))[1].tolist() == [[1, 0.5, -1, 0]] * 2
+
+
 def test_clients_are_drawn_equally_whatever_they_hold(tmp_path):
     cache = Cache(tmp_path)
     cache.add_block("small", 2)

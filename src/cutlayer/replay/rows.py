@@ -7,6 +7,7 @@ from collections.abc import Callable, Iterable, Sequence
 import numpy as np
 from numpy.typing import NDArray
 
+from cutlayer.model.losses import UNDIRECTED_TARGET
 from cutlayer.protocol.bfloat16 import Array
 from cutlayer.protocol.formats.layout import has_features_last
 from cutlayer.protocol.task import TaskSettings
@@ -167,6 +168,11 @@ class RowCodec:
         activations = self._mix_activations(rows, partners, boxes)
         fractions = np.prod((boxes[..., 1] - boxes[..., 0]) / self._shape[1:], axis=1)[:, None]
         targets = (1 - fractions) * rows["targets"] + fractions * partners["targets"]
+        if self._task.has_custom_loss:
+            # As with findings, an output may rise if either row calls for it.
+            pairs = np.stack([rows["targets"], partners["targets"]])
+            is_undirected = (pairs == UNDIRECTED_TARGET).any(axis=0)
+            targets = np.where(is_undirected, UNDIRECTED_TARGET, pairs.max(axis=0))
         targets[np.minimum(rows["targets"], partners["targets"]) < 0] = UNKNOWN_LABEL
         return activations.reshape(-1, *self._task.activation_shape), targets.astype(np.float32)
 
