@@ -20,6 +20,10 @@ def draw_rows(row_count=128, prevalence=0.3, margin=4.0, seed=0):
     return margin * labels + generator.standard_normal(labels.shape, np.float32), labels
 
 
+def create_tracker(labels, has_public_head=True):
+    return MarginTracker(labels, is_multilabel=True, has_public_head=has_public_head)
+
+
 def list_matches(outputs, labels, is_multilabel=True):
     conflicts = find_conflicts(outputs, labels, is_multilabel)
     return {each.class_index: each.matching_index for each in conflicts}
@@ -91,7 +95,7 @@ def test_a_conflict_ends_once_the_latest_rows_are_predicted():
 )
 def test_harm_is_a_loss_from_the_largest_margin(conflict, factor, expected_loss):
     outputs, labels = draw_rows()
-    tracker = MarginTracker(labels, is_multilabel=True)
+    tracker = create_tracker(labels)
     assert tracker.find_harm(0.5 * outputs, [conflict]) is None
     assert tracker.find_harm(outputs, [conflict]) is None
     harm = tracker.find_harm(factor * outputs, [conflict])
@@ -100,7 +104,7 @@ def test_harm_is_a_loss_from_the_largest_margin(conflict, factor, expected_loss)
 
 def test_a_class_that_the_other_clients_never_taught_cannot_be_harmed():
     outputs, labels = draw_rows(margin=0.3)
-    tracker, conflicts = MarginTracker(labels, is_multilabel=True), [Conflict(1, 2, 2.0)]
+    tracker, conflicts = create_tracker(labels), [Conflict(1, 2, 2.0)]
     assert tracker.find_harm(outputs, conflicts) is None
     assert tracker.find_harm(-outputs, conflicts) is None
 
@@ -115,7 +119,7 @@ def test_a_class_that_the_other_clients_never_taught_cannot_be_harmed():
 )
 def test_only_a_lasting_permutation_is_harmful_without_a_loss(conflicts, is_harmful):
     outputs, labels = draw_rows()
-    tracker = MarginTracker(labels, is_multilabel=True)
+    tracker = create_tracker(labels)
     harms = [tracker.find_harm(outputs, conflicts) for _ in range(MIN_PERMUTATION_COUNT)]
     assert not any(harms[:-1])
     assert harms[-1] == ((conflicts[0], 0) if is_harmful else None)
@@ -139,11 +143,20 @@ def test_a_loss_counts_after_the_tail_has_adopted_swapped_labels(
     matching_index, evaluation_count, is_harmful
 ):
     outputs, labels = draw_rows()
-    tracker, conflict = MarginTracker(labels, is_multilabel=True), Conflict(1, matching_index, 2.0)
+    tracker, conflict = create_tracker(labels), Conflict(1, matching_index, 2.0)
     for _ in range(evaluation_count):
         assert tracker.find_harm(outputs, [conflict]) is None
     assert tracker.find_harm(0.85 * outputs, []) is None
     assert bool(tracker.find_harm(0.75 * outputs, [])) == is_harmful
+
+
+def test_a_private_head_is_harmful_only_if_the_classes_separate_less():
+    outputs, labels = draw_rows()
+    tracker = create_tracker(labels, has_public_head=False)
+    conflicts = [Conflict(1, 2, 2.0, is_permutation=True)]
+    for factor in np.linspace(1, 0.5, 2 * MIN_PERMUTATION_COUNT):
+        assert tracker.find_harm(factor * outputs, conflicts) is None
+    assert tracker.find_harm(outputs - 2 * labels, conflicts)
 
 
 @pytest.mark.xfail(reason="an output that still predicts its labels has no conflict", strict=True)

@@ -116,9 +116,13 @@ class MarginTracker:
 
     `repeated_matches` has each conflict that had a matching class at two evaluations. It stays,
     because a conflict also ends when the tail adopts the client's labels.
+
+    Without `has_public_head`, correct labels can conflict too, since each head has its own code
+    for the classes. Only a loss of effect, which a mere scaling of the outputs lacks, counts then.
     """
 
-    def __init__(self, labels: Floats, is_multilabel: bool) -> None:
+    def __init__(self, labels: Floats, is_multilabel: bool, has_public_head: bool) -> None:
+        self._has_public_head = has_public_head
         self._labels = labels
         self._is_multilabel = is_multilabel
         self._max_values = np.zeros(labels.shape[1], np.float32)
@@ -139,7 +143,8 @@ class MarginTracker:
         """
         margins = Margins(outputs, self._labels, self._is_multilabel, MIN_REFERENCE_LABEL_COUNT)
         is_learned = margins.find_related_classes(margins.effects)
-        self._max_values = np.maximum(self._max_values, margins.values * is_learned)
+        values = margins.values if self._has_public_head else margins.effects
+        self._max_values = np.maximum(self._max_values, values * is_learned)
         confirmed = [
             each
             for each in conflicts
@@ -151,10 +156,11 @@ class MarginTracker:
         self._previous_matches |= matches.keys()
         for conflict in (*confirmed, *self.repeated_matches.values()):
             index = conflict.class_index
-            loss = float(1 - margins.values[index] / self._max_values[index])
+            loss = float(1 - values[index] / self._max_values[index])
             if loss > (MAX_MARGIN_LOSS if index in matches else MAX_MARGIN_LOSS_WITHOUT_MATCH):
                 return conflict, loss
-        if permutations := [each for each in confirmed if each.is_permutation]:
+        permutations = [each for each in confirmed if each.is_permutation]
+        if permutations and self._has_public_head:
             self._permutation_count += 1
             if self._permutation_count >= MIN_PERMUTATION_COUNT:
                 return permutations[0], 0.0

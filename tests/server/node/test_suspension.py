@@ -7,6 +7,7 @@ from unittest.mock import AsyncMock, Mock
 import msgspec
 import pytest
 import torch
+from safetensors.torch import save_file
 
 from cutlayer import AuthenticationError, Client
 from cutlayer.admin.operations import set_client_state
@@ -29,8 +30,19 @@ class_names = ["normal", "opacity", "effusion", "nodule"]
 
 [merge]
 learning_rate = 0.02
+
+[clinic]
+head = "linear:build_head"
+head_weights = "head.safetensors"
+image_size = 2
 """
-TAIL = "import torch\ndef build_tail():\n    return torch.nn.Linear(4, 4)\n"
+MODELS = """
+from torch import nn
+def build_tail():
+    return nn.Linear(4, 4)
+def build_head():
+    return nn.Sequential(nn.Flatten(), nn.Linear(4, 4, bias=False))
+"""
 CORRECT, SWAPPED = [0, 1, 2, 3], [0, 2, 1, 3]
 SETTINGS = TaskSettings("linear:build_tail", (4,), class_count=2)
 LEARNED_ENTRY = LedgerEntry(label_counts=(500, 500), sample_count=1000, loss=0.2)
@@ -56,7 +68,8 @@ def test_swapped_labels_are_refused_before_absent_clients_lose_accuracy(
     tmp_path, loss, server_count, worker_count
 ):
     (tmp_path / "task.toml").write_text(TASK.format(loss=loss))
-    (tmp_path / "linear.py").write_text(TAIL)
+    (tmp_path / "linear.py").write_text(MODELS)
+    save_file({"1.weight": torch.eye(4)}, tmp_path / "head.safetensors")
     generator = torch.Generator().manual_seed(0)
     test_activations, test_classes = draw_rows(generator, 512)
     with LocalCluster(tmp_path, server_count, tmp_path / "task.toml", worker_count) as cluster:

@@ -87,6 +87,7 @@ class LabelMonitor:
     def __init__(self, task: Task, link: NodeLink, queue: ComputeQueue, cache: WorkerCache) -> None:
         self._settings, ratio = task.task, task.replay.ratio
         self._is_enabled = ratio == "auto" or ratio >= MIN_REPLAY_RATIO
+        self._has_public_head = task.clinic.head_weights is not None
         self._link = link
         self._queue = queue
         self._cache = cache
@@ -217,7 +218,9 @@ class LabelMonitor:
                 targets.append(rows.targets)
         if not targets:
             return None
-        return batches, MarginTracker(np.concatenate(targets), self._settings.is_multilabel)
+        return batches, MarginTracker(
+            np.concatenate(targets), self._settings.is_multilabel, self._has_public_head
+        )
 
 
 def _describe_harm(conflict: Conflict, margin_loss: float, class_names: Sequence[str]) -> str:
