@@ -7,7 +7,7 @@ absent clinics lost 57 to 64 points of sensitivity on their cached rows. P13 ask
 P11 that joiners cause no forgetting. The manual said only that "valid but wrong labels are trained on", and no scenario of
 [replay's shares](replay-shares.md) has a joiner that contradicts the absent clinics.
 
-**The loss is real, and it is not fixed.** The manual now [states the limit](../docs/guarantees.md#a-clinic-with-wrong-labels).
+**The loss is real.** Release 0.5.0 only stated it as a limit. Since then the servers [suspend such a clinic](bug-wrong-labels-erase-other-clinics.md).
 
 ## Method
 
