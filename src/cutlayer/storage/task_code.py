@@ -30,13 +30,11 @@ class TaskCode:
     def write_copy(self) -> None:
         """Make `directory` hold exactly the files. Those that are intact may be in use."""
         present_files = read_task_files(self.directory)
-        if present_files == self._files:
-            return
         for name in present_files.keys() - self._files.keys():
             (self.directory / name).unlink()
-        # Python takes bytecode for current if the source's size and time in seconds are the same.
+        # Bytecode has no checksum. Python runs it if the source's size and time are unchanged.
         for path in self.directory.rglob("__pycache__/*.pyc"):
-            path.unlink()
+            path.unlink(missing_ok=True)
         for name, content in self._files.items() - present_files.items():
             (self.directory / name).parent.mkdir(parents=True, exist_ok=True)
             (self.directory / name).write_bytes(content)
