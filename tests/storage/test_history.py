@@ -14,6 +14,7 @@ from cutlayer.protocol.errors import FormatVersionError
 from cutlayer.storage.history import (
     FILE_NAME,
     NETWORK,
+    DamagedPointError,
     HistoryPoint,
     HistoryStore,
     compute_mean_scores,
@@ -136,3 +137,12 @@ def test_newer_format_is_refused(tmp_path):
         database.execute("PRAGMA user_version = 99")
     with pytest.raises(FormatVersionError, match="format version 99"):
         HistoryStore(tmp_path)
+
+
+def test_damaged_score_does_not_enter_the_mean(tmp_path):
+    with contextlib.closing(HistoryStore(tmp_path)) as store:
+        store.add_points([create_score("a", 100, 0.9)])
+    path = tmp_path / FILE_NAME
+    path.write_bytes(path.read_bytes().replace(b": 0.9}", b": 0.1}"))
+    with contextlib.closing(HistoryStore(tmp_path)) as store, pytest.raises(DamagedPointError):
+        store.list_score_changes(["a"], 400)

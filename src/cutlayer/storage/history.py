@@ -94,7 +94,7 @@ SELECT CASE {_INTERVAL_CASES} END, max(time), {_SCORE_SUMS}
 FROM (
     SELECT time, {_SCORE_COLUMNS} FROM (
         SELECT time, content, lag(content) OVER (PARTITION BY client ORDER BY bucket) AS previous
-        FROM points WHERE kind = 'scores' AND {_HAS_CLIENT} AND json_valid(content)
+        FROM points WHERE kind = 'scores' AND {_HAS_CLIENT}
     )
 ) GROUP BY 1"""
 _EARLIER_SCORES = f"SELECT 1 FROM points WHERE kind = 'scores' AND {_HAS_CLIENT} AND bucket < :end"
@@ -168,12 +168,12 @@ class HistoryStore:
 
     def list_score_changes(self, clients: Sequence[str], now: float) -> list[ScoreChange]:
         """Return how the sums of the latest scores of `clients` changed in each interval."""
+        names = {"clients": json.dumps(clients)}
+        self._select_points(f"kind = 'scores' AND {_HAS_CLIENT}", names)  # Verifies the checksums.
         ends = _get_tier_ends(_CLIENT_TIERS, now)
         parameters = {f"end_{interval}": end for interval, end in ends.items()}
         parameters |= {f"end_{_CLIENT_TIERS[0].interval}": math.inf}
-        return self._database.execute(
-            _SCORE_CHANGES, parameters | {"clients": json.dumps(clients)}
-        ).fetchall()
+        return self._database.execute(_SCORE_CHANGES, parameters | names).fetchall()
 
     def read_first_scores(self, clients: Sequence[str]) -> HistoryPoint | None:
         """Return the earliest report of `clients`, unless it has expired or was never stored."""
