@@ -105,3 +105,21 @@ def test_watermark_covers_complete_frames_and_notices_their_loss(data_directory)
     (wal_directory / "0-0.wal").rename(wal_directory / "1-9.wal")  # etcd purges old segments.
     assert verify_watermark(wal_directory, watermark)
     assert not verify_watermark(wal_directory, WalWatermark("2-12.wal"))
+
+
+def test_trust_disk_syncs_every_file_of_each_copy_once(data_directory, tmp_path, monkeypatch):
+    (data_directory / "releases").mkdir()
+    (data_directory / "releases/digest").write_bytes(b"weights")
+    disk_identity.sync_copied_directory(data_directory)
+    wait_for_next_creation_time()
+    copy = shutil.copytree(data_directory, tmp_path / "copy")
+    expected_inodes = {path.stat().st_ino for path in (tmp_path, copy, *copy.rglob("*"))}
+    synced_inodes = set()
+    monkeypatch.setattr(
+        os, "fsync", lambda descriptor: synced_inodes.add(os.stat(descriptor).st_ino)
+    )
+    disk_identity.trust_disk(copy)
+    assert synced_inodes >= expected_inodes
+    synced_inodes.clear()
+    disk_identity.sync_copied_directory(copy)
+    assert not synced_inodes

@@ -17,6 +17,7 @@ from cutlayer.protocol.errors import AuthenticationError, ConfigurationError
 from cutlayer.protocol.records import InputScaling
 from cutlayer.protocol.releases import MAX_RELEASE_COUNT, Release
 from cutlayer.protocol.task import TaskSettings
+from cutlayer.system.files import create_directory
 
 
 def has_later_step(session: SessionReply, release: Release) -> bool:
@@ -85,7 +86,7 @@ class PinStore:
 
     def save_pin(self, pinned: PinnedRelease, session: SessionReply) -> None:
         """The latest deleted releases keep their files, since a `restore` can bring them back."""
-        self.directory.mkdir(mode=0o700, exist_ok=True)
+        create_directory(self.directory)
         write_config(self.directory / f"{pinned.release.digest}.json", pinned)
         listed = {release.digest for release in session.releases}
         unlisted = [path for path in self.directory.glob("*.json") if path.stem not in listed]

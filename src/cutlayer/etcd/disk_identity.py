@@ -21,10 +21,11 @@ from cutlayer.etcd.database import has_lost_swap
 from cutlayer.etcd.wal import WalWatermark, find_last_segment, verify_watermark
 from cutlayer.protocol.checked_format import decode_checked, encode_checked
 from cutlayer.protocol.errors import ConfigurationError
-from cutlayer.system.files import sync_directory
+from cutlayer.system.files import sync_directory, sync_tree
 
 FORMAT_VERSION = 1
 MARKER_NAME = "disk-marker"
+_SYNCED_NAME = "synced"
 
 DiskState = Literal["empty", "founding", "joining", "member"]
 
@@ -143,7 +144,20 @@ def trust_disk(data_directory: Path) -> None:
         )
     if fault := find_etcd_fault(data_directory, marker):
         raise ConfigurationError(f"{data_directory} cannot be trusted: {fault}")
+    sync_copied_directory(data_directory)
     write_marker(data_directory, msgspec.structs.replace(marker, fault=""))
+
+
+def sync_copied_directory(data_directory: Path) -> None:
+    """Make every file durable, unless an earlier call has done so for this copy.
+
+    A server takes the files that it finds for synced, and `cp` and `mv` do not sync them.
+    """
+    path = data_directory / _SYNCED_NAME
+    path.touch(mode=0o600)
+    if path.read_bytes() != (identity := _get_file_identity(path).encode()):
+        sync_tree(data_directory)
+        path.write_bytes(identity)
 
 
 def read_marker(path: Path) -> DiskMarker | None:

@@ -20,6 +20,28 @@ def sync_directory(directory: Path) -> None:
         os.close(descriptor)
 
 
+def sync_tree(root: Path) -> None:
+    """Make `root` and all that is readable under it durable, across links and mount points."""
+    for directory, _, names in os.walk(root, followlinks=True):
+        for name in names:
+            try:
+                descriptor = os.open(Path(directory, name), os.O_RDONLY)
+            except OSError:
+                continue  # Its readers treat it as missing or damaged.
+            try:
+                os.fsync(descriptor)
+            finally:
+                os.close(descriptor)
+        sync_directory(Path(directory))
+    sync_directory(root.parent)
+
+
+def create_directory(directory: Path) -> None:
+    """Create `directory` durably with mode 0700, unless it exists."""
+    directory.mkdir(mode=0o700, exist_ok=True)
+    sync_directory(directory.parent)
+
+
 def write_atomically(path: Path, *parts: bytes | bytearray | memoryview) -> None:
     """Replace `path` durably with a file of mode 0600. A crash leaves the old or the new one.
 

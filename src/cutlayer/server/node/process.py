@@ -10,7 +10,7 @@ from pathlib import Path
 import uvloop
 
 from cutlayer.deployment.directories import ServerDirectory
-from cutlayer.etcd.disk_identity import lock_data_directory
+from cutlayer.etcd.disk_identity import lock_data_directory, sync_copied_directory
 from cutlayer.protocol.errors import CutlayerError
 from cutlayer.server.node.control.administration import Administration
 from cutlayer.server.node.control.configuration import Configuration
@@ -61,6 +61,7 @@ def run_node(
     listen_host = listen_host or _choose_listen_host(config.servers[config.index].host)
     try:
         with lock_data_directory(data_directory):
+            sync_copied_directory(data_directory)
             uvloop.run(_serve_node(directory, data_directory, workers, listen_host, device))
     except ExceptionGroup as group:
         error: Exception = group
