@@ -208,7 +208,9 @@ def remove_cached_inodes(tmp_path):
         contextlib.closing(sqlite3.connect(tmp_path / "cache/images.sqlite")) as database,
         database,
     ):
-        database.create_function("remove_inode", 1, lambda text: re.sub(r" \d+/", "/", text))
+        database.create_function(
+            "remove_inode", 1, lambda text: re.sub(r" \d+(/\d+).*", r"\1", text)
+        )
         for table in ("images", "headers"):
             database.execute(f"UPDATE {table} SET signature = remove_inode(signature)")
 
@@ -316,3 +318,26 @@ def test_rows_of_one_finding_each_are_merged_unless_they_contradict(
     label_file = read_labels(tmp_path / "labels.csv", ("x", "y"), True, options)
     samples = collect_samples(label_file, ImageDirectory(tmp_path), cache).samples
     assert [(sample.label, sample.patient) for sample in samples] == expected
+
+
+@pytest.mark.parametrize("column", ["pixels", "digest", "patient"])
+def test_damaged_cache_row_is_read_from_the_image_again(tmp_path, cache, column):
+    paths = {name: tmp_path / name for name in "ab"}
+    for index, (name, path) in enumerate(paths.items()):
+        pixels = np.eye(8, k=index, dtype="u2") * 4000
+        write_dicom(path, pixels, PatientID=name, AccessionNumber=name)
+    path, images = paths["a"], cache.update(list(paths.values()))
+    pixels, headers = cache.read_pixels(path), cache.read_headers(paths)
+    assert headers["a"] != headers["b"]
+    with (
+        contextlib.closing(sqlite3.connect(tmp_path / "cache/images.sqlite")) as database,
+        database,
+    ):
+        for table, name in (("images", column), ("headers", "content")):
+            database.execute(
+                f"UPDATE {table} SET {name} = (SELECT {name} FROM {table} WHERE path = ?)",
+                [os.fsencode(paths["b"])],
+            )
+    assert cache.update(list(paths.values())) == images
+    assert cache.read_headers(paths) == headers
+    np.testing.assert_array_equal(cache.read_pixels(path), pixels)

@@ -6,6 +6,7 @@ import sqlite3
 from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from pathlib import Path
+from typing import NamedTuple
 
 import msgspec
 import numpy as np
@@ -14,7 +15,7 @@ from numpy.typing import NDArray
 
 from cutlayer.clinic.scans.decoder_pool import decode_images, read_headers
 from cutlayer.clinic.scans.headers import HEADER_REVISION, FileHeader
-from cutlayer.clinic.scans.images import DECODER_REVISION, DecodeFailure
+from cutlayer.clinic.scans.images import DECODER_REVISION, DecodedImage, DecodeFailure
 from cutlayer.protocol.errors import ConfigurationError, FormatVersionError
 
 FORMAT_VERSION = 1
@@ -38,8 +39,30 @@ class CachedImage:
     patient: str
 
 
+class _ImageRow(NamedTuple):
+    """`pixel_checksum` is empty in a row of release 0.5.0."""
+
+    signature: str
+    pixel_checksum: str
+    digest: str
+    patient: str
+
+
+def _append_checksum(signature: str, path: Path, *values: str | bytes) -> str:
+    """Return the column `signature` of a row that holds `values`. SQLite has no checksums."""
+    content = msgspec.msgpack.encode((signature, os.fsencode(path), values))
+    return f"{signature}/{xxhash.xxh3_64_hexdigest(content)}"
+
+
+def _encode_pixels(image: DecodedImage) -> bytes:
+    return image.pixels.astype("<u2").tobytes()
+
+
 class ImageCache:
-    """Decoded images by absolute path. Several processes may share one `directory`."""
+    """Decoded images by absolute path. Several processes may share one `directory`.
+
+    What fails its checksum is read from the image's file again.
+    """
 
     def __init__(self, directory: Path, image_size: int) -> None:
         directory.mkdir(mode=0o700, exist_ok=True)
@@ -71,12 +94,9 @@ class ImageCache:
                     results[path] = DecodeFailure("unreadable", str(error))
                     continue
                 signature = f"{file_signature}/{DECODER_REVISION}"
-                row = self._database.execute(
-                    "SELECT signature, digest, patient FROM images WHERE path = ?",
-                    [os.fsencode(path)],
-                ).fetchone()
-                if row and row[0] == signature:
-                    results[path] = CachedImage(*row[1:])
+                row = self._read_row(path)
+                if row and row.signature == signature and row.pixel_checksum:
+                    results[path] = CachedImage(row.digest, row.patient)
                 else:
                     stale_signatures[path] = signature
             images = decode_images(list(stale_signatures), self._image_size)
@@ -85,11 +105,15 @@ class ImageCache:
                     self._database.execute("DELETE FROM images WHERE path = ?", [os.fsencode(path)])
                     results[path] = image
                     continue
-                pixels = image.pixels.astype("<u2").tobytes()
-                digest = self._choose_digest(path, signature, pixels)
+                pixels = _encode_pixels(image)
+                pixel_checksum = xxhash.xxh3_64_hexdigest(pixels)
+                digest = self._choose_digest(path, signature, pixel_checksum)
+                column = _append_checksum(
+                    f"{signature}/{pixel_checksum}", path, digest, image.patient
+                )
                 self._database.execute(
                     "REPLACE INTO images VALUES (?, ?, ?, ?, ?)",
-                    (os.fsencode(path), signature, digest, image.patient, pixels),
+                    (os.fsencode(path), column, digest, image.patient, pixels),
                 )
                 results[path] = CachedImage(digest, image.patient)
         return results
@@ -97,23 +121,26 @@ class ImageCache:
     def read_headers(self, paths: Mapping[str, Path]) -> dict[str, FileHeader]:
         """Return the header for each key of `paths`. That of an unreadable file is empty."""
         results = dict.fromkeys(paths, FileHeader())
-        stale_keys = {}
+        stale_signatures = {}
         with self._translate_errors():
             for name, path in paths.items():
                 with contextlib.suppress(OSError):
-                    key = os.fsencode(path), f"{self._read_signature(path)}/{HEADER_REVISION}"
-                    if row := self._database.execute(
-                        "SELECT content FROM headers WHERE path = ? AND signature = ?", key
-                    ).fetchone():
-                        results[name] = msgspec.json.decode(row[0], type=FileHeader)
+                    signature = f"{self._read_signature(path)}/{HEADER_REVISION}"
+                    row = self._database.execute(
+                        "SELECT signature, content FROM headers WHERE path = ?", [os.fsencode(path)]
+                    ).fetchone()
+                    if row and row[0] == _append_checksum(signature, path, row[1]):
+                        results[name] = msgspec.json.decode(row[1], type=FileHeader)
                     else:
-                        stale_keys[name] = key
-            headers = read_headers([paths[name] for name in stale_keys])
-            for (name, key), header in zip(stale_keys.items(), headers, strict=True):
+                        stale_signatures[name] = signature
+            headers = read_headers([paths[name] for name in stale_signatures])
+            for (name, signature), header in zip(stale_signatures.items(), headers, strict=True):
                 if header is not None:
                     results[name] = header
+                    path, content = paths[name], msgspec.json.encode(header)
                     self._database.execute(
-                        "REPLACE INTO headers VALUES (?, ?, ?)", (*key, msgspec.json.encode(header))
+                        "REPLACE INTO headers VALUES (?, ?, ?)",
+                        (os.fsencode(path), _append_checksum(signature, path, content), content),
                     )
         return results
 
@@ -137,23 +164,50 @@ class ImageCache:
         """Return the pixels of a file for which `update` returned a CachedImage."""
         with self._translate_errors():
             row = self._database.execute(
-                "SELECT pixels FROM images WHERE path = ?", [os.fsencode(path)]
+                "SELECT signature, pixels FROM images WHERE path = ?", [os.fsencode(path)]
             ).fetchone()
         if row is None:
             raise ConfigurationError(f"{path} was deleted during this run; run the command again")
-        return np.frombuffer(row[0], "<u2").reshape(self._image_size, self._image_size)
+        column, pixels = row
+        if f"/{xxhash.xxh3_64_hexdigest(pixels)}/" not in column:
+            # The row stays: a damaged link leads to pages of other rows, which a write would free.
+            [image] = decode_images([path], self._image_size)
+            pixels = b"" if isinstance(image, DecodeFailure) else _encode_pixels(image)
+            if f"/{xxhash.xxh3_64_hexdigest(pixels)}/" not in column:
+                raise ConfigurationError(
+                    f"image cache {self._directory} is damaged at {path}; delete the cache"
+                )
+        return np.frombuffer(pixels, "<u2").reshape(self._image_size, self._image_size)
 
-    def _choose_digest(self, path: Path, signature: str, pixels: bytes) -> str:
+    def _read_row(self, path: Path) -> _ImageRow | None:
+        """Return None if the row is missing or fails its checksum. The pixels are not verified."""
+        query = "SELECT signature, digest, patient FROM images WHERE path = ?"
+        if not (row := self._database.execute(query, [os.fsencode(path)]).fetchone()):
+            return None
+        column, digest, patient = row
+        if column.count("/") <= 1:
+            return _ImageRow(column, "", digest, patient)
+        checked_part = column.rpartition("/")[0]
+        if column != _append_checksum(checked_part, path, digest, patient):
+            return None
+        signature, _, pixel_checksum = checked_part.rpartition("/")
+        return _ImageRow(signature, pixel_checksum, digest, patient)
+
+    def _choose_digest(self, path: Path, signature: str, pixel_checksum: str) -> str:
         """The digest identifies a sample, so a new decoder or an equal copy must not change it."""
-        query = "SELECT signature, digest, pixels FROM images WHERE path = ?"
-        if row := self._database.execute(query, [os.fsencode(path)]).fetchone():
-            old_file, _, old_revision = row[0].partition("/")
+        if row := self._read_row(path):
+            query = "SELECT pixels FROM images WHERE path = ?"
+            old_checksums = [row.pixel_checksum] + [
+                xxhash.xxh3_64_hexdigest(pixels)
+                for (pixels,) in self._database.execute(query, [os.fsencode(path)])
+            ]
+            old_file, _, old_revision = row.signature.partition("/")
             new_file, _, new_revision = signature.partition("/")
             # Release 0.5.0 wrote the signature without its last field, the inode.
             is_same_file = old_file in (new_file, new_file.rpartition(" ")[0])
-            if row[2] == pixels or (is_same_file and old_revision != new_revision):
-                return str(row[1])
-        return xxhash.xxh3_64_hexdigest(pixels)
+            if pixel_checksum in old_checksums or (is_same_file and old_revision != new_revision):
+                return row.digest
+        return pixel_checksum
 
     def _read_signature(self, path: Path) -> str:
         # The change time reveals a replacement that preserved the size and modification time.
