@@ -9,6 +9,7 @@ from cutlayer.bench.cluster.local import LocalCluster
 from cutlayer.clinic.classifier import Classifier
 from cutlayer.clinic.offline_model import ModelHeader, OfflineModel, describe_export
 from cutlayer.clinic.task_description import TaskDescription
+from cutlayer.model.safetensors_file import read_safetensors
 
 TASK = """
 [task]
@@ -57,5 +58,7 @@ def test_export_keeps_its_finding_offsets_after_the_setting_changes(tmp_path, cl
     session, path = client.get_session(), tmp_path / "tail.safetensors"
     path.write_bytes(cluster.admin.export())
     changed_task = replace(session.task, finding_offsets=not session.task.finding_offsets)
-    description, _ = describe_export(path, TaskDescription(changed_task, session.clinic))
+    description, _ = describe_export(
+        read_safetensors(path), TaskDescription(changed_task, session.clinic)
+    )
     assert description.task == session.task

@@ -386,7 +386,7 @@ def test_only_a_new_reference_head_defaults_to_muon(ledger, has_own_head, expect
     path = ledger.state_directory / "training" / "head.safetensors"
     checkpoint, sections = tensor_file.read_tensor_file(path, Checkpoint)
     assert checkpoint.optimizer == expected
-    metadata, _ = tensor_file.read_safetensors(path)
+    metadata = tensor_file.read_safetensors(path).metadata
     assert metadata["format_version"] == {"adam": "1", "whitened_muon": "2"}[expected]
     assert ("exp_avg" if expected == "adam" else "whitening") in sections["optimizer.0"]
     torch.jit.script(head_trainer.head)  # It fails if a hook remains.

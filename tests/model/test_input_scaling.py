@@ -16,6 +16,7 @@ from cutlayer.clinic.task_description import TaskDescription
 from cutlayer.model.input_scaling import InputScaler, scale_activations
 from cutlayer.model.layout import Layout
 from cutlayer.model.normalization import calibrate_statistics
+from cutlayer.model.safetensors_file import read_safetensors
 from cutlayer.protocol.errors import FormatVersionError
 from cutlayer.protocol.records import InputScaling, LedgerEntry
 from cutlayer.protocol.task import MergeSettings, Task, TaskSettings
@@ -213,7 +214,9 @@ def test_export_of_release_0_4_0_with_a_gain_loads_everywhere(tmp_path):
     with pytest.raises(RuntimeError, match="cutlayer_input_gain"):
         tail.load_state_dict(export)
 
-    assert load_export(tail, path, TaskDescription(network.task.task, network.task.clinic))
+    assert load_export(
+        tail, read_safetensors(path), TaskDescription(network.task.task, network.task.clinic)
+    )
     expected_outputs = network.replica.predict(activations, InputScaling(256))
     torch.testing.assert_close(tail(activations), expected_outputs)
     attach_scaling(tail, InputScaling(), activations.ndim)
@@ -237,7 +240,7 @@ def test_export_that_release_0_4_0_may_have_folded_is_recognized(tmp_path):
 
     def is_unscaled(metadata):
         safetensors.torch.save_file(state, path, metadata)
-        return load_export(build_convolutional(), path, description)
+        return load_export(build_convolutional(), read_safetensors(path), description)
 
     assert is_unscaled({"version": "7"})
     state["1.running_mean"] += torch.finfo(torch.float32).tiny

@@ -2,7 +2,7 @@
 
 import contextlib
 import os
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from pathlib import Path
 
 import filelock
@@ -18,15 +18,17 @@ from cutlayer.clinic.task_description import TaskDescription
 from cutlayer.clinic.tensor_file import (
     FORMAT_VERSION,
     MUON_FORMAT_VERSION,
-    read_safetensors,
+    decode_tensor_file,
+    is_tensor_file,
     read_tensor_file,
     write_tensor_file,
 )
 from cutlayer.clinic.thresholds import LabelExamples, Thresholds, estimate_distinct_labels
+from cutlayer.model.safetensors_file import read_safetensors
 from cutlayer.protocol.api import SessionReply
 from cutlayer.protocol.errors import ConfigurationError
 from cutlayer.protocol.records import MAX_PENDING_STEPS, InputScaling
-from cutlayer.system.files import sync_directory, write_atomically
+from cutlayer.system.files import create_directory, sync_directory, write_atomically
 
 MAX_INTERRUPTED_STEP_COUNT = 2
 _SPARE_BYTES = 256 << 10
@@ -101,19 +103,28 @@ def load_initial_head(
     path: Path, description: TaskDescription, own_function: str | None
 ) -> nn.Module:
     """Build a head from a checkpoint, an offline model, or a plain safetensors state dict."""
-    metadata, weights = read_safetensors(path)
-    header = _HeadHeader()
-    if {"format_version", "header"} <= metadata.keys():
-        header, sections = read_tensor_file(path, _HeadHeader)
+    file = read_safetensors(path)
+    header, weights = _HeadHeader(), file.tensors
+    if is_tensor_file(file):
+        header, sections = decode_tensor_file(file, _HeadHeader)
         weights = sections.get("head", {})
     head = build_head(description, own_function, header.layer_types)
     load_weights(head, weights, "head", path)
     return head
 
 
+def has_weights(head: nn.Module, weights: Mapping[str, torch.Tensor]) -> bool:
+    """Return whether the state dict of `head` equals `weights`."""
+    return _compute_head_digest(head) == _compute_weights_digest(weights)
+
+
 def _compute_head_digest(head: nn.Module) -> str:
+    return _compute_weights_digest(head.state_dict())
+
+
+def _compute_weights_digest(weights: Mapping[str, torch.Tensor]) -> str:
     digest = xxhash.xxh3_128()
-    for _, tensor in sorted(head.state_dict().items()):
+    for _, tensor in sorted(weights.items()):
         digest.update(tensor.cpu().flatten().contiguous().view(torch.uint8).numpy().tobytes())
     return digest.hexdigest()
 
@@ -129,11 +140,13 @@ class CheckpointStore:
         self._origin_path = self._directory / "origin.safetensors"
         self._unrecorded_steps_path = self._directory / "unrecorded-steps.safetensors"
         self._consent_path = self._directory / "report-scores"
+        # `evaluate` stores thresholds while `train` holds the other lock.
+        self._thresholds_lock = filelock.FileLock(self._directory / "thresholds.lock", mode=0o600)
 
     @contextlib.contextmanager
     def lock(self) -> Iterator[None]:
         """Exclude other writers. The operating system releases the lock if the process dies."""
-        self._directory.mkdir(mode=0o700, exist_ok=True)
+        create_directory(self._directory)
         lock = filelock.FileLock(self._directory / "lock", mode=0o600)
         try:
             lock.acquire(blocking=False)
@@ -143,8 +156,9 @@ class CheckpointStore:
                 "wait for it or stop it"
             ) from None
         try:
-            for interrupted_write in self._directory.glob(".*.tmp"):
-                interrupted_write.unlink()
+            with self._thresholds_lock:
+                for interrupted_write in self._directory.glob(".*.tmp"):
+                    interrupted_write.unlink()
             yield
         finally:
             lock.release()
@@ -204,7 +218,24 @@ class CheckpointStore:
 
     def save_thresholds(self, step_id: int, head: nn.Module, thresholds: Thresholds) -> None:
         header = _ThresholdsHeader(step_id, thresholds, _compute_head_digest(head))
-        write_tensor_file(self._thresholds_path, header, {})
+        with self._thresholds_lock:
+            write_tensor_file(self._thresholds_path, header, {})
+
+    def is_head_stored(self, head: nn.Module) -> bool:
+        """Return False if `head` has been trained further, or removed, since `load_head`."""
+        if not self._head_path.exists():
+            return False
+        _, sections = read_tensor_file(self._head_path, Checkpoint)
+        return has_weights(head, sections.get("head", {}))
+
+    def save_thresholds_of_stored_head(
+        self, step_id: int, head: nn.Module, thresholds: Thresholds
+    ) -> None:
+        """Do nothing if another process has saved a head other than `head` after `step_id`."""
+        with self._thresholds_lock:
+            stored = self.read_checkpoint()
+            if stored and stored.step_id == step_id and self.is_head_stored(head):
+                self.save_thresholds(step_id, head, thresholds)
 
     def delete_thresholds(self) -> None:
         if self._thresholds_path.exists():
@@ -220,7 +251,7 @@ class CheckpointStore:
     def update_report_consent(self, reports_scores: bool | None) -> bool:
         """Store `reports_scores` unless it is None, and return whether scores may be reported."""
         if reports_scores:
-            self._directory.mkdir(mode=0o700, exist_ok=True)
+            create_directory(self._directory)
             write_atomically(self._consent_path)
         elif reports_scores is not None and self._consent_path.exists():
             self._consent_path.unlink()
@@ -267,7 +298,7 @@ class CheckpointStore:
         stored = self.read_unrecorded_steps()
         if sample_count and not (stored and stored.sample_count == session.sample_count):
             digests = frozenset(release.digest for release in session.releases)
-            self._directory.mkdir(mode=0o700, exist_ok=True)
+            create_directory(self._directory)
             steps = UnrecordedSteps(session.sample_count, digests)
             write_tensor_file(self._unrecorded_steps_path, steps, {})
         return sample_count

@@ -6,13 +6,14 @@ from collections.abc import Iterable
 from dataclasses import dataclass
 from pathlib import Path
 
+import filelock
 import msgspec
 from msgspec.structs import replace
 from torch import nn
 
 from cutlayer.client.client import Client
 from cutlayer.client.releases import PinnedRelease, PinStore, check_membership, has_later_step
-from cutlayer.clinic.checkpoint import Checkpoint, CheckpointStore
+from cutlayer.clinic.checkpoint import Checkpoint, CheckpointStore, has_weights
 from cutlayer.clinic.classifier import Classifier
 from cutlayer.clinic.models import build_head, list_layer_types, load_weights
 from cutlayer.clinic.offline_model import ModelHeader
@@ -48,6 +49,11 @@ class KeptHeads:
     client: Client
     session: SessionReply
     description: TaskDescription
+
+    @functools.cached_property
+    def _lock(self) -> filelock.BaseFileLock:
+        """Held from the check of a stored head to its replacement, by any command."""
+        return filelock.FileLock(self.client.state_directory / "releases.lock", mode=0o600)
 
     def is_head_matching(self, release: Release, checkpoint: Checkpoint) -> bool:
         """Return whether the head has not changed since `release` was created.
@@ -106,8 +112,10 @@ class KeptHeads:
                     or thresholds.is_newer_than(release.version)
                 ):
                     header = header.replace_thresholds(thresholds)
-                self.save_head(header, head)
-                _logger.info("Kept a copy of the head for %s", release.tail_name)
+                with self._lock:
+                    if not self._get_path(release).exists():
+                        self.save_head(header, head)
+                        _logger.info("Kept a copy of the head for %s", release.tail_name)
 
     def create_header(
         self, release: Release, head: nn.Module, checkpoint: Checkpoint | None
@@ -159,15 +167,20 @@ class KeptHeads:
         )
 
     def save_head(self, header: KeptHeader, head: nn.Module) -> None:
-        PinStore(self.client.state_directory).save_pin(header.pinned, self.session)
         path = self._get_path(header.pinned.release)
-        write_tensor_file(path, header, {"head": head.state_dict()})
+        with self._lock:
+            PinStore(self.client.state_directory).save_pin(header.pinned, self.session)
+            write_tensor_file(path, header, {"head": head.state_dict()})
 
     def save_thresholds(self, header: KeptHeader, head: nn.Module, thresholds: Thresholds) -> None:
         """Do nothing if `finetune` has replaced `head` since it was loaded."""
-        stored, _ = read_tensor_file(self._get_path(header.pinned.release), KeptHeader)
-        if stored.pinned == header.pinned and not stored.model.thresholds:
-            self.save_head(header.replace_thresholds(thresholds), head)
+        with self._lock:
+            stored, sections = read_tensor_file(self._get_path(header.pinned.release), KeptHeader)
+            is_same_model = stored.pinned == header.pinned and has_weights(
+                head, sections.get("head", {})
+            )
+            if is_same_model and not stored.model.thresholds:
+                self.save_head(header.replace_thresholds(thresholds), head)
 
     def create_classifier(self, header: KeptHeader, head: nn.Module) -> Classifier:
         """Pair `head` with the release on the servers."""

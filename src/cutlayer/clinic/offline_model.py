@@ -8,7 +8,6 @@ from pathlib import Path
 from typing import Any
 
 import msgspec
-import safetensors
 import torch
 from msgspec.structs import replace
 from torch import nn
@@ -20,11 +19,12 @@ from cutlayer.clinic.head_rules import create_head_optimizer, step_head_optimize
 from cutlayer.clinic.models import build_head, build_tail, load_weights
 from cutlayer.clinic.running_statistics import discard_initial_statistics
 from cutlayer.clinic.task_description import TaskDescription
-from cutlayer.clinic.tensor_file import read_safetensors, read_tensor_file, write_tensor_file
+from cutlayer.clinic.tensor_file import read_tensor_file, write_tensor_file
 from cutlayer.clinic.thresholds import Thresholds, estimate_distinct_labels
 from cutlayer.model.input_scaling import InputScaler
 from cutlayer.model.layout import EXPORT_FORMAT_KEY, EXPORT_FORMAT_VERSION, INPUT_GAIN_KEY
 from cutlayer.model.normalization import correct_batch_norm_gradients
+from cutlayer.model.safetensors_file import SafetensorsFile
 from cutlayer.protocol.errors import ConfigurationError, FormatVersionError
 from cutlayer.protocol.public_files import compute_file_digest
 from cutlayer.protocol.records import InputScaling
@@ -107,9 +107,9 @@ def is_model_file(path: Path) -> bool:
     return True
 
 
-def load_export(tail: nn.Module, path: Path, description: TaskDescription) -> bool:
+def load_export(tail: nn.Module, export: SafetensorsFile, description: TaskDescription) -> bool:
     """Load an exported tail. Return whether it is certain that no scaling is folded into it."""
-    metadata, weights = read_safetensors(path)
+    path, metadata, weights = export.path, export.metadata, export.tensors
     if (version := metadata.get(EXPORT_FORMAT_KEY)) not in (None, EXPORT_FORMAT_VERSION):
         raise FormatVersionError(
             f"{path} has export format {version}, and this release reads {EXPORT_FORMAT_VERSION} "
@@ -122,17 +122,16 @@ def load_export(tail: nn.Module, path: Path, description: TaskDescription) -> bo
     return not InputScaler(tail, description.task.activation_shape).has_trained_statistics()
 
 
-def is_offset_setting_missing(path: Path) -> bool:
-    """Return whether release 0.5.0 exported `path`: it had `finding_offsets`, and omitted it."""
-    with safetensors.safe_open(path, "pt") as file:
-        metadata = file.metadata() or {}
-    return EXPORT_FORMAT_KEY in metadata and FINDING_OFFSETS_KEY not in metadata
+def is_offset_setting_missing(export: SafetensorsFile) -> bool:
+    """Return whether release 0.5.0 wrote `export`: it had `finding_offsets`, and omitted it."""
+    return EXPORT_FORMAT_KEY in export.metadata and FINDING_OFFSETS_KEY not in export.metadata
 
 
-def describe_export(path: Path, description: TaskDescription) -> tuple[TaskDescription, str]:
+def describe_export(
+    export: SafetensorsFile, description: TaskDescription
+) -> tuple[TaskDescription, str]:
     """Return the task with which an exported tail was trained, and the tail's name."""
-    with safetensors.safe_open(path, "pt") as file:
-        metadata = file.metadata() or {}
+    metadata = export.metadata
     if setting := metadata.get(FINDING_OFFSETS_KEY):
         task = replace(description.task, finding_offsets=setting == str(True))
         description = replace(description, task=task)
@@ -140,10 +139,10 @@ def describe_export(path: Path, description: TaskDescription) -> tuple[TaskDescr
         _logger.warning(
             "%s does not record task.finding_offsets, so the clinic's value (%s) is used; "
             "if the operator has changed it since that export, ask for a new export",
-            *(path, description.task.finding_offsets),
+            *(export.path, description.task.finding_offsets),
         )
     if name := metadata.get(RELEASE_NAME_KEY):
-        return description, format_tail_name(name, compute_file_digest(path.read_bytes()))
+        return description, format_tail_name(name, compute_file_digest(export.content))
     version = metadata.get("version")
     return description, f"version {version}" if version else UNKNOWN_TAIL_NAME
 

@@ -9,7 +9,7 @@ from torch import nn
 from cutlayer.client.client import Client
 from cutlayer.clinic.models import load_weights
 from cutlayer.clinic.task_description import TaskDescription
-from cutlayer.clinic.tensor_file import read_safetensors
+from cutlayer.model.safetensors_file import read_safetensors
 from cutlayer.protocol.api import SessionReply
 from cutlayer.protocol.errors import ConfigurationError
 from cutlayer.protocol.public_files import compute_file_digest
@@ -35,7 +35,7 @@ def load_public_weights(
 ) -> None:
     """Load the task's `head_weights` into `head`. Raises ConfigurationError if they do not fit."""
     _logger.info("The head starts from the task's public weights (SHA-256 %s)", digest)
-    _, weights = read_safetensors(_fetch_file(client, digest, timeout))
+    weights = read_safetensors(_fetch_file(client, digest, timeout)).tensors
     try:
         head.load_state_dict(weights)
     except RuntimeError as error:

@@ -1,4 +1,4 @@
-"""A clinic's stored files: safetensors, with a format version and a typed JSON header."""
+"""A clinic's stored files: safetensors, with a format version, a checksum and a JSON header."""
 
 from collections.abc import Mapping
 from pathlib import Path
@@ -9,6 +9,7 @@ import safetensors.torch
 import torch
 from torch import Tensor
 
+from cutlayer.model.safetensors_file import SafetensorsFile, add_checksum, read_safetensors
 from cutlayer.protocol.errors import ConfigurationError, FormatVersionError
 from cutlayer.system.files import write_atomically
 
@@ -34,12 +35,21 @@ def write_tensor_file(
         for name, tensor in named_tensors.items()
     }
     metadata = {"format_version": format_version, "header": msgspec.json.encode(header).decode()}
-    write_atomically(path, safetensors.torch.save(tensors, metadata))
+    write_atomically(path, safetensors.torch.save(tensors, add_checksum(tensors, metadata)))
 
 
 def read_tensor_file(path: Path, header_type: type[Header]) -> tuple[Header, Sections]:
     """Read what `write_tensor_file` wrote. Raises ConfigurationError or FormatVersionError."""
-    metadata, tensors = read_safetensors(path)
+    return decode_tensor_file(read_safetensors(path), header_type)
+
+
+def is_tensor_file(file: SafetensorsFile) -> bool:
+    """Return whether `write_tensor_file` wrote `file`, which may also be a plain state dict."""
+    return {"format_version", "header"} <= file.metadata.keys()
+
+
+def decode_tensor_file(file: SafetensorsFile, header_type: type[Header]) -> tuple[Header, Sections]:
+    path, metadata = file.path, file.metadata
     if (version := metadata.get("format_version")) not in (FORMAT_VERSION, MUON_FORMAT_VERSION):
         raise FormatVersionError(
             f"{path} has format version {version}, not {FORMAT_VERSION} or {MUON_FORMAT_VERSION}; "
@@ -50,19 +60,7 @@ def read_tensor_file(path: Path, header_type: type[Header]) -> tuple[Header, Sec
     except msgspec.DecodeError as error:
         raise ConfigurationError(f"{path} holds no {header_type.__name__}: {error}") from error
     sections: Sections = {}
-    for key, tensor in tensors.items():
+    for key, tensor in file.tensors.items():
         section, _, name = key.partition("/")
         sections.setdefault(section, {})[name] = tensor
     return header, sections
-
-
-def read_safetensors(path: Path) -> tuple[dict[str, str], dict[str, Tensor]]:
-    """Return the metadata and copies of the tensors of any safetensors file."""
-    try:
-        with safetensors.safe_open(path, "pt") as file:
-            names = file.keys()
-            return file.metadata() or {}, {name: file.get_tensor(name).clone() for name in names}
-    except safetensors.SafetensorError as error:
-        raise ConfigurationError(
-            f"{path} is damaged or is no safetensors file ({error}); replace it with a good copy"
-        ) from error

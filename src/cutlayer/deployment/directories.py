@@ -18,7 +18,7 @@ from cryptography.exceptions import InvalidSignature
 from cutlayer.deployment import certificates
 from cutlayer.deployment.certificates import Authority, create_tls_context
 from cutlayer.protocol.api import DEFAULT_FAILURE_SECONDS, FailureSeconds
-from cutlayer.protocol.errors import ConfigurationError, FormatVersionError
+from cutlayer.protocol.errors import ConfigurationError, FormatVersionError, UnavailableError
 from cutlayer.protocol.records import Identity, Role, ServerAddress
 from cutlayer.protocol.task import Task, load_task
 from cutlayer.system.files import write_atomically
@@ -151,10 +151,12 @@ class CredentialDirectory:
         return self.path / f"{role}-ca-key.pem"
 
     def load_authority(self, role: str) -> Authority:
-        return Authority(
-            certificates.load_certificate(self.get_ca_file(role)),
-            certificates.load_key(self.get_ca_key_file(role)),
-        )
+        """Raises ConfigurationError."""
+        ca_file, key_file = self.get_ca_file(role), self.get_ca_key_file(role)
+        certificate, key = certificates.load_certificate(ca_file), certificates.load_key(key_file)
+        if key.public_key() != certificate.public_key():
+            raise ConfigurationError(f"{key_file} is not the key of {ca_file}")
+        return Authority(certificate, key)
 
     def write_credentials(
         self, authority: Authority, name: str, server_host: str | None = None, generation: int = 0
@@ -207,7 +209,21 @@ class ServerDirectory(CredentialDirectory):
 
     @functools.cached_property
     def _client_authority(self) -> Authority:
-        return self.load_authority("client")
+        try:
+            return self.load_authority("client")
+        except ConfigurationError as error:
+            # A client tries another server after this error.
+            raise UnavailableError(
+                f"cannot issue client certificates: {error}; copy the file from the admin directory"
+            ) from error
+
+    def find_authority_problem(self) -> str:
+        """Return why `issue_client_certificate` would raise UnavailableError, or ""."""
+        try:
+            _ = self._client_authority
+        except UnavailableError as error:
+            return str(error)
+        return ""
 
     @functools.cached_property
     def _issuers_by_role(self) -> dict[Role, x509.Certificate]:

@@ -7,7 +7,8 @@ from safetensors.torch import save_file
 from cutlayer.bench.cluster.local import LocalCluster
 from cutlayer.cli.clinic import finetuning, training
 from cutlayer.clinic.offline_model import OfflineModel
-from cutlayer.clinic.tensor_file import read_safetensors, read_tensor_file, write_tensor_file
+from cutlayer.clinic.tensor_file import read_tensor_file, write_tensor_file
+from cutlayer.model.safetensors_file import read_safetensors
 from tests.cli.clinic.test_training import run
 from tests.scan_files import write_scans
 
@@ -24,7 +25,8 @@ def test_checkpoint_of_release_0_4_0_needs_an_export_with_the_setting(tmp_path, 
     header, sections = read_tensor_file(path := state / "training/head.safetensors", dict)
     del header["input_scaling"], header["description"]["task"]["finding_offsets"]
     write_tensor_file(path, header, sections)
-    metadata, weights = read_safetensors(tail)
+    export = read_safetensors(tail)
+    metadata, weights = export.metadata, export.tensors
     del metadata["finding_offsets"]
     save_file(weights, earlier_tail, metadata)
     for module in (finetuning, training):

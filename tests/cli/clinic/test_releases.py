@@ -3,6 +3,7 @@
 import csv
 import inspect
 import shutil
+from concurrent.futures import ThreadPoolExecutor, wait
 
 import numpy as np
 import onnxruntime
@@ -17,6 +18,7 @@ from cutlayer.bench.cluster.local import LocalCluster
 from cutlayer.clinic.checkpoint import CheckpointStore
 from cutlayer.clinic.kept_heads import KeptHeads
 from cutlayer.clinic.offline_model import OfflineModel
+from cutlayer.clinic.scans.predicted_samples import PredictedSamples
 from cutlayer.clinic.task_download import fetch_description
 from cutlayer.clinic.thresholds import Thresholds
 from cutlayer.protocol.errors import AuthenticationError, ConfigurationError
@@ -289,3 +291,54 @@ def test_head_of_an_older_state_copy_matches_no_earlier_release(cluster, dataset
     assert run_json(*train, 2)["trained_steps"] == 0
     assert "no head for release" in run(*command, "before-restore", exit_code=1).stderr
     run(*command, "after-restore")
+
+
+def test_evaluate_that_overlaps_train_stores_nothing_of_the_earlier_head(
+    cluster, dataset, monkeypatch
+):
+    train, expected = ["train", *dataset, "--holdout", 0.4, "--epochs"], {}
+    run(*train, 1)
+    fit_thresholds = PredictedSamples.fit_thresholds
+
+    def train_then_fit(predicted):
+        monkeypatch.setattr(PredictedSamples, "fit_thresholds", fit_thresholds)
+        run(*train, 3)
+        run_admin(cluster, "release", "overlap")
+        expected.update(predict(dataset), thresholds=thresholds_file.read_bytes())
+        return fit_thresholds(predicted)
+
+    thresholds_file = dataset[1] / "training/thresholds.safetensors"
+    monkeypatch.setattr(PredictedSamples, "fit_thresholds", train_then_fit)
+    run("evaluate", *dataset)
+    assert thresholds_file.read_bytes() == expected.pop("thresholds")
+    released = predict(dataset, "--release", "overlap")
+    np.testing.assert_allclose(get_probabilities(released), get_probabilities(expected), atol=1e-5)
+
+
+def test_thresholds_do_not_overwrite_a_head_that_is_saved_meanwhile(
+    cluster, dataset, client, monkeypatch
+):
+    run("train", *dataset, "--epochs", 1, "--no-validate")
+    run_admin(cluster, "release", "concurrent")
+    session = client.get_session()
+    release, description = session.releases[-1], fetch_description(client, session)
+    evaluation, finetuning = (KeptHeads(client, session, description) for _ in range(2))
+    head, fitted_head = (evaluation.build_head(release, None) for _ in range(2))
+    header, thresholds = (
+        evaluation.require_head(release, head),
+        Thresholds((0.5,) * 10, frozenset(), ""),
+    )
+    save_head, saves = KeptHeads.save_head, []
+
+    def save_fitted_head_first(*arguments):
+        saves.append(executor.submit(save_head, finetuning, header, fitted_head))
+        wait(saves, timeout=1)
+        save_head(*arguments)
+
+    with ThreadPoolExecutor(1) as executor, monkeypatch.context() as patch:
+        patch.setattr(KeptHeads, "save_head", save_fitted_head_first)
+        evaluation.save_thresholds(header, head, thresholds)
+        saves[0].result()
+    evaluation.save_thresholds(header, head, thresholds)
+    assert evaluation.require_head(release, head).model.thresholds is None
+    torch.testing.assert_close(head.state_dict(), fitted_head.state_dict())

@@ -37,6 +37,7 @@ from cutlayer.clinic.task_description import TaskDescription
 from cutlayer.clinic.task_download import fetch_description, load_public_weights, load_release
 from cutlayer.clinic.thresholds import add_label_examples
 from cutlayer.model.normalization import find_running_statistics
+from cutlayer.model.safetensors_file import read_safetensors
 from cutlayer.protocol.errors import CutlayerError
 from cutlayer.protocol.public_files import compute_file_digest
 from cutlayer.protocol.records import InputScaling
@@ -217,16 +218,17 @@ def _fit_to_export(
 ) -> OfflineModel:
     description, store = load_description(run.state, proxy), CheckpointStore(run.state)
     tail = build_tail(description, tail_function)
-    is_unscaled_export = offline_model.load_export(tail, tail_weights, description)
-    if offline_model.is_offset_setting_missing(tail_weights):
+    export = read_safetensors(tail_weights)
+    is_unscaled_export = offline_model.load_export(tail, export, description)
+    if offline_model.is_offset_setting_missing(export):
         _require_offset_setting(description, run.state, proxy)
-    export_digest = compute_file_digest(tail_weights.read_bytes())
+    export_digest = compute_file_digest(export.content)
     if found := read_kept_head(run.state, export_digest, head_function):
         kept, head = found
         model = OfflineModel(kept.model, head.to(device), tail)
         return run.fit_offline_model(model, kept.update_count, kept.pinned.input_scaling)
     head = store.build_head(description, head_function)
-    description, tail_name = offline_model.describe_export(tail_weights, description)
+    description, tail_name = offline_model.describe_export(export, description)
     checkpoint = store.load_head(head) or Checkpoint(description, 0, 0)
     run.require_trained_head(checkpoint.update_count)
     if description.clinic.head_weights and not checkpoint.update_count:

@@ -259,8 +259,10 @@ def _open_classifier(
 
         def save_thresholds(thresholds: Thresholds) -> None:
             heads = KeptHeads(client, client.get_session(), description)
-            heads.keep_matching_heads(head_module, checkpoint)
-            store.save_thresholds(checkpoint.step_id, head_module, thresholds)
+            # If `train` has run since, the session's releases may belong to its head.
+            if store.is_head_stored(head_module):
+                heads.keep_matching_heads(head_module, checkpoint)
+            store.save_thresholds_of_stored_head(checkpoint.step_id, head_module, thresholds)
 
         latest, distinct_counts = LatestTail(client), store.count_distinct_labels(checkpoint)
         yield _OpenModel(

@@ -6,7 +6,8 @@ import msgspec
 
 from cutlayer.clinic.checkpoint import CheckpointStore, HeadOrigin
 from cutlayer.clinic.scans.training_record import TrainingRecord
-from cutlayer.clinic.tensor_file import read_safetensors, read_tensor_file
+from cutlayer.clinic.tensor_file import decode_tensor_file, is_tensor_file
+from cutlayer.model.safetensors_file import read_safetensors
 from cutlayer.protocol.public_files import compute_file_digest
 
 
@@ -38,9 +39,9 @@ def import_head_record(state_directory: Path, head_weights: Path | None) -> None
 
 
 def _import_origin(state_directory: Path, path: Path) -> HeadOrigin:
-    if not {"format_version", "header"} <= read_safetensors(path)[0].keys():
+    if not is_tensor_file(file := read_safetensors(path)):
         return HeadOrigin()  # A plain state dict, like the task's own weights, is pretrained.
-    header = read_tensor_file(path, _TrainedIdsHeader)[0]
+    header = decode_tensor_file(file, _TrainedIdsHeader)[0]
     trained_ids = (header.model or header).trained_ids
     directory = path.resolve().parent
     source = CheckpointStore(directory.parent)
@@ -54,7 +55,7 @@ def _import_origin(state_directory: Path, path: Path) -> HeadOrigin:
             source.read_origin().unknown_digest,
         )
     if trained_ids is None:
-        return HeadOrigin(unknown_digest=_compute_digest(path))
+        return HeadOrigin(unknown_digest=compute_file_digest(file.content))
     return HeadOrigin(trained_ids, is_incomplete=True)
 
 

@@ -10,7 +10,6 @@ from collections.abc import Awaitable, Callable
 from pathlib import Path
 
 import msgspec
-import safetensors.torch
 
 from cutlayer.commit.actions import Context
 from cutlayer.commit.log import CommitLog
@@ -23,6 +22,7 @@ from cutlayer.etcd.disk_tracker import DiskReport
 from cutlayer.etcd.log import EtcdLog
 from cutlayer.etcd.member import EtcdMember
 from cutlayer.model.layout import Layout, build_tail
+from cutlayer.model.safetensors_file import read_safetensors
 from cutlayer.protocol.errors import ConfigurationError, CutlayerError
 from cutlayer.protocol.records import ServerAddress
 from cutlayer.protocol.scores import CacheEvaluation
@@ -86,7 +86,7 @@ class Node:
         self._tasks = asyncio.TaskGroup()
 
         weights = self.layout.flatten_state(
-            safetensors.torch.load_file(directory.initial_weights_file)
+            read_safetensors(directory.initial_weights_file).tensors
         )
         first = create_first_version(
             config.cluster_id, self.merge_rule.create_state(weights), config.servers

@@ -24,6 +24,7 @@ from cutlayer.deployment.directories import (
 from cutlayer.deployment.generations import get_certificate_name
 from cutlayer.model.layout import Layout, build_tail
 from cutlayer.model.normalization import calibrate_statistics
+from cutlayer.model.safetensors_file import add_checksum, read_safetensors
 from cutlayer.protocol.api import DEFAULT_FAILURE_SECONDS, MAX_FAILURE_SECONDS
 from cutlayer.protocol.errors import ConfigurationError
 from cutlayer.protocol.public_files import MANIFEST_NAME, PublicFiles, compute_file_digest
@@ -154,8 +155,8 @@ def _build_initial_weights(task: Task, task_directory: Path, weights_directory: 
     if task.task.initial_weights is not None:
         path = weights_directory / task.task.initial_weights
         try:
-            state = safetensors.torch.load_file(path)
-        except (OSError, safetensors.SafetensorError) as error:
+            state = read_safetensors(path).tensors
+        except (OSError, ConfigurationError) as error:
             raise ConfigurationError(
                 f"initial_weights {path} is not the tail's state_dict as safetensors: {error}"
             ) from None
@@ -165,7 +166,7 @@ def _build_initial_weights(task: Task, task_directory: Path, weights_directory: 
             tail.train()  # In evaluation mode, LoRA's weights include its adapters.
     state = layout.build_state_dict(layout.flatten_state(state), batch_count=0)
     validate_task(task, task_directory, state)
-    return safetensors.torch.save(state)
+    return safetensors.torch.save(state, add_checksum(state, {}))
 
 
 def _write_admin_directory(

@@ -11,11 +11,11 @@ import time
 from pathlib import Path
 
 import numpy as np
-import safetensors.torch
 import torch
 from msgspec.structs import replace
 
 from cutlayer.deployment.directories import ServerDirectory
+from cutlayer.model.safetensors_file import read_safetensors
 from cutlayer.protocol.batch_checks import get_label_format
 from cutlayer.protocol.errors import CutlayerError, InvalidBatchError
 from cutlayer.protocol.task import Task, TaskSettings
@@ -66,7 +66,7 @@ class Worker:
         directory = ServerDirectory(options.server_directory)
         task = update.task
         code_directory = check_code_copy(task, Path(options.data_directory), update.code_digest)
-        initial_state = safetensors.torch.load_file(directory.initial_weights_file)
+        initial_state = read_safetensors(directory.initial_weights_file).tensors
         replica = self._replica = Replica(task, code_directory, options.device, initial_state)
         if replica.problem:
             logger.error("%s", replica.problem)

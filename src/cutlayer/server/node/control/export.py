@@ -6,6 +6,7 @@ from pathlib import Path
 import safetensors.torch
 
 from cutlayer.model.layout import EXPORT_FORMAT_KEY, EXPORT_FORMAT_VERSION
+from cutlayer.model.safetensors_file import add_checksum
 from cutlayer.protocol.releases import FINDING_OFFSETS_KEY
 from cutlayer.server.node.node import Node
 from cutlayer.state.version import Version
@@ -20,5 +21,5 @@ def encode_tail(node: Node, version: Version, **metadata: str) -> bytes:
     # `safetensors.torch.save` holds the GIL, for a large tail past the failure timeout.
     with tempfile.TemporaryDirectory() as directory:
         path = Path(directory) / "tail.safetensors"
-        safetensors.torch.save_file(state_dict, path, metadata)
+        safetensors.torch.save_file(state_dict, path, add_checksum(state_dict, metadata))
         return path.read_bytes()

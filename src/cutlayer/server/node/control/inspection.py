@@ -143,6 +143,7 @@ class Inspection:
             task_warnings=(
                 *self._node.task_warnings,
                 *filter(None, [self._node.pool.tail_problem]),
+                *filter(None, [self._node.directory.find_authority_problem()]),
             ),
             history_problem=self._history.problem,
         )
