@@ -47,6 +47,11 @@ class ModelHeader(msgspec.Struct, frozen=True):
     thresholds: Thresholds | None = None
     distinct_label_counts: tuple[int, ...] = ()
 
+    def replace_views(self, description: TaskDescription) -> "ModelHeader":
+        """Return this header with the `clinic.views` of `description`."""
+        clinic = replace(self.description.clinic, views=description.clinic.views)
+        return replace(self, description=replace(self.description, clinic=clinic))
+
     def count_distinct_labels(self) -> tuple[int, ...]:
         """Return `label_counts` with each image counted once, for the default thresholds."""
         if self.distinct_label_counts or not self.description.task.is_multilabel:

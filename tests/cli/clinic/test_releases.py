@@ -342,3 +342,21 @@ def test_thresholds_do_not_overwrite_a_head_that_is_saved_meanwhile(
     evaluation.save_thresholds(header, head, thresholds)
     assert evaluation.require_head(release, head).model.thresholds is None
     torch.testing.assert_close(head.state_dict(), fitted_head.state_dict())
+
+
+def test_finetune_of_a_kept_head_follows_a_change_of_views(cluster, dataset, tmp_path):
+    header, *rows = dataset[5].read_text().splitlines()
+    rows = [f"{row},{'AP' if index % 4 > 1 else 'PA'}" for index, row in enumerate(rows)]
+    dataset[5].write_text("\n".join([f"{header},view", *rows, ""]))
+    run("train", *dataset, "--epochs", 1, "--no-validate")
+    run_admin(cluster, "release", "views")
+    run_admin(cluster, "export", tmp_path / "tail", "--release", "views")
+    predict(dataset, "--release", "views")
+    offline = ["--tail-weights", tmp_path / "tail", "--output", tmp_path / "model"]
+    run_admin(cluster, "configure", 'clinic.views=["PA"]', "--yes")
+    try:
+        for options in ([*offline, *get_tail_option(cluster)], ["--release", "views"]):
+            result = run("finetune", *dataset, *options, "--epochs", 1)
+            assert "left out by the task's views" in result.stderr
+    finally:
+        run_admin(cluster, "configure", 'clinic.views=["PA", "AP"]', "--yes")

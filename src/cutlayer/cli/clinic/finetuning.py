@@ -198,6 +198,7 @@ def _fit_to_release(
         run.require_trained_head(kept.update_count)
         if not checkpoint and (digest := heads.session.public_files.head_weights):
             load_public_weights(heads.client, digest, head, math.inf)
+    kept = kept.replace_model(kept.model.replace_views(heads.description))
     model = None
     if tail:
         model = OfflineModel(kept.model, head, tail)
@@ -225,7 +226,7 @@ def _fit_to_export(
     export_digest = compute_file_digest(export.content)
     if found := read_kept_head(run.state, export_digest, head_function):
         kept, head = found
-        model = OfflineModel(kept.model, head.to(device), tail)
+        model = OfflineModel(kept.model.replace_views(description), head.to(device), tail)
         return run.fit_offline_model(model, kept.update_count, kept.pinned.input_scaling)
     head = store.build_head(description, head_function)
     description, tail_name = offline_model.describe_export(export, description)
