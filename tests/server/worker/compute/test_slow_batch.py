@@ -1,6 +1,7 @@
+import pytest
 import torch
 
-from cutlayer import Client
+from cutlayer import Client, OutcomeUnknownError
 from cutlayer.bench.cluster.local import LocalCluster, wait_until
 
 TASK_SOURCE = 'task = {tail = "slow_tail:build_tail", activation_shape = [4], class_count = 2}'
@@ -46,3 +47,22 @@ def test_slow_batch_is_computed_once_while_other_clients_train(tmp_path):
         assert not slow_step.result(60).duplicate
         wait_until(lambda: count_available_workers() == 2)
         assert cluster.get_log_file(0).read_text().count("SLOW_PASS") == 1
+
+
+@pytest.mark.xfail(raises=OutcomeUnknownError, reason="a hung pass holds its client for 300 s")
+def test_client_of_a_hung_pass_moves_to_another_worker(tmp_path):
+    """Only the first pass of the batch hangs."""
+    (tmp_path / "task").mkdir()
+    (tmp_path / "task/task.toml").write_text(TASK_SOURCE)
+    release_file = tmp_path / "release"
+    source = TAIL_SOURCE.format(release_file=str(release_file)).replace(
+        'print("SLOW_PASS", flush=True)',
+        f"if not os.path.exists({str(release_file)!r}): "
+        f"open({str(release_file)!r}, 'w').close(); time.sleep(3600)",
+    )
+    (tmp_path / "task/slow_tail.py").write_text(source)
+    with LocalCluster(tmp_path, task_file=tmp_path / "task/task.toml", worker_count=2) as cluster:
+        client = Client(*cluster.join_clients(["clinic"]))
+        with client:
+            client.train_step(*create_batch(1.0))
+            client.train_step(*create_batch(7.0), timeout=10)

@@ -1,0 +1,11 @@
+# Features with very uneven channels are learned badly (open)
+
+**Found by** the work on [input gains](input-gain.md), and reproduced by an independent test of the tail, run by a model.
+
+**Symptom.** Behind channels with scales from 0.01 to 100, a tail that starts with BatchNorm reached an accuracy of 0.28, against 0.97 in plain PyTorch.
+
+**Cause.** The tail's statistics are frozen, and a client's gain is one number for all channels.
+
+**State.** Release 0.4.0 fitted each channel, and that was removed for the reasons in that page. No new fix has been tried.
+
+**Test.** `tests/tail/test_uneven_channels.py`, expected to fail.

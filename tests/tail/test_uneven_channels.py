@@ -1,0 +1,39 @@
+import pytest
+import torch
+from torch import nn
+
+from cutlayer.protocol.task import Task, TaskSettings
+from cutlayer.protocol.tensors import Batch
+from tests.tail.harness import Harness
+
+CHANNEL_COUNT = 8
+
+
+def build_tail():
+    return nn.Sequential(nn.BatchNorm1d(CHANNEL_COUNT), nn.Linear(CHANNEL_COUNT, 2))
+
+
+@pytest.mark.parametrize(
+    "signal_scale",
+    [
+        1,
+        pytest.param(
+            1e-4, marks=pytest.mark.xfail(strict=True, reason="one gain for all channels")
+        ),
+    ],
+)
+def test_a_leading_batch_norm_learns_from_a_small_channel(signal_scale):
+    generator = torch.Generator().manual_seed(0)
+
+    def create_batch(row_count):
+        labels = torch.randint(2, (row_count,), generator=generator)
+        activations = torch.randn(row_count, CHANNEL_COUNT, generator=generator)
+        activations[:, 0] = signal_scale * (activations[:, 0] + 6 * labels - 3)
+        return Batch(activations, labels, "float32", b"")
+
+    harness = Harness(Task(TaskSettings(f"{__name__}:build_tail", (CHANNEL_COUNT,), 2)))
+    for _ in range(400):
+        harness.run_round(create_batch(32))
+    batch = create_batch(500)
+    predictions = harness.replica.predict(batch.activations).argmax(dim=1)
+    assert (predictions == batch.labels).float().mean() > 0.9
