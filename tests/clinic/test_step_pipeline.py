@@ -1,14 +1,17 @@
 import copy
 import math
 from concurrent.futures import Future
+from types import SimpleNamespace
 
 import pytest
 import torch
 from torch import nn
 
 from cutlayer import (
+    BatchTooLargeError,
     ConfigurationError,
     InvalidBatchError,
+    OutcomeUnknownError,
     PendingStep,
     StepConflictError,
     StepExpiredError,
@@ -90,6 +93,27 @@ def test_step_id_that_is_already_used_ends_the_pipeline(error_type):
     pipeline = StepPipeline(client, nn.Linear(2, 2), OVERLAP)
     assert [step.step_id for *_, step in pipeline.run_steps(2 * BATCHES, 1)] == [1]
     assert pipeline.first_failed_id == 2 and client.events == ["send 1", "send 2", "send 3"]
+
+
+def create_refused_resend_pipeline(max_batch_size):
+    """The gradient of step 1 has arrived, and then the servers refuse its resend."""
+    error = OutcomeUnknownError()
+    error.unknown_step_ids, error.__cause__ = (1,), BatchTooLargeError()
+    client = EchoClient([], errors={2: error, 3: StepGapError()})
+    session = SimpleNamespace(task=SimpleNamespace(max_batch_size=max_batch_size))
+    client.get_session = lambda timeout: session
+    return StepPipeline(client, nn.Linear(2, 2), OVERLAP)
+
+
+def test_resend_above_a_lowered_batch_limit_ends_the_pipeline():
+    pipeline = create_refused_resend_pipeline(max_batch_size=3)
+    assert [step.step_id for *_, step in pipeline.run_steps(BATCHES, 1)] == [1]
+    assert pipeline.first_failed_id == 1
+
+
+def test_refused_resend_within_the_batch_limit_is_an_error():
+    with pytest.raises(OutcomeUnknownError):
+        list(create_refused_resend_pipeline(max_batch_size=4).run_steps(BATCHES, 1))
 
 
 class CustomLayer(nn.Linear):

@@ -16,7 +16,12 @@ from cutlayer.client.steps.pending_step import AsyncPendingStep
 from cutlayer.client.steps.sender import SendMode
 from cutlayer.clinic.classifier import run_head
 from cutlayer.clinic.running_statistics import BufferSnapshot
-from cutlayer.protocol.errors import BatchTooLargeError, StepConflictError, StepExpiredError
+from cutlayer.protocol.errors import (
+    BatchTooLargeError,
+    CutlayerError,
+    StepConflictError,
+    StepExpiredError,
+)
 from cutlayer.protocol.task import ClinicSettings
 from cutlayer.system.runtime import raise_heap_thresholds
 from cutlayer.transport.blocking import wait_for_result
@@ -151,12 +156,18 @@ class StepPipeline:
         started_at = time.monotonic()
         try:
             yield
-        except (StepConflictError, StepExpiredError, BatchTooLargeError) as error:
-            if isinstance(error, BatchTooLargeError) and (
-                self._max_row_count
-                <= self._client.get_session(timeout=math.inf).task.max_batch_size
-            ):
+        except CutlayerError as error:
+            if not self._is_recoverable(error):
                 raise
             failed_ids = (self._next_step_id, *error.unapplied_step_ids, *error.unknown_step_ids)
             self.first_failed_id = min(self.first_failed_id, *failed_ids)
         self.wait_seconds += time.monotonic() - started_at
+
+    def _is_recoverable(self, error: CutlayerError) -> bool:
+        """Return whether new batches from the ledger's position avoid `error`."""
+        if isinstance(error, StepConflictError | StepExpiredError):
+            return True
+        # The refusal of a resent step is the cause of an OutcomeUnknownError.
+        return any(isinstance(each, BatchTooLargeError) for each in (error, error.__cause__)) and (
+            self._max_row_count > self._client.get_session(timeout=math.inf).task.max_batch_size
+        )
