@@ -154,10 +154,11 @@ def sync_copied_directory(data_directory: Path) -> None:
     A server takes the files that it finds for synced, and `cp` and `mv` do not sync them.
     """
     path = data_directory / _SYNCED_NAME
-    path.touch(mode=0o600)
-    if path.read_bytes() != (identity := _get_file_identity(path).encode()):
+    if not path.exists() or path.read_bytes() != _get_file_identity(path).encode():
         sync_tree(data_directory)
-        path.write_bytes(identity)
+        path.unlink(missing_ok=True)  # `trust-disk` may have run as another user.
+        path.touch()
+        path.write_text(_get_file_identity(path))
 
 
 def read_marker(path: Path) -> DiskMarker | None:
