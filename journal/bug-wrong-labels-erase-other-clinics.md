@@ -32,8 +32,8 @@ clinic's own effect and deviation decide, and the margin only confirms that the 
 - **A loss of margin as a necessary condition.** While six clinics trained beside the wrong one, their margins only grew. The tail memorized its 480 films, and
   it then cost 3.6 points of AUROC and 10.9 of sensitivity alone. Hence the rule for a lasting permutation.
 - **Measuring only during a conflict.** One of three founding clinics had swapped columns. Only one of them conflicted, and that ended as the tail learned the swap. Alone, the
-  clinic then took the others' AUROC from 94 to 51. A permutation now needs only one missed class, and a repeated match keeps the measurement running. The same
-  case was then suspended after about 2,000 samples.
+  clinic then took the others' AUROC from 94 to 51. A permutation now needs only one missed class, and a repeated match keeps the measurement running. A repeat
+  was suspended after about 2,000 samples, but by an ordinary loss of margin, so only unit tests show these two additions at work.
 - **The same rule for private heads.** Another test's joiner had correct labels and a fixed head with a permuted code. It was suspended, although the absent clinic's accuracy
   would have stayed at 1.00: its margins shrank by a third in 16,000 samples, and its effects by 2 to 5%. Wrong labels took 10 to 15% of the effect. Tasks without a public head now
   measure the effect. A wrong clinic was then stopped after 13,920 samples, at a cost of 4 points of accuracy.
@@ -51,5 +51,14 @@ These errors were not suspended in 10,000 samples of 5,000 films. The figures ar
 
 The first two look like a clinic with harder films, and the third like a finding that the tail has only memorized. A rule for them would suspend correct clinics.
 `test_a_wider_definition_of_a_finding_conflicts` is expected to fail.
+
+The correct joiner that came nearest to a suspension had adult pneumonia films after a paediatric clinic, with `cross_entropy`. The tail predicted none of its
+classes. Its relative deviation was 0.59, against the limit of 0.7, and the others' margin fell by 9% at most, against 20%.
+
+## Cost
+
+`cutlayer bench --servers 1 --workers 2 --clients 8 --duration 20` ran alternately without and with the monitor, on six cores of a busy machine. It gave 4,022, 4,433 and 4,298
+samples a second without, and 3,875, 4,262 and 4,284 with it. That is 0.3 to 4% less in each pair, and within the spread between runs. A clinic with a conflict also costs a forward pass
+of about 256 rows for every 128 to 512 of its own.
 
 **Tests.** `tests/server/node/test_suspension.py` and `tests/replay/test_label_conflicts.py`.
