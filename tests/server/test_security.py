@@ -2,6 +2,7 @@
 
 import http.client
 import json
+import ssl
 import time
 
 import pytest
@@ -104,7 +105,7 @@ def test_internal_ports_admit_only_servers(replicated_cluster, client_name, port
 
 def test_plain_http_and_old_tls_are_rejected(cluster):
     address, context = cluster.addresses[0], create_context(cluster)
-    context.minimum_version = context.maximum_version = context.minimum_version.TLSv1_2
+    context.minimum_version = context.maximum_version = ssl.TLSVersion.TLSv1_2
     for connection in (
         http.client.HTTPConnection(address.host, address.port, timeout=15),
         http.client.HTTPSConnection(address.host, address.port, timeout=15, context=context),
