@@ -3,8 +3,7 @@
 import shutil
 import subprocess
 import sys
-import threading
-from concurrent.futures import CancelledError, Future, ThreadPoolExecutor, wait
+from concurrent.futures import CancelledError, ThreadPoolExecutor, wait
 
 import pytest
 import safetensors.torch
@@ -13,6 +12,7 @@ import torch
 from cutlayer import Client, StepConflictError
 from cutlayer.reference.model import build_tail
 from cutlayer.transport import blocking
+from cutlayer.transport.background_loop import LoopCall
 
 
 def test_steps_duplicates_and_conflicts(cluster, client, make_batch):
@@ -97,14 +97,13 @@ def test_step_that_is_interrupted_as_it_completes_trains_once(
 def test_step_that_is_cancelled_as_it_completes_trains_once(client, make_batch, monkeypatch):
     batch = make_batch()
     with monkeypatch.context() as patch, pytest.raises(CancelledError):
-        set_running = Future.set_running_or_notify_cancel
+        store_outcome = LoopCall._store_outcome
 
-        def cancel_before_delivery(future):
-            if threading.current_thread().name == "cutlayer-client":
-                future.cancel()
-            return set_running(future)
+        def cancel_before_delivery(call, task):
+            call.cancel()
+            store_outcome(call, task)
 
-        patch.setattr(Future, "set_running_or_notify_cancel", cancel_before_delivery)
+        patch.setattr(LoopCall, "_store_outcome", cancel_before_delivery)
         client.start_step(*batch).result()
     result = client.train_step(*batch)
     assert (result.step_id, result.duplicate) == (1, True)

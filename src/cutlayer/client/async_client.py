@@ -6,7 +6,7 @@ import sys
 import time
 from collections.abc import Mapping, Sequence
 from pathlib import Path
-from typing import Self, TypedDict, Unpack, get_args
+from typing import Any, Self, TypedDict, Unpack, get_args
 
 import torch
 
@@ -16,7 +16,7 @@ from cutlayer.client.session import Session
 from cutlayer.client.state import StateDirectory
 from cutlayer.client.steps.encoded_batch import EncodedBatch
 from cutlayer.client.steps.file import StepKey
-from cutlayer.client.steps.pending_step import AsyncPendingStep
+from cutlayer.client.steps.pending_step import AsyncPendingStep, PendingStep
 from cutlayer.client.steps.pending_step import StepResult as StepResult
 from cutlayer.client.steps.sender import BatchSender, SendMode
 from cutlayer.client.steps.started import StartedStep, StartedSteps
@@ -344,7 +344,7 @@ class AsyncClient:
             batch, step_id, timeout, mode, is_scheduled=is_scheduled
         )
 
-    def discard_result(self, batch: EncodedBatch, step: AsyncPendingStep | StepResult) -> None:
+    def discard_result(self, batch: EncodedBatch, step: PendingStep[Any] | StepResult) -> None:
         """Record that `step` did not reach the program, so that a later `batch` repeats it."""
         key = StepKey(step.step_id, compute_batch_digest(batch.body))
         self._unresolved_steps.record_failure(key, may_be_applied=True)

@@ -17,11 +17,10 @@ from cutlayer.client.steps.pending_step import AsyncPendingStep, PendingStep, St
 from cutlayer.client.steps.sender import SendMode
 from cutlayer.client.steps.started import StartedStep
 from cutlayer.protocol.tensors import compute_batch_digest
-from cutlayer.transport.background_loop import start_coroutine
+from cutlayer.transport.background_loop import LoopCall, start_coroutine
 from cutlayer.transport.blocking import (
     BlockingWrapper,
     InterruptibleCall,
-    ObservedFuture,
     make_blocking,
     run_blocking,
 )
@@ -110,7 +109,7 @@ class Client(BlockingWrapper[AsyncClient]):
         coroutine = client.send_started_step(step, batch, step_id=step_id, timeout=timeout)
         call = InterruptibleCall(coroutine, functools.partial(client.discard_result, batch))
         # The future refers to this Client, which is therefore not collected during the step.
-        return ObservedFuture(call.start_call(), functools.partial(self._record_read, step))
+        return call.start_call(functools.partial(self._record_read, step))
 
     def _record_read(self, step: StartedStep) -> None:
         start_coroutine(self._get_instance().started_steps.record_read(step))
@@ -126,12 +125,16 @@ class Client(BlockingWrapper[AsyncClient]):
         """Like `train_step`, but return with the gradient. See AsyncClient.submit_step."""
         client = self._get_instance()
         batch = client.encode_step(activations, labels)
-        coroutine = client.submit_batch(batch, step_id=step_id, timeout=timeout)
-        call = InterruptibleCall(coroutine, functools.partial(client.discard_result, batch))
-        step = call.run_call()
-        return PendingStep(
-            step.step_id, step.gradient, step.loss, lambda timeout: run_blocking(step.wait(timeout))
-        )
+
+        async def submit_batch() -> PendingStep[StepResult]:
+            step = await client.submit_batch(batch, step_id=step_id, timeout=timeout)
+            return PendingStep(
+                step.step_id, step.gradient, step.loss, lambda limit: run_blocking(step.wait(limit))
+            )
+
+        # Ctrl-C in any code after `run_call` would lose the step without a record.
+        call = InterruptibleCall(submit_batch(), functools.partial(client.discard_result, batch))
+        return call.run_call()
 
     def start_submission(
         self,
@@ -140,7 +143,7 @@ class Client(BlockingWrapper[AsyncClient]):
         step_id: int,
         mode: SendMode,
         record_digest: Callable[[bytes], None] | None,
-    ) -> Future[AsyncPendingStep]:
+    ) -> LoopCall[AsyncPendingStep]:
         """Start `submit_step` without waiting and without a timeout, for StepPipeline."""
         client = self._get_instance()
         batch = client.encode_step(activations, labels)

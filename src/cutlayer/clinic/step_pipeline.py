@@ -6,7 +6,6 @@ import sys
 import time
 from collections import deque
 from collections.abc import Callable, Generator, Iterable, Iterator
-from concurrent.futures import Future
 
 from torch import Tensor, nn
 from torch.jit import ScriptModule
@@ -24,6 +23,7 @@ from cutlayer.protocol.errors import (
 )
 from cutlayer.protocol.task import ClinicSettings
 from cutlayer.system.runtime import raise_heap_thresholds
+from cutlayer.transport.background_loop import LoopCall
 from cutlayer.transport.blocking import wait_for_result
 
 _LATENCY_SAMPLE_COUNT = 3
@@ -31,7 +31,7 @@ _MOMENTUM = 0.9
 _WARMUP_STEP_COUNT = 20
 _STANDARD_LAYER_PACKAGES = ("torch.nn.modules.", "torchvision.models.", "cutlayer.")
 
-_Submission = tuple[Tensor, Tensor, Future[AsyncPendingStep]]
+_Submission = tuple[Tensor, Tensor, LoopCall[AsyncPendingStep]]
 _Steps = Generator[tuple[Tensor, Tensor, AsyncPendingStep]]
 
 

@@ -9,12 +9,10 @@ from concurrent.futures import Future
 from typing import Any, Concatenate, Generic, ParamSpec, Protocol, Self, TypeVar
 
 from cutlayer.protocol.errors import CutlayerError
-from cutlayer.transport.background_loop import can_wait_for_loop, get_loop, start_coroutine
+from cutlayer.transport.background_loop import LoopCall, can_wait_for_loop, get_loop
 from cutlayer.transport.finalization import Ending, close_when_unused, record_failed_flush
 
 CLOSE_TIMEOUT_SECONDS = 1.0
-
-_INTERRUPT_POLL_SECONDS = 0.5
 
 ResultT = TypeVar("ResultT")
 Parameters = ParamSpec("Parameters")
@@ -29,19 +27,19 @@ AsyncT = TypeVar("AsyncT", bound=_Closeable)
 
 def run_blocking(coroutine: Coroutine[Any, Any, ResultT]) -> ResultT:
     """Return the result of `coroutine`. KeyboardInterrupt cancels it."""
-    return wait_for_result(start_coroutine(coroutine))
-
-
-def wait_for_result(future: Future[ResultT]) -> ResultT:
-    """KeyboardInterrupt cancels `future`."""
+    call = LoopCall(coroutine)
     try:
-        # Windows delivers Ctrl-C only between waits.
-        while not future.done():
-            with contextlib.suppress(TimeoutError):
-                future.exception(_INTERRUPT_POLL_SECONDS)
-        return future.result()
+        return wait_for_result(call.start())
     finally:
-        future.cancel()
+        call.cancel()
+
+
+def wait_for_result(call: LoopCall[ResultT]) -> ResultT:
+    """KeyboardInterrupt cancels `call`."""
+    try:
+        return call.result()
+    finally:
+        call.cancel()
 
 
 class InterruptibleCall(Generic[ResultT]):
@@ -55,16 +53,23 @@ class InterruptibleCall(Generic[ResultT]):
         self._is_abandoned = False
         self._coroutine = coroutine
 
-    def start_call(self) -> Future[ResultT]:
-        """Cancelling the future discards the result."""
-        future = start_coroutine(self._run_coroutine())
-        future.add_done_callback(self._handle_completion)
+    def start_call(self, on_read: Callable[[], object]) -> Future[ResultT]:
+        """Return an ObservedFuture. Cancelling it, or KeyboardInterrupt, discards the result."""
+        call = LoopCall(self._run_coroutine())
+        call.add_done_callback(self._handle_completion)
+        future = ObservedFuture(call, on_read)
+        try:
+            call.start()
+        except BaseException:
+            call.cancel()
+            get_loop().call_soon_threadsafe(self._discard_result)
+            raise
         return future
 
     def run_call(self) -> ResultT:
         """KeyboardInterrupt discards the result."""
         try:
-            return wait_for_result(self.start_call())
+            return run_blocking(self._run_coroutine())
         except BaseException:
             get_loop().call_soon_threadsafe(self._discard_result)
             raise
@@ -75,9 +80,10 @@ class InterruptibleCall(Generic[ResultT]):
             self._discard_result()
         return result
 
-    def _handle_completion(self, future: Future[ResultT]) -> None:
-        if future.cancelled():
-            get_loop().call_soon_threadsafe(self._discard_result)
+    def _handle_completion(self, call: LoopCall[ResultT]) -> None:
+        """The loop calls this before it starts any call that follows the cancellation."""
+        if call.cancelled():
+            self._discard_result()
 
     def _discard_result(self) -> None:
         self._is_abandoned = True
@@ -86,34 +92,50 @@ class InterruptibleCall(Generic[ResultT]):
 
 
 class ObservedFuture(Future[ResultT]):
-    """A copy of `source` that calls `on_read` whenever the program reads its outcome."""
+    """The Future of `source`. It calls `on_read` whenever the program reads its outcome.
 
-    def __init__(self, source: Future[ResultT], on_read: Callable[[], object]) -> None:
+    Only concurrent.futures.wait and as_completed use the state of the base class. Ctrl-C can leave
+    their locks held, so a thread other than the loop's sets that state.
+    """
+
+    def __init__(self, source: LoopCall[ResultT], on_read: Callable[[], object]) -> None:
         super().__init__()
         self._source = source
         self._on_read = on_read
-        source.add_done_callback(self._copy_outcome)
+        source.add_done_callback(self._schedule_copy)
+
+    def done(self) -> bool:
+        return self._source.done()
+
+    def cancelled(self) -> bool:
+        return self._source.cancelled()
 
     def cancel(self) -> bool:
         return self._source.cancel()
 
     def exception(self, timeout: float | None = None) -> BaseException | None:
-        error = super().exception(timeout)
+        error = self._source.exception(timeout)
         self._on_read()
         return error
 
     def result(self, timeout: float | None = None) -> ResultT:
         self.exception(timeout)
-        return super().result()
+        return self._source.result()
 
-    def _copy_outcome(self, source: Future[ResultT]) -> None:
-        if source.cancelled():
+    def add_done_callback(self, fn: Callable[[Future[ResultT]], object]) -> None:
+        self._source.add_done_callback(lambda _: fn(self))
+
+    def _schedule_copy(self, _: object) -> None:
+        get_loop().run_in_executor(None, self._copy_outcome)
+
+    def _copy_outcome(self) -> None:
+        if self._source.cancelled():
             super().cancel()
             self.set_running_or_notify_cancel()
-        elif error := source.exception():
+        elif error := self._source.exception():
             self.set_exception(error)
         else:
-            self.set_result(source.result())
+            self.set_result(self._source.result())
 
 
 @contextlib.contextmanager
