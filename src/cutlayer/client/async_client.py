@@ -32,7 +32,7 @@ from cutlayer.protocol.records import ServerAddress
 from cutlayer.protocol.releases import find_release
 from cutlayer.protocol.tensors import WireFormat, compute_batch_digest, encode_batch
 from cutlayer.transport.blocking import CLOSE_TIMEOUT_SECONDS, preserve_interrupt
-from cutlayer.transport.call import limit_call
+from cutlayer.transport.call import check_timeout, get_remaining_timeout
 from cutlayer.transport.connection import LinkOptions
 from cutlayer.transport.finalization import Ending, get_ending
 
@@ -143,28 +143,38 @@ class AsyncClient:
             await self.close_explicitly(None, get_ending(exception_info[1]))
 
     async def close(self, timeout: float | None = None) -> None:
-        """Flush after the current call, and close the connection. A later call opens a new one.
+        """Flush after the current calls, and close the connection. A later call opens a new one.
 
-        Steps that are still pending after `timeout` are abandoned, and the error names them. Here
-        None means FLUSH_ON_CLOSE_SECONDS, or FLUSH_ON_FAILURE_SECONDS during an exception.
+        After `timeout` those calls time out, the pending steps are abandoned, and the error names
+        them. Here None means FLUSH_ON_CLOSE_SECONDS after the last call that has ended, or
+        FLUSH_ON_FAILURE_SECONDS in total during an exception.
         """
         await self.close_explicitly(timeout, get_ending(sys.exception()))
 
     async def close_explicitly(self, timeout: float | None, ending: Ending) -> None:
         """Do `close`. Its own error is a failure of the program, whatever `ending` is."""
-        timeout = _get_flush_timeout(ending) if timeout is None else timeout
-        async with self._channel.lock:
-            self.started_steps.forget_steps()
+        restarts = timeout is None and ending is not Ending.FAILURE
+        check_timeout(timeout := _get_flush_timeout(ending) if timeout is None else timeout)
+        async with self._channel.preempt_lock(timeout, restarts_on_progress=restarts) as remaining:
+            failure = None if remaining else self.started_steps.create_failure()
+            await self._close_window(timeout, remaining, Ending.FAILURE if failure else ending)
+        if failure:
+            raise failure
+
+    async def _close_window(self, timeout: float, remaining_seconds: float, ending: Ending) -> None:
+        """Hold the channel's lock around this."""
+        deadline = time.monotonic() + remaining_seconds
+        self.started_steps.forget_steps()
+        try:
+            await self._window.close(timeout, remaining_seconds)
+        except BaseException:
+            ending = Ending.FAILURE
+            raise
+        finally:
             try:
-                await self._window.close(timeout)
-            except BaseException:
-                ending = Ending.FAILURE
-                raise
+                await self._unresolved_steps.record_close(ending, deadline - time.monotonic())
             finally:
-                try:
-                    await self._unresolved_steps.record_close(ending)
-                finally:
-                    await self._channel.close()
+                await self._channel.close()
 
     async def close_implicitly(self, ending: Ending) -> None:
         """Close a client that its program has left open, perhaps after catching Ctrl-C.
@@ -181,17 +191,20 @@ class AsyncClient:
         except errors.CutlayerError as error:
             if error.unapplied_step_ids or not listed_ids.issuperset(error.unknown_step_ids):
                 failure = error
-        await self._unresolved_steps.record_close(Ending.FAILURE if failure else ending)
+        await self._unresolved_steps.record_close(
+            Ending.FAILURE if failure else ending, deadline - time.monotonic()
+        )
         # A daemon thread's call can hold the lock for any time.
         with contextlib.suppress(TimeoutError, errors.CutlayerError):
-            async with asyncio.timeout(CLOSE_TIMEOUT_SECONDS):
-                await self.close_explicitly(0, Ending.FAILURE)
+            async with asyncio.timeout(CLOSE_TIMEOUT_SECONDS), self._channel.lock:
+                await self._close_window(0, 0, Ending.FAILURE)
         if failure:
             raise failure
 
     async def get_session(self, *, timeout: float | None = None) -> SessionReply:
         """Return the task and this client's ledger entry, as of now."""
-        async with limit_call("the session request", timeout) as call, self._channel.lock:
+        channel = self._channel
+        async with channel.limit_call("the session request", timeout) as call, channel.lock:
             return await self._session.refresh(call)
 
     async def download_file(self, digest: str, *, timeout: float | None = None) -> bytes:
@@ -251,7 +264,9 @@ class AsyncClient:
         With `approximate`, "int4" is as lossy as for a step, so each row depends on the others.
         """
         if isinstance(release, str):
+            started_at = time.monotonic()
             release = await self.pin_release(release, timeout=timeout)
+            timeout = get_remaining_timeout(timeout, started_at)
         batch = self.encode(activations, None, release, approximate=approximate)
         return await self.send_prediction(batch, release, timeout=timeout)
 

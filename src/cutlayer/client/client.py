@@ -4,6 +4,7 @@ import contextlib
 import functools
 import math
 import sys
+import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import Future
 from pathlib import Path
@@ -24,6 +25,7 @@ from cutlayer.transport.blocking import (
     make_blocking,
     run_blocking,
 )
+from cutlayer.transport.call import get_remaining_timeout
 from cutlayer.transport.finalization import get_ending
 
 
@@ -171,7 +173,9 @@ class Client(BlockingWrapper[AsyncClient]):
     ) -> torch.Tensor:
         """Return the outputs of the latest tail or of `release`. See AsyncClient.predict."""
         if isinstance(release, str):
+            started_at = time.monotonic()
             release = self.pin_release(release, timeout=timeout)
+            timeout = get_remaining_timeout(timeout, started_at)
         client = self._get_instance()
         batch = client.encode(activations, None, release, approximate=approximate)
         return run_blocking(client.send_prediction(batch, release, timeout=timeout))

@@ -5,6 +5,7 @@ import contextlib
 import logging
 import math
 import random
+import time
 from collections.abc import AsyncIterator, Callable, Iterator
 from dataclasses import dataclass, field
 
@@ -36,7 +37,7 @@ draw_uniform = random.SystemRandom().uniform
 """Independent of random.seed: clients that seed alike must not retry in lockstep."""
 
 
-@dataclass
+@dataclass(eq=False)
 class Call:
     """`may_be_applied` stays false only while every attempt was certainly not applied."""
 
@@ -46,10 +47,25 @@ class Call:
     failures_by_server: dict[str, str] = field(default_factory=dict)
     is_warning_due: bool = True
     timer: asyncio.Timeout | None = None
+    is_ended_by_close: bool = False
 
     def restart_timeout(self) -> None:
-        if self.timer and self.timer.when() is not None and not self.timer.expired():
-            self.timer.reschedule(asyncio.get_running_loop().time() + self.timeout)
+        if self.timer and self.timer.when() is not None and not self.is_ended_by_close:
+            self._reschedule_timer(self.timeout)
+
+    def expire_timeout(self) -> None:
+        """Make the call raise its timeout error now, because its client is being closed."""
+        self.is_ended_by_close = True
+        self._reschedule_timer(0)
+
+    def _reschedule_timer(self, seconds: float) -> None:
+        if self.timer and not self.timer.expired():
+            self.timer.reschedule(asyncio.get_running_loop().time() + seconds)
+
+    def describe_limit(self) -> str:
+        if self.is_ended_by_close:
+            return "before the client was closed"
+        return f"within timeout={self.timeout:g} s"
 
     def describe_failures(self) -> str:
         failures = sorted(self.failures_by_server.items())
@@ -73,7 +89,7 @@ class Call:
         return CutlayerError(f"{message}. Nothing was applied")
 
     def create_timeout_error(self) -> CutlayerError:
-        detail = f"within timeout={self.timeout:g} s ({self.describe_failures()})"
+        detail = f"{self.describe_limit()} ({self.describe_failures()})"
         if self.may_be_applied:
             return OutcomeUnknownError(
                 f"{self.description} was not acknowledged {detail}. "
@@ -84,6 +100,17 @@ class Call:
         )
 
 
+def get_remaining_timeout(timeout: float | None, started_at: float) -> float:
+    """Return the timeout of the next request of a call. `started_at` is of time.monotonic()."""
+    timeout = DEFAULT_TIMEOUT_SECONDS if timeout is None else timeout
+    return max(0, started_at + timeout - time.monotonic())
+
+
+def check_timeout(timeout: float) -> None:
+    if not timeout >= 0:
+        raise ConfigurationError(f"timeout is {timeout}; use seconds from 0 to math.inf, or None")
+
+
 @contextlib.asynccontextmanager
 async def limit_call(
     description: str,
@@ -92,8 +119,7 @@ async def limit_call(
 ) -> AsyncIterator[Call]:
     """Cancel the body after `timeout` seconds, and raise the error that its Call allows."""
     call = Call(description, DEFAULT_TIMEOUT_SECONDS if timeout is None else timeout)
-    if not call.timeout >= 0:
-        raise ConfigurationError(f"timeout is {timeout}; use seconds from 0 to math.inf, or None")
+    check_timeout(call.timeout)
     # A caller that chose a short timeout gets the error instead of a warning.
     call.is_warning_due = call.timeout > _MAX_UNLOGGED_TIMEOUT_SECONDS
     try:

@@ -6,7 +6,7 @@ import math
 import ssl
 import time
 from collections import Counter, deque
-from collections.abc import Awaitable, Callable, Coroutine
+from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any, TypeVar
@@ -87,6 +87,7 @@ class Channel:
         self.router = router
         self.min_silence_seconds = DEFAULT_FAILURE_SECONDS
         self.lock = asyncio.Lock()
+        self._calls: set[Call] = set()
         self._renew_certificate = renew_certificate
         self.wait_until_idle: Callable[[Call], Awaitable[None]] | None = None
         self.move_prepared_at: float | None = None
@@ -98,6 +99,50 @@ class Channel:
     @property
     def server_index(self) -> int | None:
         return None if self._connection is None else self._connection.index
+
+    @contextlib.asynccontextmanager
+    async def limit_call(
+        self,
+        description: str,
+        timeout: float | None,
+        create_timeout_error: Callable[[Call], CutlayerError] = Call.create_timeout_error,
+    ) -> AsyncIterator[Call]:
+        """Do `limit_call` for a call that holds `lock`, so that `preempt_lock` can end it."""
+        async with limit_call(description, timeout, create_timeout_error) as call:
+            self._calls.add(call)
+            try:
+                yield call
+            finally:
+                self._calls.remove(call)
+
+    @contextlib.asynccontextmanager
+    async def preempt_lock(
+        self, timeout: float, *, restarts_on_progress: bool
+    ) -> AsyncIterator[float]:
+        """Hold `lock` after the earlier calls, which time out after `timeout` at the latest.
+
+        Yields the rest of `timeout`. With `restarts_on_progress`, the end of a call restarts it.
+        """
+        loop, earlier_calls = asyncio.get_running_loop(), set(self._calls)
+        deadline = loop.time() + timeout
+
+        async def expire_calls() -> None:
+            nonlocal deadline, earlier_calls
+            while (remaining := deadline - loop.time()) > 0:
+                await asyncio.sleep(min(remaining, _RECHECK_SECONDS))
+                if restarts_on_progress and not earlier_calls <= self._calls:
+                    deadline, earlier_calls = loop.time() + timeout, earlier_calls & self._calls
+            for call in earlier_calls & self._calls:
+                call.expire_timeout()
+
+        expiry = asyncio.create_task(expire_calls())
+        try:
+            async with self.lock:
+                expiry.cancel()
+                is_restarted = restarts_on_progress and not expiry.done()
+                yield timeout if is_restarted else max(0, deadline - loop.time())
+        finally:
+            expiry.cancel()
 
     def move_to(self, index: int) -> None:
         """Open a new connection before the next request, to server `index` if it is available."""
@@ -164,7 +209,7 @@ class Channel:
         request = Request(
             method, path, content, headers, max_reply_size, requires_majority=requires_majority
         )
-        async with limit_call(f"{method} {path}", timeout) as call, self.lock:
+        async with self.limit_call(f"{method} {path}", timeout) as call, self.lock:
             return await self.send(request, parse_reply, call, is_read_only=method == "GET")
 
     async def download_file(self, digest: str, timeout: float | None) -> bytes:
@@ -193,7 +238,7 @@ class Channel:
                 )
             return content
 
-        async with limit_call(f"GET {path}", timeout) as call, self.lock:
+        async with self.limit_call(f"GET {path}", timeout) as call, self.lock:
             download = Download(call.restart_timeout, is_immutable=bool(digest))
             if self.wait_until_idle:
                 await self.wait_until_idle(call)

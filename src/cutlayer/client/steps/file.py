@@ -28,7 +28,7 @@ SLOT_SIZE = _FIELDS.size + _CHECKSUM_SIZE
 _EMPTY_SLOT = bytes(SLOT_SIZE)
 _HEADER_LINE = b"cutlayer steps, format_version 1\n"
 _INITIAL_FILE_SIZE = 8192
-_LOCK_TIMEOUT_SECONDS = 5.0
+_LOCK_TIMEOUT_SECONDS = 0.25
 _LOCK_POLL_SECONDS = 0.001
 
 # fsync would also commit the modification time to the file system's journal.
@@ -61,23 +61,61 @@ class StepRecord(NamedTuple):
     is_ambiguous: bool = False
 
 
+class StepFileLockedError(Exception):
+    """Another process holds the file's lock, perhaps because it is stopped."""
+
+
 class StepFile:
-    """Any number of processes can share the file. The methods raise OSError."""
+    """Any number of processes can share the file. The methods raise OSError.
+
+    They run on an event loop, so they block for at most _LOCK_TIMEOUT_SECONDS, and not again
+    until they have had the lock. Then they raise StepFileLockedError.
+    """
 
     def __init__(self, path: Path) -> None:
         self.path = path
         self._parsed_slots: dict[bytes, tuple[StepKey, StepRecord] | None] = {}
+        self._lock_timeout = _LOCK_TIMEOUT_SECONDS
+        # The records at the last access, and the same with the changes that are not written yet.
+        self._stored_records: dict[StepKey, StepRecord] = {}
+        self._deferred_records: dict[StepKey, StepRecord] | None = None
+
+    @property
+    def has_deferred_changes(self) -> bool:
+        return self._deferred_records is not None
 
     def read_records(self) -> dict[StepKey, StepRecord]:
-        with self._open_locked_file() as file:
-            return self._parse_slots(file.read())[0]
+        """It also writes the deferred changes."""
+        with self.edit_records() as records:
+            return dict(records)
+
+    @contextlib.contextmanager
+    def edit_or_defer_records(self) -> Iterator[dict[StepKey, StepRecord]]:
+        """Like `edit_records`, but while the file is locked, keep the changes for the next access.
+
+        A deferred change is dropped if another process has changed that record.
+        """
+        try:
+            with self.edit_records() as records:
+                yield records
+        except StepFileLockedError:
+            if self._deferred_records is None:
+                # The file pads a short content digest, so compare with the parsed form.
+                self._stored_records = {
+                    key: record._replace(
+                        content_digest=record.content_digest.ljust(CONTENT_DIGEST_SIZE, b"\0")
+                    )
+                    for key, record in self._stored_records.items()
+                }
+                self._deferred_records = dict(self._stored_records)
+            yield self._deferred_records
 
     @contextlib.contextmanager
     def edit_records(self) -> Iterator[dict[StepKey, StepRecord]]:
         """Yield the records under a lock, and write their changes without syncing them."""
         with self._open_locked_file() as file:
             stored_records, offsets = self._parse_slots(file.read())
-            records = dict(stored_records)
+            records = self._apply_deferred_changes(stored_records)
             yield records
             slots = {offsets.pop(key): _EMPTY_SLOT for key in stored_records.keys() - records}
             free_offsets = itertools.filterfalse(
@@ -90,31 +128,49 @@ class StepFile:
             for offset, slot in slots.items():
                 file.seek(offset)
                 file.write(slot)
+            self._stored_records, self._deferred_records = records, None
 
     def sync_records(self) -> None:
         with self.path.open("r+b", buffering=0) as file:
             _sync_data(file.fileno())
 
+    def _apply_deferred_changes(
+        self, stored_records: dict[StepKey, StepRecord]
+    ) -> dict[StepKey, StepRecord]:
+        records = dict(stored_records)
+        if (deferred_records := self._deferred_records) is not None:
+            for key in deferred_records.keys() | self._stored_records.keys():
+                if stored_records.get(key) == self._stored_records.get(key):
+                    records.pop(key, None)
+                    if key in deferred_records:
+                        records[key] = deferred_records[key]
+        return records
+
     @contextlib.contextmanager
     def _open_locked_file(self) -> Iterator[BinaryIO]:
+        timeout, self._lock_timeout = self._lock_timeout, 0
         if not self.path.exists():
-            self._create_file()
-        deadline = time.monotonic() + _LOCK_TIMEOUT_SECONDS
+            self._create_file(timeout)
+        deadline = time.monotonic() + timeout
         with self.path.open("r+b", buffering=0) as file:
             while not filelock.lock_descriptor(file.fileno(), blocking=False):
-                if time.monotonic() > deadline:
-                    raise filelock.Timeout(str(self.path))
+                if time.monotonic() >= deadline:
+                    raise StepFileLockedError
                 time.sleep(_LOCK_POLL_SECONDS)
+            self._lock_timeout = _LOCK_TIMEOUT_SECONDS
             try:
                 yield file
             finally:
                 filelock.unlock_descriptor(file.fileno())
 
-    def _create_file(self) -> None:
+    def _create_file(self, timeout: float) -> None:
         lock_path = self.path.with_name(f".{self.path.name}.lock")
-        with filelock.FileLock(lock_path, _LOCK_TIMEOUT_SECONDS, mode=0o600):
-            if not self.path.exists():
-                write_atomically(self.path, _HEADER_LINE.ljust(_INITIAL_FILE_SIZE, b"\0"))
+        try:
+            with filelock.FileLock(lock_path, timeout, mode=0o600):
+                if not self.path.exists():
+                    write_atomically(self.path, _HEADER_LINE.ljust(_INITIAL_FILE_SIZE, b"\0"))
+        except filelock.Timeout:
+            raise StepFileLockedError from None
 
     def _parse_slots(self, content: bytes) -> tuple[dict[StepKey, StepRecord], dict[StepKey, int]]:
         """Return the records and their offsets. A torn slot counts as empty."""

@@ -17,7 +17,7 @@ import torch
 from cutlayer.client.session import Session
 from cutlayer.client.state import DirectSteps
 from cutlayer.client.steps.encoded_batch import EncodedBatch
-from cutlayer.client.steps.file import StepKey
+from cutlayer.client.steps.file import StepFileLockedError, StepKey
 from cutlayer.client.steps.pending_step import AsyncPendingStep
 from cutlayer.client.steps.unresolved import UnresolvedSteps
 from cutlayer.client.steps.window import StepWindow
@@ -26,7 +26,7 @@ from cutlayer.protocol import errors
 from cutlayer.protocol.api import MAX_STEP_ID, BatchResult
 from cutlayer.protocol.releases import LABEL_COUNTS_HEADER, RELEASES_PATH, Release
 from cutlayer.protocol.tensors import compute_batch_digest, compute_content_digest, decode_batch
-from cutlayer.transport.call import Call, limit_call, logger
+from cutlayer.transport.call import Call, logger
 from cutlayer.transport.connection import BadReplyError, Reply, Request, decode_message
 
 _MAX_FRAME_SIZE = 1 << 32
@@ -98,7 +98,7 @@ class BatchSender:
             self._session.observe_result(result)
             return outputs, result.loss
 
-        async with limit_call("the prediction", timeout) as call, self._channel.lock:
+        async with self._channel.limit_call("the prediction", timeout) as call, self._channel.lock:
             await self._window.wait_until_empty(call)
             await self._check_size(batch, call)
             headers |= self._session.get_receipt_headers()
@@ -135,7 +135,9 @@ class BatchSender:
                 call,
                 contextlib.AsyncExitStack(),
             )
-            self._find_unresolved_step(step, step_id)
+            # A wait before the channel's lock could reorder the calls.
+            with contextlib.suppress(StepFileLockedError):
+                self._find_unresolved_step(step, step_id)
             async with step.held_lock:
                 await step.held_lock.enter_async_context(self._channel.lock)
                 try:
@@ -172,7 +174,7 @@ class BatchSender:
         self.was_last_step_cancelled = False
         create_error = functools.partial(self._window.create_timeout_error, digest=digest)
         try:
-            async with limit_call("the step", timeout, create_error) as call:
+            async with self._channel.limit_call("the step", timeout, create_error) as call:
                 yield call
         except asyncio.CancelledError:
             self.was_last_step_cancelled = True
@@ -182,36 +184,39 @@ class BatchSender:
 
     def _find_unresolved_step(self, step: _StepSubmission, step_id: int | None) -> int | None:
         """Return the ID of the step that `step` repeats, and set its call's `may_be_applied`."""
+        step.call.may_be_applied = True  # This holds while the records cannot be read.
         repeated_id = self._records.find_repeated_id(step.digest, step.content_digest, step_id)
         step.call.may_be_applied = repeated_id is not None
         return repeated_id
 
     async def _send_next_step(self, step: _StepSubmission) -> AsyncPendingStep:
         call, is_ledger_known = step.call, False
+        retry_while_locked = self._records.retry_while_locked
+        find_step = functools.partial(self._find_unresolved_step, step, None)
         await self._session.get_reply(call)
         while True:
-            step_id = self._find_unresolved_step(step, None) or self._window.next_step_id
+            step_id = await retry_while_locked(find_step, call) or self._window.next_step_id
             if is_ledger_known:
                 # A crashed run's step can commit only after its predecessors. Taking the ID of
                 # one of them rules that out.
                 step_id = min(step_id, self._window.next_step_id)
-            if step.mode is SendMode.PENDING and self._records.has_conflicting_record(
-                StepKey(step_id, step.digest)
-            ):
+            key = StepKey(step_id, step.digest)
+            has_conflict = functools.partial(self._records.has_conflicting_record, key)
+            if step.mode is SendMode.PENDING and await retry_while_locked(has_conflict, call):
                 # The step can take another ID only until its call returns.
                 step = dataclasses.replace(step, mode=SendMode.ACKNOWLEDGED)
             try:
                 result = await self._send_numbered_step(step, step_id)
                 if call.may_be_applied:
                     return result
-                self._records.record_return(StepKey(step_id, step.digest))
+                self._records.record_return(key)
             except errors.StepConflictError:
                 pass
             except errors.StepExpiredError:
                 if call.may_be_applied:
                     raise
             # Another call took the ID, so no attempt of this one can ever be applied under it.
-            self._find_unresolved_step(step, None)
+            await retry_while_locked(find_step, call)
             await self._session.refresh(call)
             is_ledger_known = True
 

@@ -52,6 +52,11 @@ class StartedSteps:
         """After an explicit close, the futures alone report the failed calls."""
         self._tasks = {step: task for step, task in self._tasks.items() if not task.done()}
 
+    def create_failure(self) -> CutlayerError | None:
+        """Return the error of a close that has timed out, if calls have failed and are unread."""
+        causes = [task.exception() for task in self._tasks.values() if task.done()]
+        return _create_failure(len(causes), causes[0]) if causes else None
+
     async def finish_steps(self, timeout: float) -> CutlayerError | None:
         """Wait for the calls, and cancel them after `timeout`. Return an error if one failed."""
         if self._tasks:
@@ -63,7 +68,13 @@ class StartedSteps:
         for task in reversed(tasks):
             task.cancel()
         await asyncio.wait(tasks)
-        return CutlayerError(
-            f"{len(tasks)} calls of start_step, whose futures were never read, were not "
-            f"acknowledged: {causes[0] if causes else f'timeout={timeout:g} s has passed'}"
+        return _create_failure(
+            len(tasks), causes[0] if causes else f"timeout={timeout:g} s has passed"
         )
+
+
+def _create_failure(call_count: int, cause: object) -> CutlayerError:
+    return CutlayerError(
+        f"{call_count} calls of start_step, whose futures were never read, were not "
+        f"acknowledged: {cause}"
+    )

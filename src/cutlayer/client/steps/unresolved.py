@@ -9,21 +9,25 @@ import asyncio
 import contextlib
 import enum
 import os
-from collections.abc import Iterable, Iterator
-from typing import NamedTuple
+from collections.abc import Callable, Iterable, Iterator
+from typing import NamedTuple, TypeVar
 
 import psutil
 
 from cutlayer.client.state import StateDirectory
 from cutlayer.client.steps.acknowledged import store_acknowledgement
-from cutlayer.client.steps.file import StepFile, StepKey, StepRecord, StepState
-from cutlayer.protocol.errors import AmbiguousStepError, ConfigurationError
+from cutlayer.client.steps.file import StepFile, StepFileLockedError, StepKey, StepRecord, StepState
+from cutlayer.protocol.errors import AmbiguousStepError, ConfigurationError, FormatVersionError
 from cutlayer.protocol.records import MAX_PENDING_STEPS
-from cutlayer.transport.call import logger
+from cutlayer.transport.call import Call, logger
 from cutlayer.transport.finalization import Ending
 
 MAX_RECORD_COUNT = 1024
 
+_LOCK_RETRY_SECONDS = 0.01
+_LOCKED_MESSAGE = "another process of this state directory holds the lock, and may be stopped"
+
+ResultT = TypeVar("ResultT")
 _Records = dict[StepKey, StepRecord]
 
 
@@ -67,7 +71,10 @@ _FLUSHED_STATUSES = (_Status.PENDING, _Status.LISTED, _Status.AMBIGUOUS)
 
 
 class UnresolvedSteps:
-    """One client instance's access to the records, which all instances of a directory share."""
+    """One client instance's access to the records, which all instances of a directory share.
+
+    The queries and `record_send` raise StepFileLockedError. The other updates are deferred then.
+    """
 
     def __init__(self, state: StateDirectory) -> None:
         self._file = StepFile(state.steps_file)
@@ -78,6 +85,21 @@ class UnresolvedSteps:
         self._timed_out_digest: bytes | None = None
         self._timed_out_keys: set[StepKey] = set()
         self._has_logged_repeat = False
+
+    async def retry_while_locked(
+        self, function: Callable[[], ResultT], call: Call | None = None
+    ) -> ResultT:
+        """Repeat `function` while it raises StepFileLockedError. Only the caller limits this."""
+        failures = call.failures_by_server if call else {}
+        while True:
+            with contextlib.suppress(StepFileLockedError):
+                result = function()
+                failures.pop(str(self._file.path), None)
+                return result
+            failures[str(self._file.path)] = _LOCKED_MESSAGE
+            if call:
+                call.warn_once()
+            await asyncio.sleep(_LOCK_RETRY_SECONDS)
 
     def find_repeated_id(
         self, digest: bytes, content_digest: bytes, step_id: int | None
@@ -145,7 +167,7 @@ class UnresolvedSteps:
 
     def record_commit(self, key: StepKey, servers_revision: int) -> None:
         """Remove the other payloads with the ID of `key`, none of which was applied under it."""
-        with self._log_file_error(), self._file.edit_records() as records:
+        with self._log_file_error(), self._file.edit_or_defer_records() as records:
             for other_key in {other for other in records if other.step_id == key.step_id} - {key}:
                 del records[other_key]
         with self._log_file_error():
@@ -181,7 +203,7 @@ class UnresolvedSteps:
 
     def record_failure(self, key: StepKey, *, may_be_applied: bool) -> None:
         """Record that no call of this instance will report the commit of `key`."""
-        with self._log_file_error(), self._file.edit_records() as records:
+        with self._log_file_error(), self._file.edit_or_defer_records() as records:
             if may_be_applied:
                 self._set_state(records, key, StepState.UNKNOWN)
             elif key in records and self._get_status(key, records[key]):
@@ -190,21 +212,27 @@ class UnresolvedSteps:
 
     def record_conflict(self, key: StepKey) -> None:
         """Remove a step that the ledger rules out."""
-        with self._log_file_error(), self._file.edit_records() as records:
+        with self._log_file_error(), self._file.edit_or_defer_records() as records:
             records.pop(key, None)
 
-    async def record_close(self, ending: Ending) -> None:
-        """Store the answers that later calls get, in this process too."""
-        if not (self._statuses and self._file.path.exists()):
+    async def record_close(self, ending: Ending, timeout: float) -> None:
+        """Store the answers that later calls get. `timeout` limits the wait for the file's lock."""
+        if not ((self._statuses or self._file.has_deferred_changes) and self._file.path.exists()):
             return
         with self._log_file_error():
             try:
-                with self._file.edit_records() as records:
+                with self._file.edit_or_defer_records() as records:
                     for key, record in list(records.items()):
                         if status := self._get_status(key, record):
                             _store_answer(records, key, getattr(_RULES[status], ending.value))
             finally:
                 self._statuses.clear()
+            if self._file.has_deferred_changes:
+                try:
+                    async with asyncio.timeout(timeout):
+                        await self.retry_while_locked(self._file.read_records)
+                except TimeoutError:
+                    raise TimeoutError(_LOCKED_MESSAGE) from None
             # After a power loss, a record that had not been updated would mean a repeat.
             await asyncio.to_thread(self._file.sync_records)
 
@@ -217,7 +245,7 @@ class UnresolvedSteps:
     def _update_steps(self, keys: set[StepKey], status: _Status, state: StepState) -> None:
         if keys:
             self._statuses |= dict.fromkeys(keys, status)
-            with self._log_file_error(), self._file.edit_records() as records:
+            with self._log_file_error(), self._file.edit_or_defer_records() as records:
                 for key in keys:
                     self._set_state(records, key, state)
 
@@ -288,7 +316,7 @@ class UnresolvedSteps:
         """A failed update leaves the step unresolved, and must not replace the call's outcome."""
         try:
             yield
-        except OSError as error:
+        except (OSError, FormatVersionError) as error:
             logger.warning("cannot store a step's outcome in %s: %s", self._file.path.parent, error)
 
     @contextlib.contextmanager

@@ -104,8 +104,8 @@ class StepWindow:
         if not (step_ids := self.pending_step_ids):
             return call.create_timeout_error()
         error = errors.OutcomeUnknownError(
-            f"step {step_ids[0]}, the first pending step, was not acknowledged within "
-            f"timeout={call.timeout:g} s ({self._call.describe_failures()}), so its outcome is "
+            f"step {step_ids[0]}, the first pending step, was not acknowledged "
+            f"{call.describe_limit()} ({self._call.describe_failures()}), so its outcome is "
             f"unknown. The client resends {describe_steps(step_ids)} until it is closed; "
             "repeat this call unchanged"
         )
@@ -119,12 +119,9 @@ class StepWindow:
         If it raises or is cancelled, the step has left the window. In every case it updates
         `call.may_be_applied`, which stays false for a duplicate of another call's step.
         """
-        self.raise_unreported_error()
-        if step.is_pipelined and self._last_submitted_id != step.key.step_id - 1:
-            raise create_gap_error(step.key.step_id - 1)
-        step.is_repeat = step.may_be_applied = self._records.record_send(
-            step.key, step.content_digest, self._session.last_step_id
-        )
+        record_step = functools.partial(self._record_step, step)
+        step.is_repeat = await self._records.retry_while_locked(record_step, call)
+        step.may_be_applied = step.is_repeat
         self._logs_delays, step.call_timeout = call.is_warning_due, call.timeout
         try:
             await self._send_until_answered(step)
@@ -141,6 +138,13 @@ class StepWindow:
         seconds = time.monotonic() - step.submitted_at
         return PendingStep(step.key.step_id, gradient, step.loss, wait, seconds)
 
+    def _record_step(self, step: WindowStep) -> bool:
+        """Return whether `step` is a repeat."""
+        self.raise_unreported_error()
+        if step.is_pipelined and self._last_submitted_id != step.key.step_id - 1:
+            raise create_gap_error(step.key.step_id - 1)
+        return self._records.record_send(step.key, step.content_digest, self._session.last_step_id)
+
     async def flush(self, timeout: float | None) -> None:
         """Return once every step that `submit` has returned is acknowledged."""
         if outcomes := [step.outcome for step in self._steps if step.is_returned]:
@@ -148,12 +152,12 @@ class StepWindow:
         if error := self._take_unreported_error():
             raise error
 
-    async def close(self, timeout: float) -> None:
-        """Flush. Past `timeout`, abandon the pending steps and raise an error that names them."""
+    async def close(self, timeout: float, remaining_seconds: float) -> None:
+        """Flush for the rest of `timeout`. Then abandon the steps, which the error names."""
         call = Call("the flush", timeout)
         try:
             with contextlib.suppress(errors.UnavailableError):
-                async with limit_call(call.description, timeout):
+                async with self._channel.limit_call(call.description, remaining_seconds):
                     await self.wait_until_empty(call)
         finally:
             message = f"the client was closed with timeout={timeout:g} s"
