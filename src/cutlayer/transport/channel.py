@@ -195,7 +195,10 @@ class Channel:
         *,
         requires_majority: bool = True,
     ) -> ResultT:
-        """Send an idempotent JSON request. With `reply_type` bytes, return the raw reply."""
+        """Send an idempotent JSON request. With `reply_type` bytes, return the raw reply.
+
+        A long upload restarts `timeout` whenever it gets further than in any earlier attempt.
+        """
         codec_name = "msgpack" if has_buffer(type(body)) else "json"
         content = b"" if body is None else getattr(msgspec, codec_name).encode(body)
         headers = {"Content-Type": f"application/{codec_name}"} if content else {}
@@ -205,9 +208,22 @@ class Channel:
                 return reply.body
             return decode_message(reply.body, reply_type)
 
+        def record_upload(size: int) -> None:
+            nonlocal max_uploaded_size
+            if size > max_uploaded_size:
+                max_uploaded_size = size
+                call.restart_timeout()
+
+        max_uploaded_size = 0
         max_reply_size = 1 << (32 if reply_type is bytes else 28)
         request = Request(
-            method, path, content, headers, max_reply_size, requires_majority=requires_majority
+            method,
+            path,
+            content,
+            headers,
+            max_reply_size,
+            requires_majority=requires_majority,
+            on_upload=record_upload,
         )
         async with self.limit_call(f"{method} {path}", timeout) as call, self.lock:
             return await self.send(request, parse_reply, call, is_read_only=method == "GET")
@@ -359,7 +375,7 @@ class Channel:
         exchange = asyncio.create_task(coroutine)
         try:
             while not exchange.done():
-                progress_at = max(progress_at, connection.received_at)
+                progress_at = max(progress_at, connection.progress_at)
                 # A failover repeats the transfer, so a slow transfer is worth a longer wait.
                 duration = max(progress_at - started_at, min(self._recent_durations, default=0))
                 limit = silence_factor * max(self.min_silence_seconds, _TRANSFER_SHARE * duration)
@@ -370,13 +386,16 @@ class Channel:
                 replacement = await self._find_replacement(connection, request, call, exchange)
                 if replacement is None:
                     continue
-                silence = time.monotonic() - max(started_at, connection.received_at)
-                commit_seconds = len(request.body) / _MIN_COMMIT_BYTES_PER_SECOND
+                silence = time.monotonic() - max(started_at, connection.progress_at)
+                reply_seconds = len(request.body) / _MIN_COMMIT_BYTES_PER_SECOND
+                if request.body:
+                    # The socket buffers can hold the end of a slow upload for a while.
+                    reply_seconds += _TRANSFER_SHARE * max(0, connection.progress_at - started_at)
                 # Control requests get no PROGRESS frames; a probe of their server stands in.
                 if (
                     request.is_streamed
                     or replacement.index != connection.index
-                    or silence > silence_factor * _CONTROL_SILENCE_SECONDS + commit_seconds
+                    or silence > silence_factor * _CONTROL_SILENCE_SECONDS + reply_seconds
                 ):
                     raise _StalledError(silence, replacement)
                 await replacement.close()
@@ -391,8 +410,8 @@ class Channel:
     async def _find_replacement(
         self, connection: Connection, request: Request, call: Call, exchange: asyncio.Task[Any]
     ) -> Connection | None:
-        """Return a connection to an available server, or None once `connection` gets a byte."""
-        received_at = connection.received_at
+        """Return a connection to an available server, or None once `connection` makes progress."""
+        progress_at = connection.progress_at
         if request.is_streamed:
             delays = self.router.schedule_probes(last=connection.index)
             delays[connection.index] = _SAME_SERVER_DELAY_SECONDS
@@ -406,7 +425,7 @@ class Channel:
         )
         is_claimed = False
         try:
-            while not exchange.done() and connection.received_at == received_at:
+            while not exchange.done() and connection.progress_at == progress_at:
                 if search.done():
                     is_claimed = True
                     return search.result()

@@ -64,7 +64,10 @@ CONNECTION_ERRORS = (aiohttp.ClientError, OSError, BadReplyError)
 
 @dataclass(frozen=True)
 class Request:
-    """`path` follows API_PREFIX. A streamed request expects frames with PROGRESS among them."""
+    """`path` follows API_PREFIX. A streamed request expects frames with PROGRESS among them.
+
+    `on_upload` gets the uploaded size whenever the link has taken a chunk that is not the last.
+    """
 
     method: str
     path: str
@@ -73,6 +76,7 @@ class Request:
     max_reply_size: int = 1 << 28
     is_streamed: bool = False
     requires_majority: bool = True
+    on_upload: Callable[[int], None] | None = None
 
 
 @dataclass(frozen=True)
@@ -180,14 +184,14 @@ class Connection:
     """Carries one request at a time, and connects on the first.
 
     `is_request_sent` is false only if the server cannot have the current request's whole body.
-    `received_at` is when the last byte of its reply arrived, in time.monotonic() seconds.
+    `progress_at` is the time.monotonic() of the last byte of its reply or call of `on_upload`.
     """
 
     def __init__(self, index: int, address: ServerAddress, options: LinkOptions) -> None:
         self.index = index
         self.address = address
         self.is_request_sent = False
-        self.received_at = 0.0
+        self.progress_at = 0.0
         self._rate = options.max_bytes_per_second
         self._pacer = BandwidthLimiter(self._rate, _READ_BUFFER_SIZE)
         self.is_aborted = False
@@ -207,7 +211,7 @@ class Connection:
     async def exchange(self, request: Request) -> Reply:
         """Raises the server's CutlayerError, or one of CONNECTION_ERRORS."""
         self.is_request_sent = not request.body
-        write_body = functools.partial(self._write_request_body, request.body)
+        write_body = functools.partial(self._write_request_body, request)
         body = RequestBody(write_body, len(request.body)) if request.body else None
         async with await self.open_response(request, body) as response:
             if request.is_streamed:
@@ -246,7 +250,7 @@ class Connection:
             proxy=self._proxy,
             allow_redirects=False,
         )
-        self.received_at = time.monotonic()
+        self.progress_at = time.monotonic()
         is_range_reply = "Range" in headers and response.status in _RANGE_STATUSES
         if response.status != HTTPStatus.OK and not is_range_reply:
             async with response:
@@ -263,15 +267,24 @@ class Connection:
         self.abort()
         await self._session.close()
 
-    async def _write_request_body(self, body: bytes, writer: StreamWriter) -> None:
+    async def _write_request_body(self, request: Request, writer: StreamWriter) -> None:
         def mark_sent() -> None:
             self.is_request_sent = True
 
+        def record_progress(size: int) -> None:
+            if request.on_upload:
+                self.progress_at = time.monotonic()
+                request.on_upload(size)
+
         self._transport = writer.transport
-        await self.write_body(body, writer, mark_sent)
+        await self.write_body(request.body, writer, mark_sent, record_progress)
 
     async def write_body(
-        self, body: bytes, writer: StreamWriter, mark_sent: Callable[[], None]
+        self,
+        body: bytes,
+        writer: StreamWriter,
+        mark_sent: Callable[[], None],
+        record_progress: Callable[[int], None] | None = None,
     ) -> None:
         """Write `body` at the allowed rate, and call `mark_sent` before its last bytes."""
         view = memoryview(body)
@@ -280,14 +293,16 @@ class Connection:
             if self.is_aborted:
                 raise ConnectionAbortedError("the upload was abandoned")
             chunk = view[offset : offset + chunk_size]
-            if offset + chunk_size >= len(body):
+            if is_last := offset + chunk_size >= len(body):
                 mark_sent()
             await writer.write(chunk)
+            if record_progress and not is_last:
+                record_progress(offset + chunk_size)
             await self._pacer.wait(len(chunk))
 
     async def _read_chunk(self, stream: aiohttp.StreamReader, max_size: int) -> bytes:
         if chunk := await stream.read(min(max_size, self._pacer.chunk_size)):
-            self.received_at = time.monotonic()
+            self.progress_at = time.monotonic()
             await self._pacer.wait(len(chunk))
         return chunk
 
