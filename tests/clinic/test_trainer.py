@@ -20,7 +20,7 @@ from cutlayer.client.state import DirectSteps, StateDirectory
 from cutlayer.client.steps.sender import SendMode
 from cutlayer.clinic import tensor_file, trainer
 from cutlayer.clinic.checkpoint import Checkpoint, CheckpointStore
-from cutlayer.clinic.schedule import compute_sample_ids
+from cutlayer.clinic.schedule import Schedule, compute_sample_ids
 from cutlayer.clinic.thresholds import Thresholds
 from cutlayer.protocol.errors import ConfigurationError, FormatVersionError, StepConflictError
 from cutlayer.protocol.public_files import PublicFiles
@@ -211,6 +211,17 @@ def test_rows_restored_after_two_crashes_are_not_trained_again(ledger, commit_ti
         crash(ledger, 5, "before commit", epochs=1, samples=other_samples)
     train(ledger, epochs=1)
     assert set(Counter(ledger.list_samples()).values()) == {1}
+
+
+def test_late_steps_of_one_row_skip_no_sample_of_the_next_epoch(ledger):
+    order = Schedule(frozenset(ids := compute_sample_ids(f"scan-{i}" for i in range(8))))
+    samples = [ids.index(sample_id) for sample_id in order.compute_order(0)]
+    crash(ledger, 5, "before commit", samples=range(8), epochs=1, batch_size=1)
+    train(ledger, samples[:5], epochs=1, batch_size=1)
+    # The crashed run's steps 6 and 7 follow an equal step 5, so they can still commit.
+    ledger.batches += [[sample] for sample in samples[5:7]]
+    train(ledger, samples[:5], epochs=2, batch_size=1)
+    assert sorted(ledger.list_samples()[7:]) == sorted(samples[:5])
 
 
 def test_late_step_that_ends_the_last_epoch_keeps_its_schedule(ledger):

@@ -56,7 +56,7 @@ class TrainingSummary(msgspec.Struct):
 
 
 class _Plan(msgspec.Struct, frozen=True):
-    """`batches` has the rest of an epoch, or only the step `fence`."""
+    """`batches` has the rest of an epoch, or one step for a changed set: usually `fence`."""
 
     schedule: Schedule
     batches: list[list[int]]
@@ -283,7 +283,14 @@ class Trainer:
         if is_changed:
             scheduled_id = stored.list_remaining_ids(session.sample_count)[0]
             next_ids = sorted(next_ids, key=scheduled_id.__eq__)[:batch_size]
-            fence = Fence(session.last_step_id + 1, session.sample_count, epoch, tuple(next_ids))
+            # A step that equals the scheduled one stops no late step, so it is no fence.
+            if (
+                next_ids != [scheduled_id]
+                or epoch != stored.get_position(session.sample_count).epoch
+            ):
+                fence = Fence(
+                    session.last_step_id + 1, session.sample_count, epoch, tuple(next_ids)
+                )
         planned_count = session.sample_count + (len(next_ids) if epoch < epochs else 0)
         if previous.recovery_number == session.recovery_number:
             planned_count = max(planned_count, previous.max_sample_count or 0)
