@@ -140,8 +140,6 @@ One assertion was corrected first, by a second model: its timer for the 30 s lim
 
 - A directory restored from before a change of the set no longer knows when the change happened. No
   step ID is reused, but the position in the current epoch is approximate.
-- If one sample of the epoch is left, the batch size is 1 and the set has changed, the fence can equal
-  a dead run's step. Late steps with removed samples then skip as many in the next epoch.
 - If a decoder's upgrade changes pixels, the image cache keeps the old digest and so the ID. If the
   cache is then deleted, or the file moved or touched, those images get new IDs. They can repeat within the current epoch, and
   `evaluate` knows them only by their patients.

@@ -97,7 +97,7 @@ class LoopCall(Generic[ResultT]):
         self._task: asyncio.Task[ResultT] | None = None
         # The first entry is the outcome: a result, an error, or None for a cancellation.
         self._outcomes: list[tuple[ResultT] | BaseException | None] = []
-        self._callbacks: deque[Callable[[Self], object]] = deque()
+        self._callbacks: deque[Callable[[Any], object]] = deque()
         self._unfinished_lock = threading.Lock()
         self._unfinished_lock.acquire()
 

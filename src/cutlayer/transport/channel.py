@@ -208,13 +208,14 @@ class Channel:
                 return reply.body
             return decode_message(reply.body, reply_type)
 
+        max_uploaded_size = 0
+
         def record_upload(size: int) -> None:
             nonlocal max_uploaded_size
             if size > max_uploaded_size:
                 max_uploaded_size = size
                 call.restart_timeout()
 
-        max_uploaded_size = 0
         max_reply_size = 1 << (32 if reply_type is bytes else 28)
         request = Request(
             method,

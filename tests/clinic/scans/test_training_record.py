@@ -1,11 +1,14 @@
 """No patient is on both sides of the holdout, whatever happens to files and label files."""
 
+import contextlib
 from dataclasses import replace
 from pathlib import Path
 
 import numpy as np
 import pytest
 
+from cutlayer.clinic.scans import image_cache
+from cutlayer.clinic.scans.images import decode_image
 from cutlayer.clinic.scans.patients import PatientIds, assign_patients
 from cutlayer.clinic.scans.samples import Sample, split_by_patient
 from cutlayer.clinic.scans.training_record import RelatedIds, TrainingRecord
@@ -36,6 +39,20 @@ def get_digests(samples):
 
 def create_anonymous_samples(count):
     return [Sample(f"{i}.png", Path(f"{i}.png"), 0, f"digest-{i}", "") for i in range(count)]
+
+
+@pytest.mark.xfail(strict=True, reason="only the image cache knows the pixels of an older decoder")
+def test_image_keeps_its_id_with_a_new_decoder_and_an_empty_cache(
+    tmp_path, collect_rows, monkeypatch
+):
+    write_png(tmp_path / "a.png")
+    samples, record = collect_rows(["a.png"]), TrainingRecord(tmp_path)
+    record.split_samples(samples, 0, set(), save=True)
+    new_image = decode_image(write_png(tmp_path / "b.png", seed=1), 8)
+    monkeypatch.setattr(image_cache, "decode_images", lambda paths, _: [new_image] * len(paths))
+    with contextlib.closing(image_cache.ImageCache(tmp_path / "new-cache", 8)) as new_cache:
+        new_samples = collect(tmp_path, new_cache, ["a.png,x"]).samples
+    assert not record.select_untrained(new_samples, get_ids(samples))
 
 
 @pytest.mark.parametrize("has_earlier_split", [False, True])
