@@ -1,4 +1,4 @@
-"""A data directory, a backup and an export that release 0.4.0 wrote (write_release_0_4_0.py)."""
+"""Data directories, backups and exports that 0.4.0 and 0.5.0 wrote (write_release_*.py)."""
 
 import contextlib
 import shutil
@@ -14,8 +14,11 @@ from cutlayer.bench.cluster.local import LocalCluster, wait_until
 from cutlayer.deployment.directories import AdminDirectory, ServerDirectory, write_config
 from cutlayer.protocol.api import Route
 from cutlayer.server.setup.recovery import create_recovery_directory
+from cutlayer.storage import history
 from cutlayer.transport.blocking import run_blocking
 from cutlayer.transport.router import Router
+from tests.admin.harness import run_command
+from tests.task import write_release_0_5_0
 from tests.task.normalized_task.normalized_tail import build_tail
 from tests.task.write_release_0_4_0 import (
     BATCH_SIZE,
@@ -26,16 +29,25 @@ from tests.task.write_release_0_4_0 import (
     train_steps,
 )
 
-BACKUP = (FIXTURE_DIRECTORY / "backup").read_bytes()
-PREDICTIONS = safetensors.torch.load_file(FIXTURE_DIRECTORY / "predictions.safetensors")
+
+@pytest.fixture(
+    params=[FIXTURE_DIRECTORY, write_release_0_5_0.FIXTURE_DIRECTORY], ids=["0.4", "0.5"]
+)
+def fixture_directory(request):
+    return request.param
 
 
 @pytest.fixture
-def cluster(tmp_path):
+def predictions(fixture_directory):
+    return safetensors.torch.load_file(fixture_directory / "predictions.safetensors")
+
+
+@pytest.fixture
+def cluster(tmp_path, fixture_directory):
     """A stopped server with the fixture's cluster ID. The fixture holds no certificates."""
     with LocalCluster(tmp_path, 1, TASK_FILE) as cluster:
         cluster.wipe(0)
-        cluster_id = (FIXTURE_DIRECTORY / "cluster-id").read_text()
+        cluster_id = (fixture_directory / "cluster-id").read_text()
         server = ServerDirectory(cluster.get_server_directory(0))
         for directory in (server, AdminDirectory(cluster.admin_directory)):
             write_config(directory.config_file, replace(directory.config, cluster_id=cluster_id))
@@ -63,43 +75,71 @@ def check_records(cluster, cached_sample_count):
     assert (settings["merge.learning_rate"], settings["replay.ratio"]) == (0.02, 1.0)
 
 
-def check_predictions(clients):
+def read_weights(cluster):
+    tensors = safetensors.torch.load(cluster.admin.export())
+    return {name: tensor for name, tensor in tensors.items() if tensor.is_floating_point()}
+
+
+def check_predictions(clients, predictions):
     for name, client in clients.items():
-        outputs = client.predict(PREDICTIONS[f"{name}.activations"])
-        torch.testing.assert_close(outputs, PREDICTIONS[f"{name}.outputs"], atol=1e-4, rtol=0)
+        outputs = client.predict(predictions[f"{name}.activations"])
+        torch.testing.assert_close(outputs, predictions[f"{name}.outputs"], atol=1e-4, rtol=0)
 
 
-def test_data_directory_opens_whole_and_restores_its_backup(cluster, monkeypatch):
-    shutil.copytree(FIXTURE_DIRECTORY / "data", cluster.get_data_directory(0))
+def test_data_directory_opens_whole_and_restores_its_backup(
+    cluster, fixture_directory, predictions, monkeypatch
+):
+    shutil.copytree(fixture_directory / "data", cluster.get_data_directory(0))
     # The stored files name the port on which they were written, which clients must not follow.
     routes = property(lambda _: [Route(cluster.addresses[0], 1.0)], lambda *_: None)
     monkeypatch.setattr(Router, "routes", routes, raising=False)
     cluster.start(0)
     check_records(cluster, STEP_COUNT * BATCH_SIZE)
     wait_until(lambda: cluster.admin.get_status().servers[0].gauges["cache_keys"] == 4)
+    if fixture_directory == write_release_0_5_0.FIXTURE_DIRECTORY:
+        assert "first" in run_command(cluster, "releases")
+        run_command(cluster, "revoke", "invited")
+    weights = read_weights(cluster)
     with rejoin_clients(cluster) as clients:
-        check_predictions(clients)
+        check_predictions(clients, predictions)
         train_steps(clients, [STEP_COUNT])
         with pytest.raises(AssertionError):
-            check_predictions(clients)
-        run_blocking(restore_backup(cluster.admin.async_admin, BACKUP))
-        check_predictions(clients)
+            check_predictions(clients, predictions)
+        run_blocking(
+            restore_backup(cluster.admin.async_admin, (fixture_directory / "backup").read_bytes())
+        )
+        if fixture_directory == FIXTURE_DIRECTORY:  # Later tasks add offsets from the new labels.
+            check_predictions(clients, predictions)
+        torch.testing.assert_close(read_weights(cluster), weights)
     assert "skipped the replay" not in cluster.get_log_file(0).read_text()
 
 
-def test_cluster_recovers_from_the_backup(cluster, tmp_path):
+def test_cluster_recovers_from_the_backup(cluster, fixture_directory, predictions, tmp_path):
     admin_directory = AdminDirectory(cluster.admin_directory)
-    create_recovery_directory(tmp_path / "new", admin_directory, BACKUP, cluster.addresses)
+    create_recovery_directory(
+        tmp_path / "new",
+        admin_directory,
+        (fixture_directory / "backup").read_bytes(),
+        cluster.addresses,
+    )
     shutil.rmtree(cluster.get_server_directory(0))
     shutil.move(tmp_path / "new/server-0", cluster.get_server_directory(0))
     cluster.start(0)
     check_records(cluster, 0)
     with rejoin_clients(cluster) as clients:
-        check_predictions(clients)
+        check_predictions(clients, predictions)
         train_steps(clients, [STEP_COUNT])
 
 
-def test_export_gives_the_predictions_of_the_median_client():
+def test_history_of_release_0_5_0_opens(tmp_path):
+    shutil.copytree(write_release_0_5_0.FIXTURE_DIRECTORY / "data", tmp_path, dirs_exist_ok=True)
+    with contextlib.closing(history.HistoryStore(tmp_path)) as store:
+        [(_, auroc)] = store.read_series("plain")["mean_auroc"]
+    assert auroc == write_release_0_5_0.REPORTED_AUROC
+
+
+@pytest.mark.parametrize("fixture_directory", [FIXTURE_DIRECTORY])
+def test_export_gives_the_predictions_of_the_median_client(fixture_directory, predictions):
     tail = build_tail().eval()
-    tail.load_state_dict(safetensors.torch.load_file(FIXTURE_DIRECTORY / "export.safetensors"))
-    torch.testing.assert_close(tail(PREDICTIONS["plain.activations"]), PREDICTIONS["plain.outputs"])
+    tail.load_state_dict(safetensors.torch.load_file(fixture_directory / "export.safetensors"))
+    torch.testing.assert_close(tail(predictions["plain.activations"]), predictions["plain.outputs"])

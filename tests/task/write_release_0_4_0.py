@@ -37,34 +37,35 @@ def count_cached_samples(cluster):
     return sum(client.cached_samples for client in cluster.admin.get_status().clients)
 
 
-def main():
+def main(fixture_directory=FIXTURE_DIRECTORY, add_state=lambda cluster, clients: None, **options):
     with tempfile.TemporaryDirectory() as path, LocalCluster(Path(path), 1, TASK_FILE) as cluster:
         clients = {name: Client(*cluster.join_clients([name])) for name in GAINS_AND_OFFSETS}
-        cluster.admin.configure({"merge.learning_rate": 0.02})
+        cluster.admin.configure({"merge.learning_rate": 0.02}, **options)
         train_steps(clients, range(2))
         # A leave writes a snapshot, so the snapshot and the deltas both hold steps and settings.
         with Client(*cluster.join_clients(["leaver"])) as leaver:
             leaver.train_step(*create_batch("plain", 0))
             leaver.leave()
-        cluster.admin.configure({"replay.ratio": 1.0})
+        cluster.admin.configure({"replay.ratio": 1.0}, **options)
         train_steps(clients, range(2, STEP_COUNT))
         wait_until(lambda: count_cached_samples(cluster) == len(clients) * STEP_COUNT * BATCH_SIZE)
+        add_state(cluster, clients)
         tensors = {}
         for name, client in clients.items():
             activations, _ = create_batch(name, STEP_COUNT)
             tensors[f"{name}.activations"] = activations
             tensors[f"{name}.outputs"] = client.predict(activations).clone()
             client.close()
-        arguments = ["backup", FIXTURE_DIRECTORY / "backup", "--admin", cluster.admin_directory]
-        FIXTURE_DIRECTORY.mkdir()
+        arguments = ["backup", fixture_directory / "backup", "--admin", cluster.admin_directory]
+        fixture_directory.mkdir()
         subprocess.run([sys.executable, "-m", "cutlayer", *arguments], check=True)
-        (FIXTURE_DIRECTORY / "export.safetensors").write_bytes(cluster.admin.export())
-        safetensors.torch.save_file(tensors, FIXTURE_DIRECTORY / "predictions.safetensors")
+        (fixture_directory / "export.safetensors").write_bytes(cluster.admin.export())
+        safetensors.torch.save_file(tensors, fixture_directory / "predictions.safetensors")
         cluster.stop(0)
         ignore = shutil.ignore_patterns("lock", "__pycache__", "code")
-        shutil.copytree(cluster.get_data_directory(0), FIXTURE_DIRECTORY / "data", ignore=ignore)
+        shutil.copytree(cluster.get_data_directory(0), fixture_directory / "data", ignore=ignore)
         cluster_id = cluster.admin.async_admin.directory.config.cluster_id
-        (FIXTURE_DIRECTORY / "cluster-id").write_text(cluster_id)
+        (fixture_directory / "cluster-id").write_text(cluster_id)
 
 
 if __name__ == "__main__":
