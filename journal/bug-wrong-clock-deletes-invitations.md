@@ -10,6 +10,9 @@
 **Fix.** Invitations, certificates, backups and the history share one clock: the median of the servers' clocks, read from at least a
 majority. With an even number of replies the earlier value wins, which deletes nothing.
 
+That did not help a single server, whose median is its own clock, as a second independent test showed. So `recover` no longer compares
+the backup's date. It requires only that the new version number exceeds those of the backup and of all evidence.
+
 **Cost.** A round trip to the peers, at most once a second. These requests wait for up to the failure timeout when a peer has just failed.
 
 **Test.** `tests/server/node/test_wrong_clock.py`.

@@ -177,9 +177,16 @@ def test_unusable_backups_are_refused(cluster, tmp_path, monkeypatch):
     monkeypatch.undo()
     assert read_backup(cluster, path).version.restored_number == backup.version.restored_number
 
-    path.write_bytes(replace(backup, created_at=time.time() + 3600).encode())
+    recovered_later = replace(backup.version, number=int(time.time() + 3600) * 100_000)
+    path.write_bytes(replace(backup, version=recovered_later).encode())
     assert "clock" in run_command(cluster, "recover", path, tmp_path / "new", exit_code=1)
     assert not (tmp_path / "new").exists()
+
+
+def test_backup_from_a_server_with_a_fast_clock_is_recovered(cluster, tmp_path):
+    path = tmp_path / "backup"
+    path.write_bytes(replace(read_backup(cluster, path), created_at=time.time() + 3600).encode())
+    run_command(cluster, "recover", path, tmp_path / "new")
 
 
 def test_metrics_need_the_admin_and_count_every_step(cluster, load):

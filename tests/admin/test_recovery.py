@@ -255,3 +255,18 @@ def test_recovery_keeps_the_dashboards_token(cluster, tmp_path):
     run_command(cluster, "backup", tmp_path / "backup")
     run_command(cluster, "recover", tmp_path / "backup", tmp_path / "new")
     assert load_token(tmp_path / "new" / "admin" / "dashboard-token") == token
+
+
+def test_cluster_recovered_before_its_first_step_restarts_after_a_leave(tmp_path, make_batch):
+    with LocalCluster(tmp_path / "cluster") as cluster:
+        (state_directory,) = cluster.join_clients(["leaving"])
+        cluster_id = read_backup(cluster, tmp_path / "backup").cluster_id
+        recover_cluster(cluster, tmp_path / "backup", tmp_path / "recovered")
+        with Client(state_directory) as client:
+            client.train_step(*make_batch())
+            client.leave()
+        path = cluster.get_server_directory(0) / "recovery"
+        wait_until(lambda: Backup.decode(path.read_bytes(), cluster_id).first_record)
+        cluster.kill(0)
+        cluster.start(0)
+        assert cluster.wait_until_healthy().batch_count == 1

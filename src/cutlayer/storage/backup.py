@@ -102,8 +102,9 @@ class Backup(msgspec.Struct, frozen=True):
         """Raise InvalidRequestError unless the backup can replace `tensors` of `task`."""
         saved = self.version.tensors
         is_same_size = get_state_sizes(saved) == get_state_sizes(tensors)
-        if not is_same_size or self.task_summary != _summarize_task(task, saved):
-            summary = _summarize_task(task, tensors)
+        summary = _summarize_task(task, tensors)
+        # The last part is a byte count, which a recovery file keeps when its state is repacked.
+        if not is_same_size or self.task_summary.rpartition(",")[0] != summary.rpartition(",")[0]:
             raise InvalidRequestError(
                 f"the backup is of the task ({self.task_summary}); this server runs ({summary})"
             )
@@ -140,18 +141,22 @@ class Backup(msgspec.Struct, frozen=True):
                     f"cluster's ledger ends at step {step_id}, so steps would apply twice; {hint}"
                 )
 
-    def prepare_recovery(self, servers: tuple[ServerAddress, ...]) -> "Backup":
+    def prepare_recovery(
+        self, servers: tuple[ServerAddress, ...], seen_version: int = 0
+    ) -> "Backup":
         """Renumber the version above every version that the lost cluster can have committed.
 
         The number comes from the clock, so that it is also above an earlier recovery's versions.
-        If the clock is too far behind, the clients' receipts raise the missing-version alarm.
+        It must exceed `seen_version`, the latest of any evidence. If the clock is behind a recovery
+        of which there is none, the clients' receipts raise the missing-version alarm.
         """
         now = time.time()
         number = int(now * _MAX_VERSIONS_PER_SECOND)
-        if now < self.created_at or number <= self.version.number:
+        if number <= max(self.version.number, seen_version):
+            recovered_at = max(self.version.number, seen_version) / _MAX_VERSIONS_PER_SECOND
             raise InvalidRequestError(
-                f"the backup is from {time.ctime(self.created_at)}, and this machine's clock says "
-                f"{time.ctime(now)}; correct the clock"
+                f"an earlier recovery is from {time.ctime(recovered_at)}, and this machine's clock "
+                f"says {time.ctime(now)}; correct the clock"
             )
         digest = blake3(self.version.digest + str(number).encode()).digest()
         erasure_times = _list_erasure_times(self.version) | self.erasure_times

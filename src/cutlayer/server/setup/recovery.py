@@ -58,7 +58,8 @@ def create_recovery_directory(
     evidence = [_read_evidence(path, backup) for path in (old_admin.path, *evidence_paths)]
     evidence = sorted([backup.membership, *evidence], key=lambda each: each.version)
     membership = functools.reduce(RegistrySnapshot.merge, evidence)
-    backup = replace(backup, version=_apply_membership(saved, membership)).prepare_recovery(servers)
+    backup = replace(backup, version=_apply_membership(saved, membership))
+    backup = backup.prepare_recovery(servers, membership.version)
     encoded = replace(backup, release_files={}).encode()
     config = replace(old_admin.config, servers=servers, servers_revision=backup.version.number)
     with stage_cluster_directory(directory) as staging_directory:
