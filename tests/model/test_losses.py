@@ -4,6 +4,7 @@ from torch.nn import functional
 
 from cutlayer.model.losses import MultilabelLoss, create_builtin_loss, create_loss
 from cutlayer.protocol.task import TaskSettings
+from cutlayer.replay.shares import MAX_WEIGHT
 from cutlayer.tail.replay_loss import ReplayBatch, compute_replay_losses
 from tests.tail.harness import (
     TASK_DIRECTORY,
@@ -207,3 +208,15 @@ def test_replay_restores_a_better_stored_output_but_not_a_worse_one(settings):
     assert (
         compute_gradient(untrained, trained)[0] < 2 * compute_gradient(untrained, untrained)[0] < 0
     )
+
+
+@pytest.mark.xfail(reason="without offsets, a joiner's negatives lower a finding", strict=True)
+def test_replay_cancels_a_joiners_negatives_without_offsets():
+    """The joiner has no positives, and the tail cannot tell its rows from the owner's positives."""
+    settings, outputs = BUILTIN_SETTINGS[-1], torch.zeros(1, 3, requires_grad=True)
+    create_builtin_loss(settings).compute(outputs, torch.zeros(1, 3), torch.ones(6)).backward()
+    positive, negative = (
+        compute_replay_gradient(settings, [0, 0, 0], [0, 0, 0], [label] * 3, [5] * 6)
+        for label in (1, 0)
+    )
+    assert (outputs.grad[0] + MAX_WEIGHT * (positive + negative) / 2).max() <= 0

@@ -53,3 +53,12 @@ def test_replay_holds_neither_an_improved_output_nor_an_untrained_one(change, ex
     replay = ReplayBatch(None, torch.zeros(1, 4), targets, torch.empty(1, 0), None)
     compute_replay_losses(CustomLoss(None), outputs, replay).backward()
     assert outputs.grad.sign().tolist() == [expected]
+
+
+@pytest.mark.xfail(reason="a custom loss has no label counts to show a lacked class", strict=True)
+def test_class_that_a_client_never_has_is_free_to_rise():
+    targets = find_targets(compute_masked_loss, torch.tensor([[1.0, 0, 0], [0, 1, 0]]))
+    outputs = torch.full((2, 3), -2.0, requires_grad=True)
+    replay = ReplayBatch(None, torch.full((2, 3), -9.0), targets, torch.empty(2, 0), None)
+    compute_replay_losses(CustomLoss(None), outputs, replay).sum().backward()
+    assert not outputs.grad[:, 2].any()
