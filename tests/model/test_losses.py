@@ -210,6 +210,13 @@ def test_replay_restores_a_better_stored_output_but_not_a_worse_one(settings):
     )
 
 
+@pytest.mark.parametrize("settings", BUILTIN_SETTINGS[:2])
+def test_trained_softmax_is_not_released_toward_the_mixed_label(settings):
+    assert (
+        compute_replay_gradient(settings, [3, 3, -3], [6, 0, -3], [0.5, 0.5, 0], [5] * 6)[0] < -0.5
+    )
+
+
 @pytest.mark.xfail(reason="without offsets, a joiner's negatives lower a finding", strict=True)
 def test_replay_cancels_a_joiners_negatives_without_offsets():
     """The joiner has no positives, and the tail cannot tell its rows from the owner's positives."""

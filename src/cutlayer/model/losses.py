@@ -17,6 +17,9 @@ TEMPERATURE = 2.0
 MAX_POSITIVE_WEIGHT = 20.0
 OFFSET_PSEUDOCOUNT = 1e-6
 """It is small, so that no logit of the tail outweighs the offset of a label with a count of 0."""
+FITTED_PROBABILITY = 0.9
+"""A teacher that gives a row's classes more is always distilled. A better fit to their mixed label
+would only memorize the row."""
 UNDIRECTED_TARGET = 0.5
 """The target of a custom loss's output for which neither a rise nor a fall is always better."""
 _MASKED_LOGIT = -1e9
@@ -105,7 +108,9 @@ class CrossEntropyLoss(BuiltinLoss):
         distances = (teacher.exp() * (teacher - student)).sum(dim=1)
         likelihoods = logits.detach().log_softmax(dim=-1) * targets * self.class_weights.to(outputs)
         student_fit, teacher_fit = likelihoods.sum(dim=-1)
-        return torch.where(student_fit > teacher_fit, 0, TEMPERATURE**2 * distances)
+        was_fitted = (logits[1].softmax(dim=1) * (targets > 0)).sum(dim=1) > FITTED_PROBABILITY
+        is_improved = (student_fit > teacher_fit) & ~was_fitted
+        return torch.where(is_improved, 0, TEMPERATURE**2 * distances)
 
     def compute_soft_label_loss(
         self, outputs: Tensor, targets: Tensor, label_counts: Tensor
