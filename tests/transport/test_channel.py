@@ -5,6 +5,7 @@ import collections
 import itertools
 import socket
 import time
+from asyncio import sslproto
 
 import pytest
 
@@ -14,7 +15,7 @@ from cutlayer.protocol.records import ServerAddress
 from cutlayer.transport.call import Call, generate_backoff_delays
 from cutlayer.transport.connection import LinkOptions, select_proxy
 from cutlayer.transport.router import Router
-from tests.client.mock_cluster import MockCluster, hang
+from tests.client.mock_cluster import MockCluster, apply_then_disconnect, hang
 from tests.client.steps.test_pending_steps import wait_until
 
 
@@ -90,6 +91,22 @@ async def test_half_open_connection_to_the_only_server_is_replaced(tmp_path, mak
         client = await mock.join()
         mock.faults.append(lambda attempt: hang())
         assert (await client.train_step(*make_batch(), timeout=20)).step_id == 1
+
+
+async def test_client_survives_a_transport_whose_abort_fails_after_close(
+    mock, make_batch, monkeypatch
+):
+    def abort_like_python_3_11_2(transport):
+        if transport.is_closing():
+            raise AttributeError("'NoneType' object has no attribute '_abort'")
+        abort(transport)
+
+    abort, client = sslproto._SSLProtocolTransport.abort, await mock.join()
+    monkeypatch.setattr(sslproto._SSLProtocolTransport, "abort", abort_like_python_3_11_2)
+    mock.faults.append(apply_then_disconnect)
+    assert (await client.train_step(*make_batch(), timeout=20)).duplicate
+    assert (await client.train_step(*make_batch(), timeout=20)).step_id == 2
+    await client.close()
 
 
 async def test_silence_limit_widens_until_a_late_reply_arrives(mock, make_batch):

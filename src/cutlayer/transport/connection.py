@@ -153,6 +153,13 @@ def describe_error(error: BaseException) -> str:
     return str(error) or type(error).__name__
 
 
+def abort_transport(transport: asyncio.Transport | None) -> None:
+    # Python 3.11.2 raises for a TLS transport that was closed twice. Later versions do nothing.
+    if transport is not None:
+        with contextlib.suppress(AttributeError):
+            transport.abort()
+
+
 def _create_socket(address_info: aiohttp.AddrInfoType) -> socket.socket:
     # Closing then discards unsent bytes: an abandoned upload does not compete with its retry.
     new_socket = socket.socket(*address_info[:3])
@@ -259,8 +266,7 @@ class Connection:
 
     def abort(self) -> None:
         """Stop sending at once, so that `is_request_sent` is final."""
-        if self._transport is not None:
-            self._transport.abort()
+        abort_transport(self._transport)
         self.is_aborted = True
 
     async def close(self) -> None:

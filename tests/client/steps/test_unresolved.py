@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import functools
 import os
 import shutil
 import struct
@@ -242,17 +243,20 @@ async def test_crashed_step_is_dropped_if_the_program_resumes_elsewhere(
 
 
 async def test_concurrent_windows_are_stored_and_a_torn_slot_loses_no_other(tmp_path):
-    def record_window(first_step_id):
+    async def record_window(first_step_id):
         steps = UnresolvedSteps(state)
         for step_id in range(first_step_id, first_step_id + MAX_PENDING_STEPS):
-            steps.record_send(StepKey(step_id, bytes(16)), b"", 0)
+            key = StepKey(step_id, bytes(16))
+            await steps.retry_while_locked(functools.partial(steps.record_send, key, b"", 0))
 
     def list_step_ids():
         return sorted(key.step_id for key in StepFile(state.steps_file).read_records())
 
     state, step_ids = StateDirectory(tmp_path), list(range(1, 3 * MAX_PENDING_STEPS + 1))
     first_ids = step_ids[::MAX_PENDING_STEPS]
-    await asyncio.gather(*(asyncio.to_thread(record_window, each) for each in first_ids))
+    await asyncio.gather(
+        *(asyncio.to_thread(asyncio.run, record_window(each)) for each in first_ids)
+    )
     assert list_step_ids() == step_ids
     content = bytearray(state.steps_file.read_bytes())
     content[step_file.SLOT_SIZE] ^= 1

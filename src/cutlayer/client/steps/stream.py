@@ -20,6 +20,7 @@ from cutlayer.transport.connection import (
     Connection,
     Request,
     RequestBody,
+    abort_transport,
     decode_message,
 )
 
@@ -76,8 +77,7 @@ class StepStream:
     def abort(self) -> None:
         """Stop sending at once, so that `last_sent_id` is final."""
         self._is_aborted = True
-        if self._transport is not None:
-            self._transport.abort()
+        abort_transport(self._transport)
         if self._response is not None:
             self._response.close()
 
