@@ -38,6 +38,12 @@ async def submit_without_close():
     await async_client.submit_step(torch.zeros(1, 64, 16, 16), torch.tensor([0]))
     print("submitted", flush=True)
 
+async def flush_without_close():
+    async_client = AsyncClient(state_directory, addresses=addresses)
+    await async_client.submit_step(torch.zeros(1, 64, 16, 16), torch.tensor([0]))
+    print("submitted", flush=True)
+    await async_client.flush()
+
 def run_child(start_method, target):
     child = multiprocessing.get_context(start_method).Process(target=target)
     child.start()
@@ -50,8 +56,8 @@ if __name__ == "__main__":
     elif method == "exit_in_block":
         with client:
             sys.exit(submit_steps())
-    elif method == "exit_in_handler":
-        signal.signal(signal.SIGTERM, lambda *_: sys.exit(0))
+    elif method in ("exit_in_handler", "failure_in_handler"):
+        signal.signal(signal.SIGTERM, lambda *_: sys.exit(0 if method.startswith("exit") else 143))
         with client:
             submit_steps()
             signal.raise_signal(signal.SIGTERM)
@@ -71,6 +77,9 @@ if __name__ == "__main__":
         print("submitted", flush=True)
     elif method == "asyncio":
         asyncio.run(submit_without_close())
+    elif method.startswith("asyncio_flush"):
+        asyncio.run(flush_without_close())
+        assert method == "asyncio_flush"
     elif method == "exception":
         submit_steps()
         raise ZeroDivisionError
@@ -146,7 +155,7 @@ async def test_pending_steps_fail_over_during_the_exit_and_train_once(mock, exit
     assert mock.ledger == list_digests(BATCHES * 2)
 
 
-@pytest.mark.parametrize("method", ["exception", "caught_interrupt"])
+@pytest.mark.parametrize("method", ["exception", "caught_interrupt", "failure_in_handler"])
 async def test_restart_repeats_the_steps_of_an_interrupted_program(mock, exiting_process):
     mock.may_commit.set()
     await exiting_process.wait()
@@ -172,6 +181,18 @@ async def test_block_in_an_interrupt_handler_raises_for_lost_steps(mock, exiting
 @pytest.mark.parametrize("method", ["asyncio"])
 async def test_open_async_client_sets_the_exit_status(exiting_process):
     assert await exiting_process.wait() == 120
+
+
+@pytest.mark.parametrize("method", ["asyncio_flush", "asyncio_flush_and_crash"])
+async def test_open_async_client_is_a_failure_only_after_a_crash(mock, exiting_process, method):
+    mock.may_commit.set()
+    if method == "asyncio_flush":
+        assert await exiting_process.wait() == 0
+        with pytest.raises(AmbiguousStepError):
+            await mock.open_client().train_step(*BATCHES[0])
+    else:
+        assert await exiting_process.wait() == 1
+        assert (await mock.open_client().train_step(*BATCHES[0])).duplicate
 
 
 @pytest.mark.parametrize("method", ["started"])

@@ -19,7 +19,7 @@ from cutlayer.client.steps.file import StepKey
 from cutlayer.client.steps.pending_step import AsyncPendingStep, PendingStep
 from cutlayer.client.steps.pending_step import StepResult as StepResult
 from cutlayer.client.steps.sender import BatchSender, SendMode
-from cutlayer.client.steps.started import StartedStep, StartedSteps
+from cutlayer.client.steps.started import StartedStep
 from cutlayer.client.steps.unresolved import UnresolvedSteps
 from cutlayer.client.steps.window import StepWindow
 from cutlayer.deployment.directories import parse_address
@@ -93,7 +93,7 @@ class AsyncClient:
             options.get("max_pending_bytes", DEFAULT_MAX_PENDING_BYTES),
         )
         self._sender = BatchSender(self._session, self._unresolved_steps, self._window)
-        self.started_steps = StartedSteps(self._unresolved_steps)
+        self.started_steps = self._sender.started_steps
         self.name = self._session.config.name
 
     @classmethod
@@ -205,7 +205,9 @@ class AsyncClient:
         """Return the task and this client's ledger entry, as of now."""
         channel = self._channel
         async with channel.limit_call("the session request", timeout) as call, channel.lock:
-            return await self._session.refresh(call)
+            session = await self._session.refresh(call)
+        self.started_steps.record_session(session.last_step_id)
+        return session
 
     async def download_file(self, digest: str, *, timeout: float | None = None) -> bytes:
         """Return the verified content of one of a session's `public_files`."""

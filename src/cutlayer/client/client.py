@@ -8,7 +8,7 @@ import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import Future
 from pathlib import Path
-from typing import Self, Unpack
+from typing import Self, SupportsIndex, Unpack
 
 import torch
 
@@ -107,7 +107,10 @@ class Client(BlockingWrapper[AsyncClient]):
         """Start `train_step` without waiting. A cancelled step may still be applied."""
         client = self._get_instance()
         batch = client.encode_step(activations, labels)
-        step = StartedStep(compute_batch_digest(batch.body))
+        step = StartedStep(
+            compute_batch_digest(batch.body),
+            int(step_id) if isinstance(step_id, SupportsIndex) else None,
+        )
         coroutine = client.send_started_step(step, batch, step_id=step_id, timeout=timeout)
         call = InterruptibleCall(coroutine, functools.partial(client.discard_result, batch))
         # The future refers to this Client, which is therefore not collected during the step.

@@ -54,7 +54,7 @@ class _OpenClients:
 
     def __init__(self) -> None:
         self.closes: set[Close] = set()
-        self.checks: set[Callable[[], None]] = set()
+        self.checks: set[Callable[[Ending], None]] = set()
         self._process_id = os.getpid()
         self._has_failed = False
 
@@ -115,7 +115,7 @@ class _OpenClients:
                 self._close_client(close, ending)
             for check in self.checks.copy():
                 try:
-                    check()
+                    check(ending)
                 except CutlayerError as error:
                     self.record_failure(error)
         finally:
@@ -133,7 +133,7 @@ def close_when_unused(owner: object, close: Close) -> None:
     weakref.finalize(owner, clients.handle_collection, close).atexit = False
 
 
-def add_exit_check(check: Callable[[], None]) -> None:
+def add_exit_check(check: Callable[[Ending], None]) -> None:
     """Exit with FAILED_FLUSH_EXIT_STATUS if `check` raises CutlayerError after the last close.
 
     It does nothing for a blocking client, whose own close reports its steps.
@@ -142,7 +142,7 @@ def add_exit_check(check: Callable[[], None]) -> None:
         _get_open_clients().checks.add(check)
 
 
-def remove_exit_check(check: Callable[[], None]) -> None:
+def remove_exit_check(check: Callable[[Ending], None]) -> None:
     _get_open_clients().checks.discard(check)
 
 

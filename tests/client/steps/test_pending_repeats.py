@@ -84,6 +84,44 @@ async def test_next_epoch_trains_once_unknown_steps_are_reported(mock, batches, 
     assert [step.step_id for step in await submit_steps(client, batches)] == [4, 5, 6]
 
 
+@pytest.mark.parametrize("last_call", ["repeated_wait", "later_wait", "repeated_step"])
+async def test_listed_step_is_refused_after_its_program_has_continued(
+    mock, batches, make_batch, last_call
+):
+    client, other_batch = await mock.join(), make_batch(1)
+    steps = await submit_steps(client, batches)
+    with pytest.raises(OutcomeUnknownError):
+        await steps[0].wait(0)
+    if last_call == "repeated_step":
+        with pytest.raises(OutcomeUnknownError):
+            await client.train_step(*other_batch, timeout=0)
+    mock.may_commit.set()
+    step = steps[0] if last_call == "repeated_wait" else await client.submit_step(*other_batch)
+    if last_call != "repeated_step":
+        await step.wait()
+    with pytest.raises(AmbiguousStepError, match="equals step 2"):
+        await client.submit_step(*batches[1])
+
+
+async def test_listed_steps_are_refused_and_bounded_after_an_ignored_flush_timeout(
+    mock, batches, make_batch, monkeypatch
+):
+    monkeypatch.setattr(unresolved_steps, "MAX_PENDING_STEPS", 4)
+    client = await mock.join(max_pending_steps=3)
+    await submit_steps(client, batches)
+    with pytest.raises(OutcomeUnknownError):
+        await client.flush(0)
+    mock.may_commit.set()
+    await submit_steps(client, [make_batch(1) for _ in range(20)])
+    step_ids = sorted(key.step_id for key in StepFile(client.state.steps_file).read_records())
+    assert step_ids[:3] == [1, 2, 3] and len(step_ids[3:]) <= 4 + 3
+    for step_id, batch in enumerate(batches, 24):
+        with pytest.raises(AmbiguousStepError):
+            await client.submit_step(*batch)
+        await client.submit_step(*batch, step_id=step_id)
+    assert len(StepFile(client.state.steps_file).read_records()) <= 4 + 3
+
+
 async def test_with_block_inside_an_exception_handler_ends_cleanly(mock, batches):
     await mock.join()
     mock.may_commit.set()

@@ -40,6 +40,7 @@ class ModelStep:
     state: str = "open"
     receipt: str = "nothing"
     expires: bool = True
+    is_new: bool = False
 
 
 class Model:
@@ -53,9 +54,12 @@ class Model:
 
     def start_call(self, batch_index):
         if batch_index == self.timed_out_index:
-            for step in set(self.timed_out_steps).intersection(self.list_steps("listed")):
-                step.state, step.expires = "skipped", True
+            self.skip_listed_steps(self.timed_out_steps)
         self.steps = [each for each in self.steps if each.receipt != "result"]
+
+    def skip_listed_steps(self, steps):
+        for step in set(steps).intersection(self.list_steps("listed")):
+            step.state, step.expires = "skipped", True
 
     def find_step(self, batch_index):
         """Return the step that a batch repeats or is refused for, and whether it is refused."""
@@ -80,7 +84,7 @@ class Model:
             elif step.state == "listed":
                 step.state = "skipped"
         self.ledger.append(DIGESTS[batch_index])
-        self.steps.append(ModelStep(len(self.ledger), batch_index))
+        self.steps.append(ModelStep(len(self.ledger), batch_index, is_new=True))
         return self.steps[-1]
 
     def report_steps(self, last_step_id, *states):
@@ -163,6 +167,8 @@ class Program:
                 await self.client.started_steps.record_read(handle)
             else:
                 await handle.wait()
+                if step.is_new:
+                    self.model.skip_listed_steps(self.model.steps)
 
     async def flush_steps(self):
         await self.client.flush()

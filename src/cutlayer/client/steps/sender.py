@@ -19,6 +19,7 @@ from cutlayer.client.state import DirectSteps
 from cutlayer.client.steps.encoded_batch import EncodedBatch
 from cutlayer.client.steps.file import StepFileLockedError, StepKey
 from cutlayer.client.steps.pending_step import AsyncPendingStep
+from cutlayer.client.steps.started import StartedSteps
 from cutlayer.client.steps.unresolved import UnresolvedSteps
 from cutlayer.client.steps.window import StepWindow
 from cutlayer.client.steps.window_step import PendingStepsError, WindowStep
@@ -72,6 +73,7 @@ class BatchSender:
         self._channel = session.channel
         self._records = records
         self._window = window
+        self.started_steps = StartedSteps(records)
         self._can_record_direct_steps = True
         self.was_last_step_cancelled = False
 
@@ -149,8 +151,9 @@ class BatchSender:
                     if call.may_be_applied:
                         self._report_unknown_outcome(batch, call, error)
                     raise
+        self.started_steps.record_resend(key := StepKey(result.step_id, digest))
         if mode is not SendMode.STARTED:
-            self._records.record_return(StepKey(result.step_id, digest))
+            self._records.record_return(key)
         return result
 
     async def _record_direct_steps(self, call: Call) -> None:

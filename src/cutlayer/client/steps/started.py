@@ -1,7 +1,7 @@
 """The steps of `Client.start_step` whose futures the program has not read."""
 
 import asyncio
-from collections.abc import Awaitable
+from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
 
 from cutlayer.client.steps.file import StepKey
@@ -12,9 +12,10 @@ from cutlayer.protocol.errors import CutlayerError
 
 @dataclass(eq=False)
 class StartedStep:
-    """`step_id` is set once the step is acknowledged."""
+    """`requested_id` is the call's `step_id`. `step_id` is set once the step is acknowledged."""
 
     digest: bytes
+    requested_id: int | None = None
     step_id: int | None = None
 
 
@@ -50,7 +51,22 @@ class StartedSteps:
 
     def forget_steps(self) -> None:
         """After an explicit close, the futures alone report the failed calls."""
-        self._tasks = {step: task for step, task in self._tasks.items() if not task.done()}
+        self._forget_failures(lambda _: True)
+
+    def record_resend(self, key: StepKey) -> None:
+        """A later call has sent `key`, so it reports the outcome of that batch or step ID."""
+        self._forget_failures(
+            lambda step: step.digest == key.digest or step.requested_id == key.step_id
+        )
+
+    def record_session(self, last_step_id: int) -> None:
+        """The program has read the ledger, so it knows that the IDs up to there are used."""
+        self._forget_failures(lambda step: 0 < (step.requested_id or 0) <= last_step_id)
+
+    def _forget_failures(self, is_resolved: Callable[[StartedStep], bool]) -> None:
+        for step in [step for step, task in self._tasks.items() if task.done()]:
+            if is_resolved(step):
+                del self._tasks[step]
 
     def create_failure(self) -> CutlayerError | None:
         """Return the error of a close that has timed out, if calls have failed and are unread."""

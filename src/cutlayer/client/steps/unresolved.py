@@ -81,7 +81,7 @@ class UnresolvedSteps:
         self._acknowledged_file = state.acknowledged_file
         self._process = (os.getpid(), psutil.Process().create_time())
         self._statuses: dict[StepKey, _Status] = {}
-        # The payload of the last step that timed out, and the steps that its error first listed.
+        # The payload of the last step that timed out, and the steps that its error listed.
         self._timed_out_digest: bytes | None = None
         self._timed_out_keys: set[StepKey] = set()
         self._has_logged_repeat = False
@@ -178,16 +178,21 @@ class UnresolvedSteps:
         if self._statuses.get(key) is _Status.SENT:
             self._statuses[key] = _Status.PENDING
 
-    def record_report(self, key: StepKey) -> None:
+    def record_report(self, key: StepKey, *, was_pending: bool = False) -> None:
         """Record that the program is told of the commit of `key`, and so of the steps before it.
 
         A listed step is reported only by its own result, or by that of a later listed step.
+        `was_pending` means that the program has chosen to wait for a step of `submit_step`.
         """
         status = self._statuses.get(key, _Status.SENT)
         if status in (_Status.PENDING, *_LISTED_STATUSES):
             statuses = _FLUSHED_STATUSES if status in _LISTED_STATUSES else (_Status.PENDING,)
             keys = {each for each in self._list_keys(*statuses) if each.step_id < key.step_id}
             self._update_steps(keys | {key}, _Status.REPORTED, StepState.ACKNOWLEDGED)
+            if was_pending:
+                # A program that waits need not resend the other listed steps, but it may.
+                keys = self._list_keys(_Status.LISTED)
+                self._update_steps(keys, _Status.AMBIGUOUS, StepState.SENT)
 
     def record_flush(self, last_step_id: int) -> None:
         """Record that the program is told of the commit of its pending steps."""
@@ -196,7 +201,7 @@ class UnresolvedSteps:
 
     def record_timeout(self, pending_keys: Iterable[StepKey], digest: bytes | None) -> None:
         """Record that an error lists `pending_keys`. `digest` is that of the call, if a step's."""
-        keys = self._list_keys(_Status.PENDING, _Status.AMBIGUOUS).intersection(pending_keys)
+        keys = self._list_keys(*_FLUSHED_STATUSES).intersection(pending_keys)
         self._update_steps(keys, _Status.LISTED, StepState.UNKNOWN)
         if digest is not None:
             self._timed_out_digest, self._timed_out_keys = digest, keys
@@ -220,13 +225,7 @@ class UnresolvedSteps:
         if not ((self._statuses or self._file.has_deferred_changes) and self._file.path.exists()):
             return
         with self._log_file_error():
-            try:
-                with self._file.edit_or_defer_records() as records:
-                    for key, record in list(records.items()):
-                        if status := self._get_status(key, record):
-                            _store_answer(records, key, getattr(_RULES[status], ending.value))
-            finally:
-                self._statuses.clear()
+            self._store_answers(ending)
             if self._file.has_deferred_changes:
                 try:
                     async with asyncio.timeout(timeout):
@@ -235,6 +234,22 @@ class UnresolvedSteps:
                     raise TimeoutError(_LOCKED_MESSAGE) from None
             # After a power loss, a record that had not been updated would mean a repeat.
             await asyncio.to_thread(self._file.sync_records)
+
+    def record_exit(self, ending: Ending) -> None:
+        """Do `record_close` without an event loop."""
+        if self._statuses and self._file.path.exists():
+            with self._log_file_error():
+                self._store_answers(ending)
+                self._file.sync_records()
+
+    def _store_answers(self, ending: Ending) -> None:
+        try:
+            with self._file.edit_or_defer_records() as records:
+                for key, record in list(records.items()):
+                    if status := self._get_status(key, record):
+                        _store_answer(records, key, getattr(_RULES[status], ending.value))
+        finally:
+            self._statuses.clear()
 
     def _list_keys(self, *statuses: _Status) -> set[StepKey]:
         return {key for key, status in self._statuses.items() if status in statuses}

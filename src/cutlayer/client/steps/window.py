@@ -9,13 +9,13 @@ import functools
 import math
 import time
 from collections import deque
+from collections.abc import Callable
 
 import torch
 from msgspec.structs import replace
 
 from cutlayer.client.session import Session
 from cutlayer.client.steps.acknowledged import was_acknowledged
-from cutlayer.client.steps.file import StepKey
 from cutlayer.client.steps.pending_step import AsyncPendingStep, PendingStep, StepResult
 from cutlayer.client.steps.stream import StepStream
 from cutlayer.client.steps.unresolved import UnresolvedSteps
@@ -33,7 +33,7 @@ from cutlayer.protocol.records import MAX_PENDING_STEPS, find_short_digest
 from cutlayer.transport.call import Call, limit_call, logger
 from cutlayer.transport.channel import Attempt, is_refusal
 from cutlayer.transport.connection import Request, decode_message
-from cutlayer.transport.finalization import add_exit_check, remove_exit_check
+from cutlayer.transport.finalization import Ending, add_exit_check, remove_exit_check
 
 _MAX_MOVE_DELAY_SECONDS = 1.0
 _OUTLIER_FACTOR = 3.0
@@ -134,7 +134,10 @@ class StepWindow:
         call.may_be_applied = step.may_be_applied or not step.outcome.done()
         gradient, step.gradient, step.is_returned = step.gradient, None, True
         assert gradient is not None
-        wait = functools.partial(self._wait_for_result, step.key, step.outcome, gradient, step.loss)
+        report = functools.partial(
+            self._records.record_report, step.key, was_pending=not step.waits_for_commit
+        )
+        wait = functools.partial(self._wait_for_result, report, step.outcome, gradient, step.loss)
         seconds = time.monotonic() - step.submitted_at
         return PendingStep(step.key.step_id, gradient, step.loss, wait, seconds)
 
@@ -164,12 +167,21 @@ class StepWindow:
             self._fail_steps(errors.UnavailableError(f"{message} ({call.describe_failures()})"))
             if self._task and self._task.cancel():
                 await asyncio.wait([self._task])
-        remove_exit_check(self._check_abandoned_steps)
+        remove_exit_check(self._handle_exit)
         if error := self._take_unreported_error():
             raise error
 
+    def _handle_exit(self, ending: Ending) -> None:
+        """Store the end of a client that is still open at the exit, and raise for its steps."""
+        try:
+            self._check_abandoned_steps()
+        except errors.CutlayerError:
+            ending = Ending.FAILURE
+            raise
+        finally:
+            self._records.record_exit(ending)
+
     def _check_abandoned_steps(self) -> None:
-        """Raise for the steps of a client that is still open at the process's exit."""
         if error := self._take_unreported_error():
             raise error
         steps = [step for step in self._steps.copy() if step.is_returned]
@@ -205,14 +217,14 @@ class StepWindow:
 
     async def _wait_for_result(
         self,
-        key: StepKey,
+        record_report: Callable[[], None],
         outcome: Outcome,
         gradient: torch.Tensor,
         loss: float,
         timeout: float | None,
     ) -> StepResult:
         result = await self._wait_for_acknowledgement(outcome, timeout)
-        self._records.record_report(key)
+        record_report()
         return StepResult(result.step_id, result.version, gradient, loss, result.duplicate)
 
     async def _wait_for_acknowledgement(
@@ -232,7 +244,7 @@ class StepWindow:
         return result
 
     async def _send_steps(self) -> None:
-        add_exit_check(self._check_abandoned_steps)
+        add_exit_check(self._handle_exit)
         try:
             while self._steps:
                 step = self._steps[0]
@@ -256,9 +268,6 @@ class StepWindow:
         except Exception as error:
             logger.exception("cannot send the pending steps")
             self._fail_steps(errors.CutlayerError(repr(error)))
-        finally:
-            if not (self._steps or self._unreported_error):
-                remove_exit_check(self._check_abandoned_steps)
 
     async def _refresh_session(self) -> None:
         """Store a new address now, since the program may make no further call."""
