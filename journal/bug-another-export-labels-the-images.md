@@ -6,11 +6,16 @@
 
 **Cause.** A foreign prefix was dropped unless something on this machine contradicted it.
 
-**Fix.** A name with a short serial number matches only if the path also shares a directory, or the name of `--images`. Otherwise the row is skipped with the remedy.
+**Fix.** A row that shares only a short serial number with a file is skipped, with the remedy, if its directory is named like another
+export: with a year that the name of `--images` lacks, or like `--images` with another number.
 
-**Cost.** A flat directory of numbered films that was copied under another name needs a link of the old name.
+**Failed attempt.** The first rule demanded that `--images` have the directory's name. That refused every row of ordinary tables such as
+`images/00001.png`, which 0.5.0 reads rightly.
 
-**Still open.** Two exports with equal subdirectories still match. Such a table cannot be told from that of a copied and renamed archive,
+**Cost.** A flat, dated directory of numbered films that was copied under another name needs a link of the old name.
+
+**Still open.** Two exports still match if they have equal subdirectories, or unrelated names without a year. Such a table cannot be told from that of a copied and renamed archive,
 and refusing both would stop most published data sets.
 
-**Test.** `test_serial_number_of_another_export_is_no_match` in `tests/clinic/scans/test_pacs_exports.py`, whose last case is an expected failure.
+**Tests.** `test_serial_number_of_another_export_is_no_match`, whose last case is an expected failure, and the one after it in
+`tests/clinic/scans/test_pacs_exports.py`.

@@ -26,7 +26,8 @@ KNOWN_VIEWS = (
 def normalize_view(text: str, modality: str = "") -> str:
     """Return one of KNOWN_VIEWS, or else the words of `text` in upper case.
 
-    The view of a slice is its modality. A text that names several views gives "".
+    The view of a slice is its modality. A text that names several views, apart from oblique,
+    gives "".
     """
     if modality.upper() in _NON_RADIOGRAPHIC_MODALITIES:
         return modality.upper()
@@ -34,9 +35,12 @@ def normalize_view(text: str, modality: str = "") -> str:
     views = [view for view, pattern in _PATTERNS.items() if re.search(pattern, words)]
     if not views:
         return words.upper()
-    if views[1:] == ["OBLIQUE"] and not _CONJUNCTION.search(text):  # As in "AP oblique".
-        return "OBLIQUE"
-    return views[0] if views[1:] in ([], ["FRONTAL"]) else ""
+    is_oblique = len(views) > 1 and views[-1] == "OBLIQUE"
+    other_views = views[:-1] if is_oblique else views
+    if other_views[1:] not in ([], ["FRONTAL"]):
+        return ""
+    # "AP oblique" is one view, and "lateral/oblique" at least no frontal one.
+    return "OBLIQUE" if is_oblique and not _CONJUNCTION.search(text) else other_views[0]
 
 
 def expand_views(task_views: Sequence[str]) -> set[str]:

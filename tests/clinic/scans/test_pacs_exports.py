@@ -16,6 +16,8 @@ from cutlayer.clinic.scans.image_directory import ImageDirectory
 from cutlayer.clinic.scans.images import decode_image
 from cutlayer.clinic.scans.label_rows import LabelOptions
 from cutlayer.clinic.scans.labels import read_labels
+from cutlayer.clinic.scans.problems import RowError
+from cutlayer.clinic.scans.relocation import relocate_paths
 from cutlayer.clinic.scans.samples import collect_samples
 from cutlayer.clinic.scans.training_record import TrainingRecord
 from cutlayer.protocol.errors import ConfigurationError
@@ -71,7 +73,7 @@ def get_row_labels(label_file):
         ("Series UID", ["2.25.10", "2.25.11"], "2.25.12"),
         ("image_id", ["2.25.100", "2.25.101"], "2.25.102"),
         ("Path", ["PT000000\\ST000000"], "pt000001/st000000/"),
-        ("Path", ["E:\\train\\PT000000"], "E:\\train\\PT000001"),
+        ("Path", ["E:\\export\\PT000000"], "E:\\export\\PT000001"),
     ],
 )
 def test_row_labels_the_images_of_its_study(images, collect, header, edema_cells, healthy_cell):
@@ -128,7 +130,7 @@ def test_directory_may_have_a_prefix_and_its_reports_are_no_loss(images, collect
 @pytest.mark.parametrize(
     ("cells", "expected"),
     [
-        (["Export-v1/p/1.png", "E:\\scans\\P\\2.png", "/mnt/train/3.png"], ["p/1", "p/2", "3"]),
+        (["Export-v1/p/1.png", "E:\\scans\\P\\2.png", "/mnt/old/3.png"], ["p/1", "p/2", "3"]),
         (["/mnt/old/q/1.png", "../p/2.png", "p/3.png"], []),
         (["/data/test/p/1.png", "sibling/p/2.png"], []),
         (["2025/p/1.png", "2026/p/1.png", "2026/p/2.png"], []),
@@ -161,6 +163,36 @@ def test_serial_number_of_another_export_is_no_match(images, collect, name, cell
     assert ["rename it to 'export-2025'" in p.message for p in inventory.problems] == [True][
         is_used:
     ]
+
+
+@pytest.mark.parametrize(
+    ("prefix", "root_name", "is_used"),
+    [
+        ("images", "scans", True),
+        ("C:/xray", "scans", True),
+        ("images_2048", "scans", True),
+        ("E:/export-2025", "scans 2025", True),
+        ("E:/export-2025", "export-2025", True),
+        ("E:/20250312", "scans", False),
+        ("E:/batch1", "batch2", False),
+    ],
+)
+def test_serial_number_matches_unless_the_prefix_names_another_export(
+    tmp_path, prefix, root_name, is_used
+):
+    write_png(tmp_path / root_name / "00001.png")
+    cell, targets = f"{prefix}/00001.png", {"00001.png": ["00001.png"]}
+    matches = {cell: RowError("missing_image", "no such file")}
+    match = relocate_paths(matches, targets, ImageDirectory(tmp_path / root_name))[cell]
+    assert match == ["00001.png"] if is_used else match.reason == "ambiguous_image"
+
+
+def test_later_studies_may_lie_in_the_directory_of_a_year(images, collect):
+    names = [*(f"{number}/a.png" for number in range(5000, 5010)), "2026/5010/a.png"]
+    for name in (*names, "2026/11/a.png"):
+        write_png(images / name)
+    inventory = collect("study,label", *(f"{n},Edema" for n in (*range(5000, 5011), 11)))
+    assert sorted(get_labels(inventory)) == sorted(names)
 
 
 @pytest.mark.parametrize("other_directory", ["2026/11/s200", "p11/s200", "2026/03/s1/11"])
@@ -280,6 +312,20 @@ def test_a_further_finding_is_selected_with_the_image_above_it(read):
     lines = ["image,label,age", "a,Edema,50", ",Infiltration,", "b,Edema,60"]
     label_file = read(*lines, "child,Edema,5", ",Infiltration,", conditions=["age>=18"])
     assert [(row.image, row.class_indices) for row in label_file.rejected_rows] == [("a", {1})]
+
+
+@pytest.mark.parametrize(
+    "lines",
+    [
+        ["image,label,patient,site", "a,Edema,P1,north", ",Infiltration,,south"],
+        ["image,label,patient,site", "a,Edema,P1,north", ",Infiltration,P2,"],
+        ["image,Edema,Infiltration,patient,site", "a,1,0,P1,north", ",0,1,,"],
+    ],
+    ids=["own_cell", "own_patient", "finding_columns"],
+)
+def test_where_removes_a_row_without_an_image_that_is_no_further_finding(read, lines):
+    label_file = read(*lines, conditions=["site=north"])
+    assert (get_row_labels(label_file), label_file.rejected_rows) == ({"a": EDEMA}, [])
 
 
 @pytest.mark.parametrize(
@@ -428,6 +474,22 @@ def test_further_row_without_a_view_does_not_keep_a_lateral_film(images, collect
 def test_every_view_column_counts(read):
     lines = ["image,label,view,projection", "a,Edema,Frontal,PA", "b,Edema,Frontal,AP"]
     assert list(get_row_labels(read(*lines, views=["PA"]))) == ["a"]
+
+
+@pytest.mark.parametrize(
+    ("name", "view"),
+    [
+        ("7_lateral_oblique.png", ""),
+        ("Rao_7_lat.png", ""),
+        ("7.png", "Lateral/oblique"),
+        ("7.png", "AP frontal oblique"),
+    ],
+)
+def test_oblique_word_does_not_make_a_view_unstated(images, collect, name, view):
+    write_png(images / name)
+    write_png(images / "Rao_8.png")
+    inventory = collect("image,label,view", f"{name},Edema,{view}", "Rao_8.png,Edema,")
+    assert list(get_labels(inventory)) == ["Rao_8.png"]
 
 
 def test_oblique_film_is_left_out_and_an_unrecognized_code_stops(images, collect):

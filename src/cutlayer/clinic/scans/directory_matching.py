@@ -11,9 +11,10 @@ from pathlib import PurePosixPath
 from cutlayer.clinic.scans.image_directory import ImageDirectory, fold_case
 from cutlayer.clinic.scans.patients import ZERO_FRACTION
 from cutlayer.clinic.scans.problems import RowError
-from cutlayer.clinic.scans.relocation import Matches
+from cutlayer.clinic.scans.relocation import YEAR, Matches
 
 _NUMBERED_NAME = re.compile(r"(\D*)(\d+)")
+_MAX_DAY = 31
 
 
 def match_directories(cells: Collection[str], directory: ImageDirectory) -> Matches:
@@ -31,7 +32,9 @@ def match_directories(cells: Collection[str], directory: ImageDirectory) -> Matc
     )
     max_count = max(level_counts.values(), default=0)
     counts = {name: level_counts[level] for name, level in levels.items()}
-    overlaps = _find_overlaps(numbers, {name for name in counts if counts[name] == max_count})
+    named = {name for exact, prefixed in candidates.values() for name in exact + prefixed}
+    years = {name for name in numbers.keys() - named if YEAR.fullmatch(name.rpartition("/")[2])}
+    overlaps = _find_overlaps(numbers, {n for n in counts if counts[n] == max_count}, years)
     matches: Matches = {}
     for cell, (exact, prefixed) in candidates.items():
         names = exact or prefixed
@@ -59,14 +62,19 @@ def _is_number(cell: str) -> bool:
     return ZERO_FRACTION.sub(r"\1", cell).isdecimal()
 
 
-def _find_overlaps(numbers: Mapping[str, int], main_names: Container[str]) -> dict[str, str]:
-    """Map directories to one of `main_names` above or below them that has another number."""
+def _find_overlaps(
+    numbers: Mapping[str, int], main_names: Container[str], years: Container[str]
+) -> dict[str, str]:
+    """Map directories to one of `main_names` above or below them that has another number.
+
+    One of `years` competes only with what may be its months and days.
+    """
     overlaps = {}
     for name, number in numbers.items():
         for parent in map(str, PurePosixPath(name).parents):
             if numbers.get(parent, number) != number:
                 if name in main_names:
                     overlaps[parent] = name
-                if parent in main_names:
+                if parent in main_names and (parent not in years or number <= _MAX_DAY):
                     overlaps[name] = parent
     return overlaps

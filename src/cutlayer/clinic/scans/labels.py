@@ -2,6 +2,7 @@
 
 import contextlib
 import gc
+import itertools
 from collections import defaultdict
 from collections.abc import Iterator, Sequence
 from pathlib import Path
@@ -11,7 +12,7 @@ from cutlayer.clinic.scans.label_rows import LabelFile, LabelOptions, RejectedRo
 from cutlayer.clinic.scans.problems import Problem, RowError
 from cutlayer.clinic.scans.row_filter import compile_condition
 from cutlayer.clinic.scans.row_parser import RowParser
-from cutlayer.clinic.scans.table import Table, read_table
+from cutlayer.clinic.scans.table import Cells, Table, read_table
 from cutlayer.clinic.scans.views import ViewSelection
 from cutlayer.protocol.errors import ConfigurationError
 
@@ -55,7 +56,7 @@ def _parse_table(
     truncated_number = max(table.rows, default=0) if table.may_be_truncated else 0
     roles.select_columns(table)
     excluded_views = _list_excluded_views(roles, table, views)
-    table, notes = _select_rows(roles, table, options.conditions, views)
+    table, notes = _select_rows(parser, table, options.conditions, views)
     notes += parser.inspect_labels(table)
     image_header = roles.get_cell(table.header, "image")
     patient_headers = roles.list_possible_patient_headers(table)
@@ -89,8 +90,10 @@ def _list_excluded_views(
 
 
 def _select_rows(
-    roles: ColumnRoles, table: Table, conditions: Sequence[str], views: ViewSelection
+    parser: RowParser, table: Table, conditions: Sequence[str], views: ViewSelection
 ) -> tuple[Table, list[str]]:
+    roles = parser.roles
+    image_rows = _find_continued_rows(roles, table) if parser.has_named_findings else {}
     tests = {
         f"--where {text!r}": compile_condition(text, table.header, roles.check_encoding)
         for text in conditions
@@ -100,11 +103,13 @@ def _select_rows(
     )
     rows, notes = dict(table.rows), []
     for name, is_selected in tests.items():
-        numbers, is_kept = [], True
+        numbers = []
         for number, cells in rows.items():
-            # A row without an image cell may hold a further finding of the image above it.
-            if roles.get_cell(cells, "image"):
+            if (above := image_rows.get(number)) is None:
                 is_kept = is_selected(cells)
+            else:
+                pairs = itertools.zip_longest(cells, above, fillvalue="")
+                is_kept = is_selected(above) and is_selected([own or cell for own, cell in pairs])
             if not is_kept:
                 numbers.append(number)
         if numbers:
@@ -112,3 +117,18 @@ def _select_rows(
         for number in numbers:
             roles.refuse_other_header(number, rows.pop(number))
     return Table(table.header, rows), notes
+
+
+def _find_continued_rows(roles: ColumnRoles, table: Table) -> dict[int, Cells]:
+    """Map the number of each row that may hold a further finding to the cells of its image's row.
+
+    Such a row has no image cell, and no patient other than that of the image above it.
+    """
+    image_rows: dict[int, Cells] = {}
+    above = None
+    for number, cells in table.rows.items():
+        if roles.get_cell(cells, "image"):
+            above = cells
+        elif above and roles.get_cell(cells, "patient") in ("", roles.get_cell(above, "patient")):
+            image_rows[number] = above
+    return image_rows

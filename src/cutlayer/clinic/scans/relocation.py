@@ -10,6 +10,9 @@ from cutlayer.clinic.scans.problems import RowError
 Matches = dict[str, list[str] | RowError]
 """For each image cell, the names of its files or the reason why it has none."""
 
+YEAR = re.compile(r"19[89]\d|20[0-3]\d")
+
+_NUMBER = re.compile(r"\d+")
 _SPLIT_NAMES = {"train", "training", "val", "valid", "validation", "test", "testing"}
 _SERIAL_NAME = re.compile(r"[^/\d]*0*\d{1,5}[^/\d]*")
 
@@ -20,7 +23,7 @@ def relocate_paths(
     """Match each cell without files that ends in the whole relative path of one of `targets`.
 
     The prefix must not be that of other images with equal names, as in `test/1.png`. Every
-    export may count from 1, so a serial number needs a directory in common with its target.
+    export may count from 1, so a serial number alone matches no file of a dated or numbered one.
     """
     unmatched = {
         cell: parts
@@ -55,8 +58,8 @@ def relocate_paths(
             )
         elif (
             prefix == "/".join(parts[:-1])
-            and parts[-2] not in root_names
             and _SERIAL_NAME.fullmatch(parts[-1])
+            and _is_other_export(parts[-2], root_names)
         ):
             results[cell] = RowError(
                 "ambiguous_image",
@@ -65,6 +68,21 @@ def relocate_paths(
                 "the prefix from the cells",
             )
     return results
+
+
+def _is_other_export(name: str, root_names: set[str]) -> bool:
+    """Return whether `name` has a year that `root_names` lack, or is one with another number."""
+    if name in root_names:
+        return False
+    if _find_years(name) - _find_years(" ".join(root_names)):
+        return True
+    return _NUMBER.sub("0", name) in {_NUMBER.sub("0", root_name) for root_name in root_names}
+
+
+def _find_years(text: str) -> set[str]:
+    """Return the years in `text`, including those of dates such as 202603 and 20260312."""
+    dates = (digits for digits in _NUMBER.findall(text) if len(digits) in (4, 6, 8))
+    return {date[:4] for date in dates if YEAR.match(date)}
 
 
 def _list_other_directories(directory: ImageDirectory) -> set[str]:

@@ -87,5 +87,6 @@ def get_name_view(path: str) -> str:
     """
     name = re.sub(r"\.|(?<=[a-zA-Z]{3})\d+", " ", PurePath(path).name)  # PA0001 is an ID.
     view = normalize_view(name)
-    is_stated = view in FRONTAL_VIEWS or (view == "LATERAL" and _LATERAL_WORD.search(name))
-    return view if is_stated else ""
+    if view in ("LATERAL", "OBLIQUE") and _LATERAL_WORD.search(name):
+        return "LATERAL"
+    return view if view in FRONTAL_VIEWS else ""
