@@ -11,6 +11,10 @@ images. Without patient IDs, nine tenths of the holdout moved into training.
 a known ID with the same pixels that no other file has. Held-out images are now recorded by their pixels too. 0.5.0 did
 not record those, so their earlier names come from the image cache.
 
+**Failed attempt.** A renamed training file was at first kept in training for good, so a new head's larger `--holdout` had no effect, as an
+independent test of the fix, run by a model, showed. The ID of its first name now decides, which is that name's rank in the split.
+
 **Cost.** The record grows by two or three hashes for each held-out image.
 
-**Tests.** `test_renamed_files_continue_the_epoch_and_keep_the_holdout` and `test_holdout_of_release_0_5_0_survives_a_renaming`.
+**Tests.** `test_renamed_files_continue_the_epoch_and_keep_the_holdout`, `test_new_head_splits_renamed_files_by_their_first_names`
+and `test_holdout_of_release_0_5_0_survives_a_renaming`.

@@ -143,6 +143,20 @@ def test_renamed_files_keep_their_side(tmp_path, renamed_part):
         assert get_digests(later) == get_digests(held_out)
 
 
+@pytest.mark.parametrize("fraction", [0.2, 0.5])
+def test_new_head_splits_renamed_files_by_their_first_names(tmp_path, fraction):
+    record, samples = TrainingRecord(tmp_path), create_anonymous_samples(300)
+    training, _ = record.split_samples(samples, 0.2, set(), save=True)
+    for prefix in ("first-", "second-"):
+        renamed = [replace(each, path=Path(prefix + each.name)) for each in samples]
+        record.split_samples(renamed, 0.2, get_ids(training), save=True)
+    trained_ids = set()
+    for _ in range(2):
+        training, held_out = record.split_samples(renamed, fraction, trained_ids, save=True)
+        assert get_digests(held_out) == get_digests(split_by_patient(samples, fraction)[1])
+        trained_ids = get_ids(training)
+
+
 def test_holdout_of_release_0_5_0_survives_a_renaming(tmp_path, collect_rows):
     paths = [write_png(tmp_path / f"{index}.png", index) for index in range(60)]
     record, samples = TrainingRecord(tmp_path), collect_rows(path.name for path in paths)

@@ -27,7 +27,8 @@ class UnknownTrainingSetError(ConfigurationError):
 class RelatedIds(msgspec.Struct, frozen=True):
     """For each sample ID, the hashes of the sample's pixels and patient. No entry is ever removed.
 
-    `is_held_out` overrides the split for the hashes of patients whose IDs have changed.
+    The entries are in the order of their first split. `is_held_out` overrides the split for the
+    hashes of patients whose IDs have changed.
     `held_out_ids` has the hashes of every sample that was ever held out. Release 0.5.0 wrote only
     the sample IDs of the latest holdout there, and release 0.4.0 wrote neither field.
     """
@@ -105,6 +106,20 @@ class RelatedIds(msgspec.Struct, frozen=True):
                     overrides[_compute_group_id(sample)] = True
         return overrides
 
+    def find_renamed_holdout(self, samples: Sequence[Sample], fraction: float) -> set[int]:
+        """Return the group IDs of the files without a patient that their first names hold out."""
+        first_ids: dict[int, int] = {}
+        for sample_id, related_ids in reversed(self.by_sample_id.items()):
+            first_ids |= dict.fromkeys(related_ids, sample_id)
+        group_ids = set()
+        for sample in samples:
+            group_id = _compute_group_id(sample)
+            first_id = first_ids.get(_compute_pixel_id(sample), group_id)
+            # A sample ID is the upper 63 bits of the file's rank in `split_by_patient`.
+            if sample.group == sample.key and first_id != group_id and first_id < fraction * 2**63:
+                group_ids.add(group_id)
+        return group_ids
+
     def _is_regrouped(self, sample: Sample, sample_id: int) -> bool:
         known_ids = self.by_sample_id.get(sample_id, frozenset())
         group_id = _compute_group_id(sample)
@@ -133,10 +148,12 @@ class TrainingRecord:
             stored = self._read_related_ids()
             overrides = stored.compute_overrides(samples, fraction, trained_ids)
             held_out_groups = set(map(_compute_group_id, split_by_patient(samples, fraction)[1]))
+            renamed_groups = stored.find_renamed_holdout(samples, fraction) if overrides else ()
+            decisions = overrides | dict.fromkeys(overrides.keys() & renamed_groups, True)
             training: list[Sample] = []
             held_out: list[Sample] = []
             for sample, group_id in zip(samples, map(_compute_group_id, samples), strict=True):
-                is_held_out = fraction > 0 and overrides.get(group_id, group_id in held_out_groups)
+                is_held_out = fraction > 0 and decisions.get(group_id, group_id in held_out_groups)
                 (held_out if is_held_out else training).append(sample)
             if save:
                 related_ids = list(map(_compute_ids, training))
