@@ -9,13 +9,18 @@
 | A `finetune` on some rows erased the other held-out images from the record. | Each split replaced the stored holdout. | The record only grows. |
 | A label file with one patient scored that patient. | A PatientID that all files share was dropped as an anonymizer's. | It still groups nothing, but matches where the other label file shows that it identifies a patient. |
 
-Comparing the checkpoint's step with the ledger's cannot tell a crash from a restore, so it serves only for schedules of 0.5.0,
-with a margin of half an epoch. Storing the record in the checkpoint would add about 2.5 MB for 80,000 images to a file
+A schedule of 0.5.0 has no such count. There the ledger's last step must be the checkpoint's or be in the client's `steps` file,
+where an interrupted run leaves it. Storing the record in the checkpoint would add about 2.5 MB for 80,000 images to a file
 that is written every 2 s.
+
+**Failed attempt.** For those schedules, a head that lagged by under half an epoch first counted as crashed, and any other as restored.
+An independent test of that fix, run by a model, broke it both ways: a copy that lacked a month's scans scored 124 trained
+patients, and a small clinic's killed run counted as an older copy for good.
 
 **What cannot be known.** The rows and the `--holdout` of runs that a restore has erased: the error asks for a `train` with the same
 ones. The images behind a plain state dict. Whether an ID that all files share in both label files is one patient.
 
-**Cost.** After a restore, or steps that other code sent under the clinic's identity, a separate test set needs `--all`.
+**Cost.** After a restore, or steps that other code sent under the clinic's identity, a separate test set needs `--all`. The same can follow
+a power loss in the last `train` before the upgrade, since `train` does not sync `steps`.
 
 **Tests.** `tests/cli/clinic/test_holdout.py` and `tests/clinic/scans/test_training_record.py`.

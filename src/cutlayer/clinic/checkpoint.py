@@ -11,6 +11,8 @@ import torch
 import xxhash
 from torch import nn
 
+from cutlayer.client.state import StateDirectory
+from cutlayer.client.steps.file import StepFile
 from cutlayer.clinic.head_rules import OptimizerName, estimate_checkpoint_bytes
 from cutlayer.clinic.models import build_head, load_weights
 from cutlayer.clinic.schedule import Schedule
@@ -140,6 +142,7 @@ class CheckpointStore:
         self._origin_path = self._directory / "origin.safetensors"
         self._unrecorded_steps_path = self._directory / "unrecorded-steps.safetensors"
         self._consent_path = self._directory / "report-scores"
+        self._step_file = StepFile(StateDirectory(state_directory).steps_file)
         # `evaluate` stores thresholds while `train` holds the other lock.
         self._thresholds_lock = filelock.FileLock(self._directory / "thresholds.lock", mode=0o600)
 
@@ -308,11 +311,14 @@ class CheckpointStore:
             return 0
         if schedule.max_sample_count is not None:
             return schedule.max_sample_count
-        # With a schedule of release 0.5.0, only the head's lag tells an old copy from a crash.
+        # Without that field: a run that ends saves its head, and an interrupted one leaves the
+        # record of its last step. Releases before 0.4.0 wrote no such records.
+        has_step_file = self._step_file.path.exists()
+        step_ids = [key.step_id for key in self._step_file.read_records()] if has_step_file else []
         checkpoint = self.read_checkpoint()
-        step_count = session.last_step_id - (checkpoint.step_id if checkpoint else 0)
-        if step_count > MAX_INTERRUPTED_STEP_COUNT:
-            sample_count = session.sample_count * step_count // session.last_step_id
-            if 2 * sample_count > len(schedule.sample_ids):
-                return session.sample_count - sample_count
-        return session.sample_count
+        step_count = session.last_step_id - max(
+            [checkpoint.step_id if checkpoint else 0, *step_ids]
+        )
+        if step_count <= (0 if has_step_file else MAX_INTERRUPTED_STEP_COUNT):
+            return session.sample_count
+        return session.sample_count - session.sample_count * step_count // session.last_step_id

@@ -7,6 +7,7 @@ from safetensors.torch import save_file
 
 from cutlayer.bench.cluster.local import wait_until
 from cutlayer.clinic import trainer
+from cutlayer.clinic.tensor_file import read_tensor_file, write_tensor_file
 from cutlayer.reference.model import build_tail
 from tests.cli.clinic.test_training import read_predictions, run, run_json
 from tests.scan_files import write_scans
@@ -103,3 +104,42 @@ def test_older_state_copy_scores_only_patients_that_were_held_out(clinic, tmp_pa
     clinic.train(3)
     clinic.write_labels()
     assert clinic.list_scored_names() == held_out & {name for name, _ in clinic.rows[:60]}
+
+
+def remove_max_sample_count(state):
+    """Release 0.5.0 wrote none."""
+    path = state / "training/schedule.safetensors"
+    write_tensor_file(path, read_tensor_file(path, dict)[0] | {"max_sample_count": None}, {})
+
+
+def test_older_copy_of_release_0_5_0_lacks_even_one_step(clinic, tmp_path):
+    clinic.train(1)
+    remove_max_sample_count(clinic.state)
+    older_copy = shutil.copytree(clinic.state, tmp_path / "copy")
+    clinic.write_labels(10)
+    assert clinic.train(2)["trained_steps"] == 1
+    clinic.state = older_copy
+    assert "has no record" in run("evaluate", *clinic.options, exit_code=1).stderr
+
+
+def test_crash_of_release_0_5_0_leaves_the_record_complete(clinic, client):
+    clinic.write_labels(40)
+    clinic.train(1, "--batch-size", 4)
+    head_path = clinic.state / "training/head.safetensors"
+    head, last_step_id = head_path.read_bytes(), 3 * client.get_session().last_step_id
+    update_head = trainer.Trainer._update_head
+
+    def update_until_last_step(self, step_id):
+        if step_id == last_step_id:
+            wait_until(lambda: client.get_session().last_step_id == step_id)
+            raise KeyboardInterrupt
+        update_head(self, step_id)
+
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(trainer.Trainer, "_update_head", update_until_last_step)
+        options = ["--holdout", 0.3, "--epochs", 3, "--batch-size", 4]
+        run("train", *clinic.options, *options, exit_code=1)
+    head_path.write_bytes(head)  # A killed process saves no last checkpoint.
+    remove_max_sample_count(clinic.state)
+    clinic.write_labels()
+    assert clinic.list_scored_names() >= {name for name, _ in clinic.rows[40:]}
