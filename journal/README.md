@@ -4,12 +4,15 @@ Each file records one design decision: the problem, the options with their figur
 is of the code at that time; [the manual](../README.md#documentation) describes the present. P1 to P15 are the
 [promises](../docs/guarantees.md), and T1, T2 and so on are performance and accuracy targets.
 
+Each `bug-SYMPTOM.md` records one bug of 0.5.0 or of its fixes: who found it, its cause, the fix and its cost, and the test. The README lists
+[those that are open](../README.md#known-issues).
+
 ## Commits and recovery
 
 - [acknowledge-at-merge](acknowledge-at-merge.md): Why updates are replicated instead of batches.
 - [commit-point](commit-point.md): A swap in etcd against a majority's fsync as the commit.
 - [commit-schedule](commit-schedule.md): When a round starts, and when nodes contribute.
-- [commit-latency](commit-latency.md): Shortening a commit, and this release's runs on separate machines.
+- [commit-latency](commit-latency.md): Shortening a commit, and 0.5.0's runs on separate machines.
 - [commit-seams](commit-seams.md): Scripted tests of the commit machine, and four faults around it.
 - [etcd](etcd.md): etcd as the commit log: its client, failover and versions.
 - [disk-loss](disk-loss.md): Detecting an empty, restored or damaged disk, and rejoining.
@@ -111,6 +114,6 @@ is of the code at that time; [the manual](../README.md#documentation) describes 
 - [package-layout](package-layout.md): Packages by process and audience.
 - [less-code](less-code.md): What was unified, what could not be removed, and the tests' duration.
 - [measurements-of-0.4.0](measurements-of-0.4.0.md): That release's speed.
-- [measurements-of-0.5.0](measurements-of-0.5.0.md): This release on separate machines, against its targets.
+- [measurements-of-0.5.0](measurements-of-0.5.0.md): That release on separate machines, against its targets.
 - [learning-before-0.5.0](learning-before-0.5.0.md): The learning figures of 0.3.0 and 0.4.0.
 - [independent-check-of-0.5.0](independent-check-of-0.5.0.md): Reviews and fault runs since 0.4.0.

@@ -20,3 +20,8 @@ are fully connected. Steps commit, but no leave ends and no new row is cached. R
 same position; that was not tried.
 
 **Test.** `tests/commit/test_progress.py`.
+
+**An independent test of the fix,** run by a model, found two things. The limit on proposals doubled with each incident and never fell, so
+the fifth lasted 41 s; two versions in quick succession now reset it (`test_each_incident_of_lost_proposals_ends_as_soon_as_the_first`). And
+a coordinator whose link drops large *incoming* packets receives no contribution, has no round to stall, and is not replaced. That is open,
+and no fix has been tried (`test_coordinator_that_receives_no_contribution_is_replaced`, expected to fail).

@@ -270,3 +270,22 @@ def test_cluster_recovered_before_its_first_step_restarts_after_a_leave(tmp_path
         cluster.kill(0)
         cluster.start(0)
         assert cluster.wait_until_healthy().batch_count == 1
+
+
+def test_suspension_after_a_recovery_does_not_bring_a_replaced_key_back(tmp_path):
+    with LocalCluster(tmp_path / "cluster") as cluster:
+        wait_until(lambda: cluster.admin.get_status().feature_level >= 3)
+        cluster.join_clients(["clinic"])
+        run_command(cluster, "backup", tmp_path / "older")
+        spare_admin = shutil.copytree(cluster.admin_directory, tmp_path / "spare" / "admin")
+        replace_key(cluster, "clinic", tmp_path / "new-key")
+        newer = read_backup(cluster, tmp_path / "newer")
+        cluster.wipe(0)
+        shutil.copy(spare_admin / "membership.json", cluster.admin_directory)
+        recover_cluster(cluster, tmp_path / "older", tmp_path / "first")
+        run_command(cluster, "suspend", "clinic")
+        run_command(cluster, "recover", tmp_path / "newer", tmp_path / "second")
+    content = (tmp_path / "second" / "server-0" / "recovery").read_bytes()
+    record = Backup.decode(content, newer.cluster_id).version.clients["clinic"]
+    expected_key = newer.version.clients["clinic"].key_fingerprint
+    assert (record.state, record.key_fingerprint) == ("suspended", expected_key)

@@ -114,3 +114,30 @@ def test_connected_majority_replaces_a_half_connected_coordinator():
     )
     cluster.run_for(20)
     assert not any(cluster.get_status(index).unavailable_reason for index in (bridge, *others))
+
+
+def test_each_incident_of_lost_proposals_ends_as_soon_as_the_first():
+    cluster = ScriptedCluster()
+    for step_id in range(1, 6):
+        hold_large_messages(cluster, cluster.coordinator)
+        request_id = cluster.train_step(cluster.followers[0], "a", step_id)
+        cluster.run_until(lambda awaited=request_id: awaited in cluster.answers, timeout=14)
+        assert isinstance(cluster.answers[request_id], Publish)
+        cluster.should_hold = lambda *_: False
+        cluster.run_for(40)
+        for _ in range(2):
+            commit_command(cluster, cluster.coordinator)
+
+
+@pytest.mark.xfail(strict=True, reason="a coordinator without contributions has no stalled round")
+def test_coordinator_that_receives_no_contribution_is_replaced():
+    cluster = ScriptedCluster()
+    coordinator = cluster.coordinator
+    cluster.should_hold = lambda _, recipient, message: (
+        recipient == coordinator and isinstance(message, BulkMessage)
+    )
+    for _ in range(12):
+        for follower in cluster.followers:
+            cluster.submit_command(follower, SetClientState("b", "active", 0.0))
+        cluster.run_for(5)
+    assert cluster.record.number

@@ -76,7 +76,7 @@ class CommitMachine:
         self._announced: object = None
         self._is_admission_stale = False
         self._max_proposal_count = MAX_PROPOSAL_COUNT
-        self._may_lead_at = self._may_contribute_at = -math.inf
+        self._may_lead_at = self._may_contribute_at = self._published_at = -math.inf
         self._version_found_at = context.now
 
     def set_time(self, now: float) -> None:
@@ -312,7 +312,9 @@ class CommitMachine:
 
     def _publish_version(self) -> None:
         version = self._published = self.chain.version
-        self._version_found_at = self.context.now
+        if self.context.now < self._published_at + self.context.timeouts.resend:
+            self._max_proposal_count = MAX_PROPOSAL_COUNT  # Rounds are no longer slow.
+        self._version_found_at = self._published_at = self.context.now
         request_ids = self._contributor.take_merged(version)
         self.context.actions.append(Publish(version, tuple(request_ids)))
         for request_id in request_ids:

@@ -40,8 +40,19 @@ def merge_records(
     def get_rank(record: ClientRecord) -> tuple[bool, int]:
         return record.state == "left", record.changed_version
 
+    def merge_record(*records: ClientRecord) -> ClientRecord:
+        """A change of state after a recovery must not outrank a key that the recovery lost."""
+        keyed = max(records, key=lambda each: (each.key_version or 0, get_rank(each)))
+        return replace(
+            max(records, key=get_rank),
+            key_fingerprint=keyed.key_fingerprint,
+            key_version=keyed.key_version,
+            invitation_digest=keyed.invitation_digest,
+            certificate_expires_at=keyed.certificate_expires_at,
+        )
+
     return dict(older) | {
-        name: max(record, older.get(name, record), key=get_rank) for name, record in newer.items()
+        name: merge_record(record, older.get(name, record)) for name, record in newer.items()
     }
 
 

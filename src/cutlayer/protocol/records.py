@@ -39,6 +39,7 @@ class ClientRecord(msgspec.Struct, frozen=True, gc=False, forbid_unknown_fields=
     invitation_digest: str = ""
     changed_version: int = 0
     suspension_reason: str | msgspec.UnsetType = msgspec.UNSET
+    key_version: int | msgspec.UnsetType = msgspec.UNSET  # The version of its latest join.
 
 
 class InvitationRecord(msgspec.Struct, frozen=True, gc=False, forbid_unknown_fields=True):

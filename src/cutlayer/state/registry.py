@@ -226,6 +226,7 @@ class RegistryChanges:
             changed_at=command.time,
             certificate_expires_at=command.certificate_expires_at,
             invitation_digest=digest,
+            key_version=omit_below_level_3(self._version.number + 1, self._version.feature_level),
             changed_version=self._version.number + 1,
         )
         self._revoke_invitations(invitation.name)
