@@ -13,3 +13,7 @@ a range, unless it has the same steps as the recovered one. The comparison of st
 **Cost.** Backups have format 4, which 0.5.0 cannot read.
 
 **Test.** `tests/admin/test_recovery.py::test_backup_with_lost_steps_is_not_restored_once_their_ids_are_reused`.
+
+**Still open.** An independent test of the upgrade, run by a model, showed this bug and [that of the second `recover`](bug-second-recover-readmits-replaced-key.md)
+in clusters that 0.5.0 had recovered. Their version numbers show that a recovery happened, but not from which backup
+(`test_backup_is_refused_if_a_recovery_by_release_0_5_0_lost_its_steps`, expected to fail).

@@ -16,3 +16,6 @@ the backup's date. It requires only that the new version number exceeds those of
 **Cost.** A round trip to the peers, at most once a second. These requests wait for up to the failure timeout when a peer has just failed.
 
 **Test.** `tests/server/node/test_wrong_clock.py`.
+
+**Still open.** With one of three servers down, the slower of two clocks wins, and invitations can be expired from the start. Refusing instead
+would also stop renewals and backups (`test_a_slow_clock_dates_nothing_while_another_server_is_down`, expected to fail).

@@ -1,9 +1,11 @@
 """One server of three is ten days ahead, and answers every request."""
 
+import contextlib
 import json
 import shutil
 import time
 from pathlib import Path
+from unittest.mock import AsyncMock, Mock
 
 import pytest
 from msgspec.structs import replace
@@ -14,6 +16,8 @@ from cutlayer.bench.cluster.local import LocalCluster
 from cutlayer.client.state import StateDirectory
 from cutlayer.deployment.certificates import load_certificate
 from cutlayer.deployment.directories import AdminDirectory, write_config
+from cutlayer.protocol.errors import UnavailableError
+from cutlayer.server.node.replication.clock import ClusterClock
 from tests.admin.harness import run_command
 from tests.task.task_harness import TASK_FILE
 
@@ -53,3 +57,11 @@ def test_it_expires_no_invitation_and_dates_no_certificate(cluster, tmp_path):
 def test_its_backup_can_be_recovered(cluster, tmp_path):
     run_command(cluster, "backup", tmp_path / "backup", "--admin", copy_admin(cluster, 2, tmp_path))
     run_command(cluster, "recover", tmp_path / "backup", tmp_path / "recovered")
+
+
+@pytest.mark.xfail(strict=True, reason="of two clocks, the earlier one wins")
+async def test_a_slow_clock_dates_nothing_while_another_server_is_down():
+    slow_time = time.time() - 30 * 86400
+    clock = ClusterClock(Mock(), Mock(collect_replies=AsyncMock(return_value={1: slow_time})), 3)
+    with contextlib.suppress(UnavailableError):
+        assert await clock.fetch_time() > slow_time + 86400
