@@ -8,9 +8,13 @@ healthy films.
 **Cause.** The minimum of 10 labels was compared with the ledger's counts, which grow in every epoch.
 
 **Fix.** The checkpoint keeps the IDs of up to 10 positive and 10 negative samples of each finding, and kept heads and models
-keep their numbers. Dividing the counts by the number of epochs is wrong once the set of images has changed, so only files of
-0.5.0, which hold nothing else, get that estimate.
+keep their numbers. Files of 0.5.0 hold only the ledger's counts, so they keep its rule. When such a head trains again, each
+earlier label counts as an image of its own.
 
-**Cost.** 20 IDs for each finding. A release or a model of 0.5.0 can stop predicting a finding that it had on under 10 images.
+**Failed attempt.** Files of 0.5.0 first got an estimate, the counts divided by the number of epochs. An independent test of that
+fix, run by a model, showed that an existing release then stopped predicting a finding of 35 images that came in the last epoch.
+A short `train` after the upgrade also forgot all earlier images, which set every default threshold to 0.5.
 
-**Test.** `test_default_threshold_counts_an_image_once_in_any_number_of_epochs`.
+**Cost.** 20 IDs for each finding. A rare finding that reached 10 labels under 0.5.0 keeps its low threshold with that head, until one is fitted.
+
+**Tests.** `test_default_threshold_counts_an_image_once_in_any_number_of_epochs` and `test_files_of_release_0_5_0_keep_their_default_thresholds`.

@@ -25,7 +25,7 @@ from cutlayer.clinic.tensor_file import (
     read_tensor_file,
     write_tensor_file,
 )
-from cutlayer.clinic.thresholds import LabelExamples, Thresholds, estimate_distinct_labels
+from cutlayer.clinic.thresholds import LabelExamples, Thresholds
 from cutlayer.model.safetensors_file import read_safetensors
 from cutlayer.protocol.api import SessionReply
 from cutlayer.protocol.errors import ConfigurationError
@@ -55,6 +55,10 @@ class Checkpoint(msgspec.Struct, frozen=True):
     optimizer: OptimizerName = "adam"
     label_examples: LabelExamples = ()
     recovery_number: int = 0
+
+    def count_distinct_labels(self) -> tuple[int, ...]:
+        """Return the label counts with each image counted once, or () for a head of 0.5.0."""
+        return tuple(map(len, self.label_examples))
 
     def has_lost_steps(self, session: SessionReply) -> bool:
         """Return whether a `recover` has taken steps of this head out of the ledger.
@@ -244,12 +248,6 @@ class CheckpointStore:
         if self._thresholds_path.exists():
             self._thresholds_path.unlink()
             sync_directory(self._directory)
-
-    def count_distinct_labels(self, checkpoint: Checkpoint) -> tuple[int, ...]:
-        """Return the label counts with each image counted once, for the default thresholds."""
-        if checkpoint.label_examples or not checkpoint.description.task.is_multilabel:
-            return tuple(map(len, checkpoint.label_examples))
-        return estimate_distinct_labels(checkpoint.label_counts, len(self.read_trained_ids()))
 
     def update_report_consent(self, reports_scores: bool | None) -> bool:
         """Store `reports_scores` unless it is None, and return whether scores may be reported."""

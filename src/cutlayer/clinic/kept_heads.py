@@ -129,7 +129,7 @@ class KeptHeads:
             store.read_trained_ids(),
             list_layer_types(head),
             release.tail_name,
-            distinct_label_counts=store.count_distinct_labels(checkpoint) if checkpoint else (),
+            distinct_label_counts=checkpoint.count_distinct_labels() if checkpoint else (),
         )
         return KeptHeader(model, pinned, checkpoint.update_count if checkpoint else 0)
 

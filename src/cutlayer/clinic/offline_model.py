@@ -20,7 +20,7 @@ from cutlayer.clinic.models import build_head, build_tail, load_weights
 from cutlayer.clinic.running_statistics import discard_initial_statistics
 from cutlayer.clinic.task_description import TaskDescription
 from cutlayer.clinic.tensor_file import read_tensor_file, write_tensor_file
-from cutlayer.clinic.thresholds import Thresholds, estimate_distinct_labels
+from cutlayer.clinic.thresholds import Thresholds
 from cutlayer.model.input_scaling import InputScaler
 from cutlayer.model.layout import EXPORT_FORMAT_KEY, EXPORT_FORMAT_VERSION, INPUT_GAIN_KEY
 from cutlayer.model.normalization import correct_batch_norm_gradients
@@ -53,10 +53,10 @@ class ModelHeader(msgspec.Struct, frozen=True):
         return replace(self, description=replace(self.description, clinic=clinic))
 
     def count_distinct_labels(self) -> tuple[int, ...]:
-        """Return `label_counts` with each image counted once, for the default thresholds."""
+        """Return `label_counts` with each image counted once, which release 0.5.0 did not do."""
         if self.distinct_label_counts or not self.description.task.is_multilabel:
             return self.distinct_label_counts
-        return estimate_distinct_labels(self.label_counts, len(self.trained_ids))
+        return self.label_counts
 
 
 @dataclass(frozen=True)

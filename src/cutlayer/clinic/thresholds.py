@@ -69,11 +69,12 @@ def add_label_examples(
     )
 
 
-def estimate_distinct_labels(label_counts: Sequence[int], image_count: int) -> tuple[int, ...]:
-    """Divide `label_counts` by the number of epochs, for files of release 0.5.0 and earlier."""
-    sample_count = np.reshape(label_counts, (2, -1)).sum(0).max() if label_counts else 0
-    epoch_count = max(1, sample_count / image_count) if image_count else 1
-    return tuple(round(count / epoch_count) for count in label_counts)
+def create_placeholder_examples(label_counts: Sequence[int]) -> LabelExamples:
+    """Count each label as an image of its own, since release 0.5.0 recorded no examples.
+
+    The IDs are negative, so they equal no sample's.
+    """
+    return tuple(frozenset(range(-min(count, MIN_PATIENT_COUNT), 0)) for count in label_counts)
 
 
 @dataclass(frozen=True)

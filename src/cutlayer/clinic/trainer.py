@@ -32,7 +32,7 @@ from cutlayer.clinic.schedule import Fence, Schedule, compute_sample_ids, split_
 from cutlayer.clinic.scoring import Evaluation
 from cutlayer.clinic.step_pipeline import StepPipeline
 from cutlayer.clinic.task_download import fetch_description, load_public_weights
-from cutlayer.clinic.thresholds import add_label_examples
+from cutlayer.clinic.thresholds import add_label_examples, create_placeholder_examples
 from cutlayer.clinic.whitened_muon import WhitenedMuon
 from cutlayer.protocol.api import SessionReply
 from cutlayer.protocol.errors import ConfigurationError
@@ -185,10 +185,7 @@ class Trainer:
         session, tail = self._client.get_session(), LatestTail(self._client)
         if release is None:
             require_label_counts(session, self._description, self._checkpoint)
-            counts, distinct = (
-                session.label_counts,
-                self._store.count_distinct_labels(self._checkpoint),
-            )
+            counts, distinct = session.label_counts, self._checkpoint.count_distinct_labels()
             return Classifier(self._description, self.head, tail, counts, tail.get_name, distinct)
         heads, head = KeptHeads(self._client, session, self._description), copy.deepcopy(self.head)
         header = heads.require_head(find_release(session.releases, release), head)
@@ -360,15 +357,16 @@ class Trainer:
 
     def _count_labels(self, labels: Tensor, sample_ids: Sequence[int]) -> None:
         if not self._description.has_custom_loss:
-            loss = self._description.create_loss()
-            self._label_counts = loss.add_label_counts(self._label_counts, labels.long())
             if self._description.is_multilabel:
-                examples = add_label_examples(
-                    self._checkpoint.label_examples, sample_ids, labels.long().cpu()
-                )
+                examples = self._checkpoint.label_examples
+                if self._checkpoint.update_count and not examples:
+                    examples = create_placeholder_examples(self._label_counts)
+                examples = add_label_examples(examples, sample_ids, labels.long().cpu())
                 self._checkpoint = msgspec.structs.replace(
                     self._checkpoint, label_examples=examples
                 )
+            loss = self._description.create_loss()
+            self._label_counts = loss.add_label_counts(self._label_counts, labels.long())
 
     def _update_head(self, step_id: int) -> None:
         update_count = self._checkpoint.update_count + 1

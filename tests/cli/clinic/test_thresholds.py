@@ -71,8 +71,33 @@ def test_default_threshold_counts_an_image_once_in_any_number_of_epochs(tmp_path
         run("export", tail, "--admin", cluster.admin_directory)
         run("finetune", *dataset, "--tail-weights", tail, "--holdout", 0, "--output", model)
         check_thresholds("--model", model)
+
+
+def test_files_of_release_0_5_0_keep_their_default_thresholds(tmp_path):
+    task_file = importlib.resources.files("cutlayer.reference") / "multilabel_task.toml"
+    images, labels = write_scans(tmp_path, 40, ("No Finding", "edema"))
+    lines, model, tail = labels.read_text().splitlines(), tmp_path / "model", tmp_path / "tail"
+
+    def get_threshold(*options):
+        return run_json("evaluate", *dataset, "--all", *options)["findings"]["hernia"]["threshold"]
+
+    def train(epochs, rows):
+        labels.write_text("\n".join([lines[0], *rows, ""]))
+        run("train", *dataset, "--epochs", epochs, "--holdout", 0, "--no-augment")
+
+    with LocalCluster(tmp_path / "cluster", 1, task_file) as cluster:
+        (state,) = cluster.join_clients(["clinic"])
+        dataset = ["--state", state, "--images", images, "--labels", labels]
+        train(3, lines[1:21])
+        train(4, lines[1:21] + [line.replace("edema", "hernia") for line in lines[21:]])
+        run("release", "spring", "--admin", cluster.admin_directory)
+        run("export", tail, "--admin", cluster.admin_directory)
+        finetune = ["finetune", *dataset, "--tail-weights", tail, "--holdout", 0, "--epochs", 0]
+        run(*finetune, "--output", model)
         # Release 0.5.0 wrote neither field.
         remove_header_field(state / "training/head.safetensors", "label_examples")
-        check_thresholds()
         remove_header_field(model, "distinct_label_counts")
-        check_thresholds("--model", model)
+        for options in ([], ["--release", "spring"], ["--model", model]):
+            assert get_threshold(*options) == 10 / 40
+        train(5, lines[1:11])
+        assert get_threshold() == 10 / 40

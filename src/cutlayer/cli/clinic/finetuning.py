@@ -252,7 +252,7 @@ def _fit_to_export(
         store.read_trained_ids(),
         list_layer_types(head),
         tail_name,
-        distinct_label_counts=store.count_distinct_labels(checkpoint),
+        distinct_label_counts=checkpoint.count_distinct_labels(),
     )
     model = OfflineModel(header, head.to(device), tail)
     return run.fit_offline_model(model, checkpoint.update_count, input_scaling)

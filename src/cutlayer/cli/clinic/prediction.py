@@ -264,7 +264,7 @@ def _open_classifier(
                 heads.keep_matching_heads(head_module, checkpoint)
             store.save_thresholds_of_stored_head(checkpoint.step_id, head_module, thresholds)
 
-        latest, distinct_counts = LatestTail(client), store.count_distinct_labels(checkpoint)
+        latest, distinct_counts = LatestTail(client), checkpoint.count_distinct_labels()
         yield _OpenModel(
             Classifier(
                 description,
