@@ -13,6 +13,7 @@ from cutlayer.bench.cluster.local import LocalCluster, wait_until
 from cutlayer.protocol.metrics import format_metrics
 from cutlayer.replay.forgetting import Assessment, ScoreReport
 from cutlayer.server.node.control import forgetting
+from tests.admin.harness import get_client_status
 from tests.replay.test_forgetting import create_evaluation
 
 TASK = """
@@ -95,6 +96,20 @@ def test_the_warning_names_absent_clients_and_the_cause_until_they_leave(tmp_pat
         cluster.kill(max(survivors))
         wait_until(lambda: not cluster.admin.get_status(timeout=60).can_commit)
         assert not any(each.cache_scores for each in get_clients().values())
+
+
+@pytest.mark.xfail(reason="a partial block gets its outputs only when it is sealed, a second later")
+def test_rows_keep_the_outputs_of_the_tail_that_their_client_left(tmp_path):
+    (tmp_path / "task.toml").write_text(TASK)
+    (tmp_path / "linear.py").write_text(TAIL)
+    with LocalCluster(tmp_path, 1, tmp_path / "task.toml") as cluster:
+        absent, joiner = cluster.join_clients(["absent", "joiner"])
+        with Client(absent) as client:
+            classes = torch.arange(20) % 4
+            client.train_step(3.0 * functional.one_hot(classes), classes)
+        train_client(joiner, 30, label_shift=1)
+        wait_until(lambda: get_client_status(cluster, "absent").cache_scores)
+        assert get_client_status(cluster, "absent").cache_scores["accuracy"].baseline == 1
 
 
 def create_node(sample_count):
