@@ -1,0 +1,11 @@
+# Offsets shift probabilities, oversized rows displace replay, and large batches learn less (open)
+
+**Found by** reviews of [replay's shares](replay-shares.md) and [the offsets](threshold-oscillation.md), run by models. Those pages have the
+figures and the attempts that failed.
+
+**Causes.** A tail that trained without offsets has learned the prevalences that they add. Extreme rows are found by the lower quartile of
+their pass, which one client can own. Replay's weight holds back a joiner with few, large batches.
+
+**State.** No new fix has been tried. The last of the three shows only in runs of `python -m experiments.learning`, and has no test.
+
+**Test.** `tests/tail/test_replay_limits.py`, expected to fail.

@@ -1,0 +1,27 @@
+"""Known ways in which a setting or a joiner changes what an absent client gets."""
+
+import pytest
+import torch
+from msgspec.structs import replace
+
+from cutlayer.model.normalization import find_extreme_rows
+from tests.tail.harness import CLASS_COUNT, Harness, create_batch, create_task
+
+
+@pytest.mark.xfail(strict=True, reason="the tail has already learned what the offsets add")
+def test_turning_offsets_on_keeps_an_absent_clients_probabilities():
+    task, probabilities = create_task(loss="multilabel", balance_labels=True), []
+    harness, activations = Harness(task), create_batch().activations
+    for has_offsets in (False, True):
+        harness.replica.set_task(
+            replace(task, task=replace(task.task, finding_offsets=has_offsets))
+        )
+        outputs = harness.replica.predict(activations, label_counts=(5, 995) * CLASS_COUNT)
+        probabilities.append(outputs.sigmoid())
+    torch.testing.assert_close(*probabilities, atol=0.01, rtol=0)
+
+
+@pytest.mark.xfail(strict=True, reason="rows are compared with the lower quartile of their pass")
+def test_oversized_rows_are_found_when_one_client_owns_most_of_a_pass():
+    rows = torch.cat([torch.ones(1, 4), torch.full((7, 4), 1e4)])
+    assert find_extreme_rows(rows)[1:].all()
