@@ -8,7 +8,7 @@ import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import Future
 from pathlib import Path
-from typing import Self, SupportsIndex, Unpack
+from typing import Self, Unpack
 
 import torch
 
@@ -109,7 +109,7 @@ class Client(BlockingWrapper[AsyncClient]):
         batch = client.encode_step(activations, labels)
         step = StartedStep(
             compute_batch_digest(batch.body),
-            int(step_id) if isinstance(step_id, SupportsIndex) else None,
+            int(step_id) if step_id is not None and hasattr(step_id, "__index__") else None,
         )
         coroutine = client.send_started_step(step, batch, step_id=step_id, timeout=timeout)
         call = InterruptibleCall(coroutine, functools.partial(client.discard_result, batch))
