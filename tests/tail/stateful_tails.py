@@ -7,6 +7,8 @@ from types import SimpleNamespace
 import numpy as np
 import torch
 from torch import nn
+from torch.ao import quantization
+from torch.distributed.algorithms._checkpoint.checkpoint_wrapper import checkpoint_wrapper
 from torch.nn import functional
 
 
@@ -150,6 +152,151 @@ class ExtraStateTail(TwoLayerTail):
 
 def build_scripted_layer():
     return nn.Sequential(nn.Flatten(), torch.jit.script(nn.Linear(144, 8)), nn.Linear(8, 3))
+
+
+class RunningScale(nn.Module):
+    """One buffer changes in place and one by assignment, in either mode."""
+
+    def __init__(self):
+        super().__init__()
+        self.register_buffer("scale", torch.ones(1))
+        self.register_buffer("shift", torch.zeros(1))
+
+    def forward(self, rows):
+        self.scale.add_(rows.detach().abs().mean())
+        self.shift = self.shift + rows.detach().std()
+        return rows / self.scale.clone() + self.shift
+
+
+def build_scripted_buffers():
+    return nn.Sequential(nn.Flatten(), torch.jit.script(RunningScale()), nn.Linear(144, 3))
+
+
+class ScheduledMaskTail(TwoLayerTail):
+    """Its counter decides when it computes the mask."""
+
+    def __init__(self):
+        super().__init__()
+        self.step_count, self.mask = 0, None
+
+    def compute_features(self, rows):
+        if not self.training or self.step_count % 10 == 0:
+            self.mask = self.hidden.weight > 0
+        self.step_count += self.training
+        return rows @ (self.hidden.weight * self.mask).T
+
+
+class InitialMaskTail(ScheduledMaskTail):
+    def __init__(self):
+        super().__init__()
+        self.mask = torch.ones(16, 144)
+
+
+class LazyProjectionTail(TwoLayerTail):
+    """Its first pass draws a constant from each kind of generator."""
+
+    def __init__(self):
+        super().__init__()
+        self.torch_generator, self.generator = torch.Generator().manual_seed(1), random.Random(1)
+        self.numpy_generator, self.numpy_state = np.random.default_rng(1), np.random.RandomState(1)
+        self.factors = None
+
+    def compute_features(self, rows):
+        if self.factors is None:
+            self.factors = torch.rand(144, generator=self.torch_generator) + self.generator.random()
+            self.factors *= self.numpy_generator.random() + self.numpy_state.rand()
+        return self.hidden(rows * self.factors)
+
+
+class FusingTail(TwoLayerTail):
+    """Unlike an adapter, it cannot be evaluated without its `train`."""
+
+    def __init__(self):
+        super().__init__()
+        self.fused = nn.Parameter(torch.zeros(16, 144), requires_grad=False)
+
+    def train(self, mode=True):
+        if not mode:
+            self.fused.data.copy_(self.hidden.weight.data)
+        return super().train(mode)
+
+    def compute_features(self, rows):
+        return rows @ (self.hidden.weight if self.training else self.fused).T
+
+
+class AveragingTail(TwoLayerTail):
+    def __init__(self):
+        super().__init__()
+        self.register_buffer("average", torch.zeros(16, 144))
+
+    def compute_features(self, rows):
+        if self.training:
+            self.average.data = (self.average + self.hidden.weight.data) / 2
+        return rows @ (self.hidden.weight if self.training else self.average).T
+
+
+class ClampingTail(TwoLayerTail):
+    """Its initial weights are far inside the range."""
+
+    def compute_features(self, rows):
+        if self.training:
+            self.hidden.weight.data.clamp_(-0.5, 0.5)
+        return self.hidden(rows)
+
+
+class UnchainedTail(nn.Sequential):
+    """Its `train` returns None."""
+
+    def __init__(self):
+        super().__init__(nn.Flatten(), nn.LazyLinear(8), nn.BatchNorm1d(8), nn.Linear(8, 3))
+
+    def train(self, mode=True):
+        super().train(mode)
+
+
+def build_checkpoint_wrapper():
+    return nn.Sequential(nn.Flatten(), checkpoint_wrapper(nn.Linear(144, 8)), nn.Linear(8, 3))
+
+
+def build_symmetric_quantization():
+    tail = nn.Sequential(nn.Flatten(), nn.Linear(144, 8), nn.ReLU(), nn.Linear(8, 3))
+    tail.qconfig = quantization.default_symmetric_qnnpack_qat_qconfig
+    return quantization.prepare_qat(tail)
+
+
+def build_expanded_parameter():
+    tail = TwoLayerTail()
+    tail.hidden.bias = nn.Parameter(torch.ones(1).expand(16))
+    return tail
+
+
+class ChannelsLastNormTail(nn.Module):
+    """`view` needs the output of GroupNorm to be channels-last, as its input is."""
+
+    def __init__(self):
+        super().__init__()
+        self.norm, self.output = nn.GroupNorm(2, 6), nn.Linear(144, 3)
+
+    def forward(self, activations):
+        images = self.norm(activations.permute(0, 3, 1, 2))
+        return self.output(images.permute(0, 2, 3, 1).view(-1, 144))
+
+
+class CheckpointedNormTail(ChannelsLastNormTail):
+    def __init__(self):
+        super().__init__()
+        self.norm = checkpoint_wrapper(self.norm)
+
+
+class ScriptedNormTail(ChannelsLastNormTail):
+    def __init__(self):
+        super().__init__()
+        self.norm = torch.jit.script(self.norm)
+
+
+def build_pooled_norm():
+    layers = nn.AdaptiveAvgPool2d(1), nn.GroupNorm(1, 4), nn.Conv2d(4, 8, 1), nn.Dropout(0.1)
+    return nn.Sequential(*layers, nn.Flatten(), nn.Linear(8, 3))
 
 
 class WarmUpTail(TwoLayerTail):

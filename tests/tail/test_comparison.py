@@ -12,6 +12,7 @@ from torch.nn import functional
 
 from cutlayer import ConfigurationError
 from cutlayer.model.layout import build_tail, use_fixed_seed
+from cutlayer.model.normalization import calibrate_statistics
 from cutlayer.protocol.task import Task, TaskSettings
 from cutlayer.protocol.tensors import Batch
 from cutlayer.tail.cpu.operations import LinearMap
@@ -25,7 +26,8 @@ from tests.tail.test_released import write_release
 STATEFUL_TAILS = [
     *("AdapterTail", "CachingTail", "MaxNormTail", "MaskedTail", "ShrinkingTail", "PermutingTail"),
     *("LazyMeanTail", "LazyBufferTail", "InPlaceMeanTail", "ExtraStateTail"),
-    *("ResizingTail", "build_scripted_layer"),
+    *("ResizingTail", "build_scripted_layer", "build_scripted_buffers", "build_checkpoint_wrapper"),
+    *("ScheduledMaskTail", "InitialMaskTail", "LazyProjectionTail", "FusingTail"),
 ]
 
 
@@ -74,6 +76,45 @@ def test_replay_trains_an_adapter():
     _, slot = train_group(harness, [], create_replay_batch())
     [entry] = [entry for entry in harness.layout.parameters if entry.names == ("up",)]
     assert slot[entry.span].any()
+
+
+@pytest.mark.parametrize("precision", ["float32", "bfloat16"])
+@pytest.mark.parametrize(
+    "tail",
+    ["ChannelsLastNormTail", "CheckpointedNormTail", "ScriptedNormTail", "build_pooled_norm"],
+)
+@pytest.mark.filterwarnings("ignore:.*torch.jit.script")
+def test_replay_trains_a_leading_group_norm_with_a_channels_last_input(tail, precision):
+    harness = create_harness(f"stateful_tails:{tail}", precision)
+    _, slot = train_group(harness, [], create_replay_batch())
+    assert slot[harness.layout.parameters[-1].span].any()
+
+
+def test_buffer_assigned_through_data_is_merged_and_outlasts_a_release(tmp_path):
+    harness, batch = create_harness("stateful_tails:AveragingTail"), create_batch()
+    path, weight = write_release(harness, tmp_path / "first"), harness.export()["hidden.weight"]
+    harness.run_round(batch)
+    torch.testing.assert_close(harness.export()["average"], weight / 2)
+    expected = harness.replica.predict(batch.activations)
+    compute_release_outputs(harness.replica, path, batch.activations)
+    assert torch.equal(harness.replica.predict(batch.activations), expected)
+
+
+def test_duplicate_does_not_apply_a_constraint_to_later_predictions():
+    harness, batch = create_harness("stateful_tails:ClampingTail"), create_batch()
+    harness.replica.load_committed(20 * harness.layout.flatten_state(harness.export()))
+    expected = harness.replica.predict(batch.activations)
+    harness.replica.recompute(batch, ())
+    assert torch.equal(harness.replica.predict(batch.activations), expected)
+
+
+@pytest.mark.parametrize("tail", ["UnchainedTail", "build_symmetric_quantization"])
+@pytest.mark.filterwarnings("ignore:(?s).*torch.ao.quantization")
+def test_valid_tail_is_accepted(tail):
+    harness = create_harness(f"stateful_tails:{tail}")
+    calibrate_statistics(harness.module, harness.task.task.activation_shape)
+    validate_task(harness.task, TASK_DIRECTORY, harness.export())
+    assert harness.train(create_batch())[0].gradient.any()
 
 
 def test_extra_state_comes_from_the_weights():
@@ -179,6 +220,7 @@ def test_tail_that_calls_view_only_for_very_large_batches_trains(monkeypatch):
     ("tail", "expected_message"),
     [
         ("build_shared_memory", "'1.weight'. If it shares memory"),
+        ("build_expanded_parameter", "`load_state_dict` fails"),
         ("build_unseeded", r"the layer '1' \(UnseededSigns\)"),
         ("build_hidden_state", r"the layer '0' \(HiddenPeak\)"),
     ],

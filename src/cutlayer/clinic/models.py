@@ -76,7 +76,8 @@ def build_tail(description: TaskDescription, own_function: str | None = None) ->
     else:
         with use_fixed_seed():
             tail = _build_module("tail", description.task.tail, _BUILT_IN_TAILS, own_function)
-    return tail.eval().requires_grad_(False)
+    tail.eval()  # An override of `train` may return None.
+    return tail.requires_grad_(False)
 
 
 def load_weights(

@@ -25,7 +25,8 @@ class _WholeModel(nn.Module):
     def __init__(self, model: OfflineModel) -> None:
         super().__init__()
         header, classifier = model.header, model.create_classifier()
-        self.head, self.tail = model.head.eval(), model.tail.eval()
+        self.head, self.tail = model.head, model.tail
+        self.eval()
         self._settings = header.description.clinic
         self.is_multilabel = header.description.is_multilabel
         # Calibration adds a constant to each logit. It is not finite for an untrained class.

@@ -12,7 +12,7 @@ from torch import Tensor, nn
 from torch.autograd.graph import Node
 from torch.utils._pytree import tree_leaves
 
-from cutlayer.model.attributes import preserve_attributes
+from cutlayer.model.attributes import find_generators, preserve_attributes
 from cutlayer.model.layout import MATRIX_LAYERS
 from cutlayer.model.normalization import find_running_statistics
 
@@ -47,8 +47,13 @@ def replace_tensors(tail: nn.Module, tensors: Mapping[str, Tensor]) -> Iterator[
     with contextlib.ExitStack() as stack:
         for name, tensor in tensors.items():
             path, _, attribute = name.rpartition(".")
-            owner = tail.get_submodule(path)
-            table: Any = owner._parameters if attribute in owner._parameters else owner._buffers
+            # A wrapper, as for checkpointing, gives its own name to its submodule's tensors.
+            table: Any = next(
+                each
+                for owner in tail.get_submodule(path).modules()
+                for each in (owner._parameters, owner._buffers)
+                if attribute in each
+            )
             stack.callback(operator.setitem, table, attribute, table[attribute])
             table[attribute] = tensor
         yield
@@ -61,11 +66,13 @@ def run_with_hook(tail: nn.Module, inputs: Tensor, hook: LayerHook) -> list[Tens
         return hook(name, arguments[0], output)
 
     norms = find_running_statistics(tail)
-    with preserve_attributes(tail), contextlib.ExitStack() as stack:
+    generators = find_generators(tail).values()
+    with preserve_attributes(tail, (), generators), contextlib.ExitStack() as stack:
         for name, layer in tail.named_modules():
             if isinstance(layer, MATRIX_LAYERS) or layer in norms:
                 stack.enter_context(layer.register_forward_hook(partial(call_hook, name)))
-        outputs = tail.eval()(inputs)
+        tail.eval()
+        outputs = tail(inputs)
     return [leaf for leaf in tree_leaves(outputs) if isinstance(leaf, Tensor)]
 
 

@@ -51,7 +51,8 @@ def build_tail(task: Task, task_directory: Path) -> nn.Module:
             raise TypeError("it returned TorchScript; remove torch.jit.script or torch.jit.trace")
         if any(map(nn.parameter.is_lazy, [*module.parameters(), *module.buffers()])):
             with torch.no_grad():
-                module.eval()(torch.zeros(2, *task.task.activation_shape))
+                module.eval()
+                module(torch.zeros(2, *task.task.activation_shape))
         module.train()
     except Exception as error:
         raise ConfigurationError(

@@ -99,6 +99,7 @@ def calibrate_statistics(tail: nn.Module, activation_shape: Sequence[int]) -> No
         generator = torch.Generator().manual_seed(0)
         noise = torch.randn(CALIBRATION_ROW_COUNT, *activation_shape, generator=generator)
         with torch.no_grad():
-            tail.eval()(noise.relu())
+            tail.eval()  # An override of `train` may return None.
+            tail(noise.relu())
     for hook in hooks:
         hook.remove()

@@ -10,14 +10,14 @@ import torch
 from torch import Tensor, nn
 from torch.utils._pytree import tree_leaves, tree_map_only
 
-from cutlayer.model.attributes import preserve_attributes
+from cutlayer.model.attributes import find_generators, preserve_attributes
 from cutlayer.model.graph import GraphModule
 from cutlayer.model.input_scaling import InputScaler
 from cutlayer.model.layer_graph import find_redundant_biases, replace_tensors
 from cutlayer.model.layout import MATRIX_LAYERS, FlatArray, Layout, build_tail, use_fixed_seed
 from cutlayer.model.normalization import correct_batch_norm_gradients, find_running_statistics
 from cutlayer.protocol.task import Task, TaskSettings
-from cutlayer.tail.buffers import BufferUpdates, find_buffer_updates, find_owner
+from cutlayer.tail.buffers import BufferUpdates, disable_merging, find_buffer_updates, find_owner
 from cutlayer.tail.cpu.functions import run_operations
 from cutlayer.tail.cpu.layers import Bfloat16Layers, Float32Layers
 from cutlayer.tail.cpu.small_images import SmallImageGuard
@@ -63,10 +63,11 @@ class BoundModule:
             if find_owner(self.module, name)[0] not in self._frozen_modules
         }
         # An unmerged adapter gives the same outputs, and replay can train it in evaluation mode.
-        for module in map(self.module.get_submodule, updates.merging_modules):
-            vars(module)["train"] = partial(nn.Module.train, module)
+        disable_merging(self.module, updates.merging_modules)
         self.written_names = updates.parameters | updates.merged_parameters
         self._written_parameters = set(map(self.module.get_parameter, updates.parameters))
+        self.generator_names = updates.generators
+        self._generators = [find_generators(self.module)[name] for name in updates.generators]
         self._counters = [find_owner(self.module, name) for name in updates.counters]
         self._channels_last_weights = [
             weight
@@ -92,7 +93,7 @@ class BoundModule:
         self._may_change_inputs = not _starts_with_matrix_layer(self.module)
         self.is_bfloat16 = uses_bfloat16(task.task, device) and not is_plain
         self.buffers = self.flat[layout.buffer_span]
-        self._buffer_views: list[tuple[nn.Module, str, Tensor]] = []
+        self._buffer_views: list[tuple[nn.Module, str, Tensor, Tensor]] = []
         self._extra_entries = [
             entry for entry in layout.constants if entry.names[0].endswith(_EXTRA_STATE)
         ]
@@ -110,7 +111,7 @@ class BoundModule:
                 owner, attribute = find_owner(self.module, name)
                 getattr(owner, attribute).data = tensor
                 if name in self.merged_buffer_names and entry in layout.buffers:
-                    self._buffer_views.append((owner, attribute, getattr(owner, attribute)))
+                    self._buffer_views.append((owner, attribute, getattr(owner, attribute), tensor))
         self._copy_entries()
         is_packed = self.is_bfloat16 and device.type == "cpu"
         self._layers = Bfloat16Layers(self.module, not self.is_standard) if is_packed else None
@@ -126,15 +127,16 @@ class BoundModule:
         ]
         self.input_dtype, self._input_format = torch.float32, torch.contiguous_format
         self._guard: AbstractContextManager[object] = nullcontext()
+        # The guard sees neither TorchScript nor a checkpoint's second pass. GroupNorm is safe there
+        # if its input's gradient is computed, so such a tail's rows depend on this zero.
+        self._input_offset: Tensor | None = None
+        if self.flat.is_cpu and not self.is_standard and _has_group_norm(self.module):
+            self._input_offset = torch.zeros((), requires_grad=True)
         self._constant_outputs: set[int] = set()
         if task.task.has_custom_loss and not self.is_standard:
             self._find_constant_outputs(task.task.activation_shape)
-        if self._layers:
-            self._guard = guard = SmallImageGuard()
-            self._choose_memory_format(self._layers, task.task.activation_shape)
-            self._guard = guard if guard.is_needed else nullcontext()
-        elif isinstance(self._chains, Float32Layers):
-            self._chains.probe_tail(partial(self._can_differentiate, task.task.activation_shape))
+        if self.flat.is_cpu:
+            self._probe_kernels(task.task.activation_shape)
 
     def load(self, weights: FlatArray) -> None:
         """Copy `weights` into the module."""
@@ -162,6 +164,8 @@ class BoundModule:
         """Like `forward`, on all `batches` in one pass. Return the outputs of each."""
         row_counts = [len(batch) for batch in batches]
         segments, chain = Segments(row_counts), None
+        if self._input_offset is not None:
+            batches = [batch + self._input_offset for batch in batches]
         if self._is_training != training:
             self._is_training = training
             self.module.train(training)
@@ -188,7 +192,8 @@ class BoundModule:
             with segments.split_layers(self._split_layers if layers else ()), self._guard:
                 for layer in layers:
                     outputs = layer(outputs)
-        self._rebind_buffers()
+        if training:  # Otherwise the buffers may be those of a release.
+            self._rebind_buffers()
         if is_bfloat16:
             outputs = tree_map_only(Tensor, _convert_output, outputs)
         if not training:
@@ -212,6 +217,8 @@ class BoundModule:
         weights += [self.packed_weights[each] for each in weights if each in self.packed_weights]
         stacks = [segments.stacks[each] for each in weights if each in segments.stacks]
         leaves, gradients = [*inputs, *weights, *stacks], {}
+        if weights and self._input_offset is not None:
+            leaves.append(self._input_offset)
         if (losses := [loss for loss in losses if loss.requires_grad]) and leaves:
             correct_batch_norm_gradients(losses)
             results = torch.autograd.grad(losses, leaves, allow_unused=True)
@@ -241,13 +248,19 @@ class BoundModule:
         return input_gradients, list(map(combine_stacks, parameters))
 
     @contextmanager
-    def preserve_buffers(self) -> Iterator[None]:
-        """Undo the block's changes to the module, except to its counts of the passes."""
+    def preserve_buffers(self, copies_all_parameters: bool = False) -> Iterator[None]:
+        """Undo the block's changes to the module, except to its counts of the passes.
+
+        By default, only the parameters that the tail wrote in a probe get their values back.
+        """
         if self.is_standard and not self._channels_last_weights:
             yield
             return
         self._is_training = None
-        with preserve_attributes(self.module, self._written_parameters):
+        parameters = self._written_parameters
+        if copies_all_parameters:
+            parameters = set(self.module.parameters())
+        with preserve_attributes(self.module, parameters, self._generators):
             yield
             counts = self._read_counters()
         self._write_counters(counts)
@@ -295,7 +308,8 @@ class BoundModule:
         """A matrix with one row for each class has as many as the batch for one size only."""
         for row_count in (2, 3):
             with suppress(Exception), self.preserve_buffers(), use_fixed_seed(), torch.no_grad():
-                outputs = self.module.eval()(torch.rand(row_count, *shape).to(self.flat.device))
+                self.module.eval()
+                outputs = self.module(torch.rand(row_count, *shape).to(self.flat.device))
                 for index, leaf in enumerate(tree_leaves(outputs)):
                     if not _has_rows(leaf, row_count):
                         self._constant_outputs.add(index)
@@ -312,6 +326,20 @@ class BoundModule:
             # `contiguous` keeps the stride of an axis of size 1, by which layers choose a format.
             return inputs.clone(memory_format=memory_format)
         return inputs
+
+    def _probe_kernels(self, shape: tuple[int, ...]) -> None:
+        """Choose the memory format and the algorithms, and keep the guard if a pass needs it."""
+        self._guard = guard = SmallImageGuard()
+        if self._layers:
+            self._choose_memory_format(self._layers, shape)
+        else:
+            if isinstance(self._chains, Float32Layers):
+                self._chains.probe_tail(partial(self._can_differentiate, shape))
+            if _has_group_norm(self.module) or not self.is_standard:
+                self._can_differentiate(shape)
+        if not guard.is_needed:
+            self._guard = nullcontext()
+        self.reset_counters()
 
     def _choose_memory_format(self, layers: Bfloat16Layers, shape: tuple[int, ...]) -> None:
         """Use channels-last tensors, unless the tail fails on them, as a call of `view` does."""
@@ -338,10 +366,12 @@ class BoundModule:
 
     def _rebind_buffers(self) -> None:
         """Move buffers that the forward pass replaced by assignment back into `flat`."""
-        for owner, attribute, view in self._buffer_views:
-            if (buffer := getattr(owner, attribute)) is not view:
+        for owner, attribute, view, memory in self._buffer_views:
+            buffer = getattr(owner, attribute)
+            if buffer is not view or buffer.data_ptr() != memory.data_ptr():
+                memory.data.copy_(buffer.detach())
+                view.data = memory
                 setattr(owner, attribute, view)
-                view.data.copy_(buffer.detach())
 
 
 def uses_bfloat16(settings: TaskSettings, device: torch.device) -> bool:
@@ -364,6 +394,13 @@ def _configure_cudnn(tail: nn.Module) -> None:
 
 def _convert_output(tensor: Tensor) -> Tensor:
     return (tensor.float() if tensor.is_floating_point() else tensor).contiguous()
+
+
+def _has_group_norm(tail: nn.Module) -> bool:
+    return any(
+        isinstance(each, nn.GroupNorm) or getattr(each, "original_name", "") == "GroupNorm"
+        for each in tail.modules()
+    )
 
 
 def _has_rows(output: object, row_count: int) -> bool:

@@ -1,13 +1,19 @@
 """Finds the buffers, parameters and counters that a tail changes by itself."""
 
 import contextlib
+import pickle
 import zlib
 from collections.abc import Callable, Iterable, Sequence, Set
+from functools import partial
 from typing import NamedTuple
 
 import numpy as np
 import torch
 from torch import Tensor, nn
+from torch.utils._pytree import tree_leaves, tree_map_only
+
+from cutlayer.model.attributes import find_generators, get_generator_state
+from cutlayer.model.layout import use_fixed_seed
 
 _NOISE_PERIOD = 10_007
 
@@ -19,7 +25,9 @@ class BufferUpdates(NamedTuple):
         batch_dependent, batch_independent: buffers. Spectral normalization's depend on no batch.
         resized: buffers whose shape changes, as those of a quantization's observer do.
         parameters: those that a pass writes, as a weight constraint does.
-        counters: numbers and buffers outside the `state_dict` that advance with every pass.
+        counters: numbers and buffers outside the `state_dict` that advance with every pass,
+            unless they decide when a cache is filled.
+        generators: random generators that only the first pass uses, to fill a cache.
         merged_parameters, merging_modules: what `train(False)` writes, as in LoRA, and where.
     """
 
@@ -28,6 +36,7 @@ class BufferUpdates(NamedTuple):
     resized: Set[str] = frozenset()
     parameters: Set[str] = frozenset()
     counters: Set[str] = frozenset()
+    generators: Set[str] = frozenset()
     merged_parameters: Set[str] = frozenset()
     merging_modules: Set[str] = frozenset()
 
@@ -48,14 +57,27 @@ def perturb_parameters(parameters: Iterable[Tensor], seed: int) -> None:
         values.add_(noise.mul_(values.where(values != 0, 0.1)), alpha=0.5)
 
 
+def disable_merging(module: nn.Module, names: Iterable[str]) -> None:
+    """Make `train` of the submodules `names` only set the mode."""
+    for owner in map(module.get_submodule, names):
+        vars(owner)["train"] = partial(nn.Module.train, owner)
+
+
 def find_buffer_updates(
     build_module: Callable[[], nn.Module], activation_shape: Sequence[int]
 ) -> BufferUpdates:
     """Compare the states of equal modules after training passes on different batches."""
 
-    def record_states(batch: Tensor) -> tuple[nn.Module, list[dict[str, object]]]:
+    def build_perturbed() -> nn.Module:
         module = build_module()
+        for parameter in module.parameters():
+            if parameter.requires_grad:  # An expanded tensor cannot be written in place.
+                parameter.data = parameter.data.clone()
         perturb_parameters((each for each in module.parameters() if each.requires_grad), seed=0)
+        return module
+
+    def record_states(batch: Tensor) -> tuple[nn.Module, list[dict[str, object]]]:
+        module = build_perturbed()
         states = [_read_state(module)]
         shapes.update(_list_shapes(module))
         for _ in range(2):
@@ -75,32 +97,93 @@ def find_buffer_updates(
     updated, advanced = list_changes(initial, first), list_changes(first, second)
     buffer_names = {name for name, _ in module.named_buffers(remove_duplicate=False)}
     parameter_names = {name for name, _ in module.named_parameters(remove_duplicate=False)}
-    stored_names = module.state_dict().keys()
+    stored_names = set(module.state_dict())
     module.eval()
     evaluated = _read_state(module)
     with contextlib.suppress(Exception), torch.no_grad():
         module(torch.rand(2, *activation_shape))
     written = updated | dependent | list_changes(evaluated, _read_state(module))
     merged = list_changes(others[2], evaluated) & parameter_names
+    merging_modules = {_find_train_method(module, name) for name in merged}
+    resized = {name for name, _ in shapes - _list_shapes(module)}
+    generator_names = find_generators(module).keys()
+    del module
+    rows = torch.rand(2, *activation_shape)
+    counters = (updated & advanced & initial.keys()) - dependent - stored_names - generator_names
+    if counters and _do_counters_schedule_caches(build_perturbed, counters, rows):
+        counters = set()
+    if merging_modules and not _is_merging_optional(build_perturbed, merging_modules, rows):
+        written, merging_modules = written | merged, set()
     return BufferUpdates(
         batch_dependent=dependent & buffer_names,
         batch_independent=(updated - dependent) & buffer_names,
-        resized={name for name, _ in shapes - _list_shapes(module)},
+        resized=resized,
         parameters=written & parameter_names,
-        counters=(updated & advanced & initial.keys()) - dependent - stored_names,
+        counters=counters,
+        generators=(updated - advanced) & initial.keys() & generator_names,
         merged_parameters=merged,
-        merging_modules={_find_train_method(module, name) for name in merged},
+        merging_modules=merging_modules,
     )
 
 
+def _do_counters_schedule_caches(
+    build_module: Callable[[], nn.Module], counters: Set[str], rows: Tensor
+) -> bool:
+    """Return whether a second pass needs a cache that only the initial counts would fill again."""
+    module = build_module()
+    first = _compute_outputs(module, rows)
+    counts = {name: getattr(*find_owner(module, name)) for name in counters}
+    counts = tree_map_only(Tensor, lambda count: count.detach().clone(), counts)
+    second = _compute_outputs(module, rows)
+    del module
+    module = build_module()
+    for name, count in counts.items():
+        setattr(*find_owner(module, name), count)
+    if (resumed := _compute_outputs(module, rows)) is None:
+        return second is not None
+    return _are_close(first, second) and not _are_close(resumed, second)
+
+
+def _is_merging_optional(
+    build_module: Callable[[], nn.Module], names: Set[str], rows: Tensor
+) -> bool:
+    """Return whether evaluation gives the same outputs without the `train` of modules `names`."""
+
+    def evaluate_module(disabled_names: Iterable[str]) -> Tensor | None:
+        module = build_module()
+        disable_merging(module, disabled_names)
+        module.eval()
+        return _compute_outputs(module, rows)
+
+    expected = evaluate_module(())
+    return expected is None or _are_close(evaluate_module(names), expected)
+
+
+def _compute_outputs(module: nn.Module, rows: Tensor) -> Tensor | None:
+    """Return all outputs in one vector, or None if the tail rejects `rows`."""
+    with contextlib.suppress(Exception), torch.no_grad(), use_fixed_seed():
+        leaves = tree_leaves(module(rows.clone()))
+        return torch.cat([each.flatten().float() for each in leaves if isinstance(each, Tensor)])
+    return None
+
+
+def _are_close(actual: Tensor | None, expected: Tensor | None) -> bool:
+    if actual is None or expected is None or actual.shape != expected.shape:
+        return False
+    return bool(torch.dist(actual, expected) <= 1e-4 * torch.linalg.vector_norm(expected))
+
+
 def _read_state(module: nn.Module) -> dict[str, object]:
-    """Return the numbers among the attributes, and a checksum of each parameter and buffer."""
+    """Return the numbers among the attributes, and a checksum of each tensor and generator."""
     state: dict[str, object] = {
         f"{path}.{attribute}".removeprefix("."): repr(value)
         for path, owner in module.named_modules()
         for attribute, value in vars(owner).items()
         if type(value) in (int, float)
     }
+    for name, generator in find_generators(module).items():
+        generator_state = tree_map_only(Tensor, Tensor.tolist, get_generator_state(generator))
+        state[name] = zlib.crc32(pickle.dumps(generator_state))
     for list_tensors in (module.named_parameters, module.named_buffers):
         for name, tensor in list_tensors(remove_duplicate=False):
             # Without a copy, `numpy` would forbid the tail to resize the tensor.

@@ -13,7 +13,7 @@ import torch
 from torch import Tensor, nn
 from torch.utils._pytree import tree_leaves
 
-from cutlayer.model.attributes import preserve_attributes
+from cutlayer.model.attributes import find_generators, preserve_attributes
 from cutlayer.model.layout import build_tail, use_fixed_seed
 from cutlayer.model.normalization import correct_batch_norm_gradients
 from cutlayer.protocol.task import Task
@@ -123,8 +123,12 @@ class TailComparison:
         except Exception as error:
             return f"`load_state_dict` fails on the export with {error!r}"
         loaded = self._plain.state_dict()
+        # Loading may reset a buffer, as an observer's `eps`. The passes show whether that matters.
+        buffer_names = {name for name, _ in self._plain.named_buffers(remove_duplicate=False)}
         for name, tensor in export.items():
-            if not (torch.equal(loaded[name], tensor) or tensor.isnan().any()):
+            if name not in buffer_names and not (
+                torch.equal(loaded[name], tensor) or tensor.isnan().any()
+            ):
                 return (
                     f"`load_state_dict` does not keep the value of {name!r}. If it shares memory "
                     "with another tensor, assign one Parameter to both layers, or transpose the "
@@ -209,7 +213,9 @@ class TailComparison:
         for entry, parameter in zip(model.layout.parameters, model.parameters, strict=True):
             if parameter not in model.redundant_biases:
                 leaves[f"the gradient of {entry.names[0]!r}"] = plain.get_parameter(entry.names[0])
-        with preserve_attributes(plain, set(map(plain.get_parameter, model.written_names))):
+        generators = map(find_generators(plain).get, model.generator_names)
+        parameters = set(map(plain.get_parameter, model.written_names))
+        with preserve_attributes(plain, parameters, generators):
             plain.train(case.training)
             for name in model.frozen_names:
                 plain.get_submodule(name).training = False

@@ -215,7 +215,8 @@ class Replica:
 
         The batch was applied before, so `label_counts` are taken to include it already.
         """
-        with self.committed.preserve_buffers():
+        # A constraint may write only weights that training has moved out of its range.
+        with self.committed.preserve_buffers(copies_all_parameters=True):
             step = StepInput(batch, label_counts, scaling)
             return self._compute_gradients([step], None, is_duplicate=True)[0][0]
 

@@ -4,6 +4,7 @@
   return wrong results and access memory out of bounds.
 - LayerNorm sums its parameters' gradients in bfloat16, which loses the later tokens of a batch.
 - GroupNorm crashes on a channels-last input that needs no gradient, as replayed rows do not.
+  It does so in float32 too.
 """
 
 import re
@@ -13,6 +14,7 @@ from typing import Any
 import numpy as np
 import torch
 from torch import Tensor
+from torch._prims_common import suggest_memory_format
 from torch.overrides import TorchFunctionMode
 from torch.utils._pytree import tree_map_only
 
@@ -30,16 +32,28 @@ class SmallImageGuard(TorchFunctionMode):
     ) -> Any:
         kwargs = kwargs or {}
         match = _KERNEL_NAME.match(func.__name__)
-        if not (match and torch.is_autocast_enabled("cpu")):
+        if not match:
             return func(*args, **kwargs)
         name, inputs = match[0], args[0] if args else kwargs["input"]
+        # `is_contiguous` is also true for a channels-last image of one pixel.
+        memory_format = (
+            suggest_memory_format(inputs) if name == "group_norm" else torch.contiguous_format
+        )
+        is_channels_last = memory_format != torch.contiguous_format
+        if not torch.is_autocast_enabled("cpu"):
+            if name == "group_norm" and is_channels_last:
+                self.is_needed = True
+                if torch.is_grad_enabled() and not inputs.requires_grad:
+                    args, kwargs = tree_map_only(Tensor, _copy_as_float32, (args, kwargs))
+                    return func(*args, **kwargs).to(inputs.dtype, memory_format=memory_format)
+            return func(*args, **kwargs)
         if name in ("conv1d", "conv2d"):
             named = dict(zip(_CONVOLUTION_ARGUMENTS, args, strict=False)) | kwargs
             is_right = _is_regular_geometry(**named)
         elif name == "layer_norm":
             is_right = inputs.dtype != torch.bfloat16
         else:
-            is_right = name == "group_norm" and inputs.is_contiguous()
+            is_right = name == "group_norm" and inputs.is_contiguous() and not is_channels_last
         if is_right:
             return func(*args, **kwargs)
         self.is_needed = True
