@@ -7,7 +7,6 @@
   that ran only under autocast, and took a channels-last image of one pixel for contiguous.
 - **Fix:** The guard asks PyTorch for the memory format, runs in float32 too, and there returns the input's format. That
   alone failed for a checkpointed or scripted GroupNorm, which the guard does not see. So the rows of a tail with custom
-  code and a GroupNorm also get a gradient, which is discarded.
-- **Cost:** That gradient in replay passes, and two more small passes at a worker's start. A scripted or checkpointed
-  call of `functional.group_norm` in a tail without the class is not covered.
+  code also get a gradient, which is discarded.
+- **Cost:** That gradient in replay passes, and two more small passes at a worker's start.
 - **Test:** `test_replay_trains_a_leading_group_norm_with_a_channels_last_input` in `tests/tail/test_comparison.py`.

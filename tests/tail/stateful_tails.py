@@ -285,7 +285,16 @@ class ChannelsLastNormTail(nn.Module):
 class CheckpointedNormTail(ChannelsLastNormTail):
     def __init__(self):
         super().__init__()
-        self.norm = checkpoint_wrapper(self.norm)
+        self.norm = checkpoint_wrapper(FunctionalNorm())
+
+
+class FunctionalNorm(nn.Module):
+    def __init__(self):
+        super().__init__()
+        self.weight, self.bias = nn.Parameter(torch.ones(6)), nn.Parameter(torch.zeros(6))
+
+    def forward(self, images):
+        return functional.group_norm(images, 2, self.weight, self.bias)
 
 
 class ScriptedNormTail(ChannelsLastNormTail):

@@ -128,9 +128,9 @@ class BoundModule:
         self.input_dtype, self._input_format = torch.float32, torch.contiguous_format
         self._guard: AbstractContextManager[object] = nullcontext()
         # The guard sees neither TorchScript nor a checkpoint's second pass. GroupNorm is safe there
-        # if its input's gradient is computed, so such a tail's rows depend on this zero.
+        # if its input's gradient is computed, so a custom tail's rows depend on this zero.
         self._input_offset: Tensor | None = None
-        if self.flat.is_cpu and not self.is_standard and _has_group_norm(self.module):
+        if self.flat.is_cpu and not self.is_standard:
             self._input_offset = torch.zeros((), requires_grad=True)
         self._constant_outputs: set[int] = set()
         if task.task.has_custom_loss and not self.is_standard:
@@ -335,7 +335,8 @@ class BoundModule:
         else:
             if isinstance(self._chains, Float32Layers):
                 self._chains.probe_tail(partial(self._can_differentiate, shape))
-            if _has_group_norm(self.module) or not self.is_standard:
+            has_group_norm = any(isinstance(each, nn.GroupNorm) for each in self.module.modules())
+            if has_group_norm or not self.is_standard:
                 self._can_differentiate(shape)
         if not guard.is_needed:
             self._guard = nullcontext()
@@ -394,13 +395,6 @@ def _configure_cudnn(tail: nn.Module) -> None:
 
 def _convert_output(tensor: Tensor) -> Tensor:
     return (tensor.float() if tensor.is_floating_point() else tensor).contiguous()
-
-
-def _has_group_norm(tail: nn.Module) -> bool:
-    return any(
-        isinstance(each, nn.GroupNorm) or getattr(each, "original_name", "") == "GroupNorm"
-        for each in tail.modules()
-    )
 
 
 def _has_rows(output: object, row_count: int) -> bool:
