@@ -102,6 +102,35 @@ def test_harm_is_a_loss_from_the_largest_margin(conflict, factor, expected_loss)
     assert harm == (expected_loss and (conflict, pytest.approx(expected_loss, abs=1e-4)))
 
 
+def count_rows_until_harm(outputs, labels, is_multilabel=True):
+    """Check a joiner after every 128 rows, while the others' margins fall by 40% in 1,024 rows."""
+    reference_outputs, reference_labels = draw_rows(256)
+    tracker = create_tracker(reference_labels)
+    for row_count in range(128, len(labels) + 1, 128):
+        conflicts = find_conflicts(outputs[:row_count], labels[:row_count], is_multilabel)
+        factor = max(0.6, 1 - 0.4 * row_count / 1024)
+        if conflicts and tracker.find_harm(factor * reference_outputs, conflicts):
+            return row_count
+    return None
+
+
+@pytest.mark.parametrize("seed", range(10))
+@pytest.mark.parametrize(("known_count", "hard_count"), [(1, 1), (CLASS_COUNT, 2)])
+def test_correct_labels_of_hard_films_are_not_harmful(known_count, hard_count, seed):
+    """`hard_count` classes have an AUROC of 0.57, and the tail predicts no other known class."""
+    noise, labels = draw_rows(4096, margin=0, seed=seed)
+    outputs = 2 * (noise + 0.25 * labels * (np.arange(CLASS_COUNT) < hard_count))
+    labels[:, known_count:] = -1
+    assert any(list_matches(outputs[:end], labels[:end]) for end in (1024, 2048, 4096))
+    assert count_rows_until_harm(outputs, labels) is None
+
+
+@pytest.mark.parametrize("seed", range(10))
+def test_shuffled_labels_are_harmful_once_the_longest_window_is_full(seed):
+    outputs, labels = draw_rows(4096, seed=seed)
+    assert count_rows_until_harm(outputs, labels[::-1]) in range(2048, 4097)
+
+
 def test_a_class_that_the_other_clients_never_taught_cannot_be_harmed():
     outputs, labels = draw_rows(margin=0.3)
     tracker, conflicts = create_tracker(labels), [Conflict(1, 2, 2.0)]
@@ -164,3 +193,11 @@ def test_a_wider_definition_of_a_finding_conflicts():
     outputs, labels = draw_rows(2048)
     labels[:, 0] = labels[:, :2].max(axis=1)
     assert list_matches(outputs, labels)
+
+
+@pytest.mark.xfail(reason="memorized labels have the effect of harder films", strict=True)
+def test_shuffled_labels_of_a_small_client_are_harmful():
+    outputs, labels = draw_rows(512)
+    outputs, labels = np.tile(outputs, (8, 1)), np.tile(labels[::-1], (8, 1))
+    epoch_indices = np.arange(len(labels))[:, None] // 512
+    assert count_rows_until_harm(outputs + 0.4 * epoch_indices * labels, labels)

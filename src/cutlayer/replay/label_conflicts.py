@@ -23,6 +23,8 @@ MIN_DEVIATION_RATIO = 0.7
 MAX_UNRELATED_EFFECT = 0.5
 MIN_RELATED_EFFECT = 0.75
 """An effect is a margin divided by the output's standard deviation. 0.75 is an AUROC of 0.7."""
+MAX_RANDOM_EFFECT = 0.15
+"""An AUROC of 0.54. Correct labels of hard films had 0.2 or more in the longest window."""
 MIN_STANDARD_ERROR_COUNT = 4
 MAX_MARGIN_LOSS = 0.1
 MAX_MARGIN_LOSS_WITHOUT_MATCH = 0.2
@@ -69,16 +71,40 @@ class Margins:
         return int((effects * is_related).argmax()) if is_related.any() else None
 
 
+def is_single_class_batch(labels: NDArray[np.generic]) -> bool:
+    """Return whether a batch is evidence of sorted rows: at least `MIN_LABEL_COUNT` equal labels.
+
+    Margins across such batches measure how the model changed between them, and not the labels.
+    """
+    return len(labels) >= MIN_LABEL_COUNT and bool((labels == labels[0]).all())
+
+
 class Conflict(NamedTuple):
     """The output `class_index` misses its labels. `deviation` is its standard deviation.
 
     With `is_permutation`, the output `matching_index` fits other labels better than its own too.
+    With `is_ambiguous`, correct labels of harder films could explain the miss.
     """
 
     class_index: int
     matching_index: int | None
     deviation: float
     is_permutation: bool = False
+    is_ambiguous: bool = False
+
+
+def find_random_classes(outputs: Floats, labels: Floats, is_multilabel: bool) -> NDArray[np.bool_]:
+    """Return a mask of the classes whose effect is significantly below `MAX_RANDOM_EFFECT`.
+
+    It is all false unless the longest window is full and no class has a significant effect in it.
+    """
+    row_count = WINDOW_ROW_COUNTS[-1]
+    margins = Margins(outputs[-row_count:], labels[-row_count:], is_multilabel, MIN_LABEL_COUNT)
+    effects, errors = margins.effects, margins.effect_errors
+    if len(labels) < row_count or (margins.is_judged & (effects > 3 * errors)).any():
+        return np.zeros_like(margins.is_judged)
+    is_random: NDArray[np.bool_] = margins.is_judged & (effects + 2 * errors < MAX_RANDOM_EFFECT)
+    return is_random
 
 
 def find_conflicts(outputs: Floats, labels: Floats, is_multilabel: bool) -> list[Conflict]:
@@ -108,14 +134,21 @@ def find_conflicts(outputs: Floats, labels: Floats, is_multilabel: bool) -> list
         if row_count >= len(labels) or not is_undecided.any():
             break
     matched = [each for each in conflicts.values() if each.matching_index is not None]
-    return matched if has_predicted_class else list(conflicts.values())
+    if has_predicted_class or len(matched) == len(conflicts):
+        return matched
+    is_random = find_random_classes(outputs, labels, is_multilabel)
+    return [
+        each._replace(is_ambiguous=each.matching_index is None and not is_random[index])
+        for index, each in conflicts.items()
+    ]
 
 
 class MarginTracker:
     """Follows the margins of fixed held-out rows of the other clients, which have `labels`.
 
-    `repeated_matches` has each conflict that had a matching class at two evaluations. It stays,
-    because a conflict also ends when the tail adopts the client's labels.
+    `repeated_matches` has each conflict that had the same matching class at two evaluations. A
+    single match can be chance, given many classes. An entry stays, because a conflict also ends
+    when the tail adopts the client's labels.
 
     Without `has_public_head`, correct labels can conflict too, since each head has its own code
     for the classes. Only a loss of effect, which a mere scaling of the outputs lacks, counts then.
@@ -127,7 +160,7 @@ class MarginTracker:
         self._is_multilabel = is_multilabel
         self._max_values = np.zeros(labels.shape[1], np.float32)
         self._permutation_count = 0
-        self._previous_matches: set[int] = set()
+        self._previous_pairs: set[tuple[int, int | None]] = set()
         self.repeated_matches: dict[int, Conflict] = {}
 
     def is_learned(self, index: int) -> bool:
@@ -139,7 +172,8 @@ class MarginTracker:
     ) -> tuple[Conflict, float] | None:
         """Return a conflict whose class lost too much of its largest margin, and that fraction.
 
-        The fraction is 0 for a lasting permutation.
+        The fraction is 0 for a lasting permutation. An ambiguous conflict is never returned,
+        because harder films lower the margins as much as random labels do.
         """
         margins = Margins(outputs, self._labels, self._is_multilabel, MIN_REFERENCE_LABEL_COUNT)
         is_learned = margins.find_related_classes(margins.effects)
@@ -149,12 +183,19 @@ class MarginTracker:
             each
             for each in conflicts
             if self.is_learned(each.class_index)
+            and not each.is_ambiguous
             and each.deviation >= MIN_DEVIATION_RATIO * margins.deviations[each.class_index]
         ]
-        matches = {each.class_index: each for each in confirmed if each.matching_index is not None}
-        self.repeated_matches |= {i: matches[i] for i in matches.keys() & self._previous_matches}
-        self._previous_matches |= matches.keys()
-        for conflict in (*confirmed, *self.repeated_matches.values()):
+        matches = {
+            each.class_index: each
+            for each in confirmed
+            if each.matching_index is not None
+            and (each.class_index, each.matching_index) in self._previous_pairs
+        }
+        self.repeated_matches |= matches
+        self._previous_pairs |= {(each.class_index, each.matching_index) for each in confirmed}
+        unmatched = [each for each in confirmed if each.matching_index is None]
+        for conflict in (*unmatched, *self.repeated_matches.values()):
             index = conflict.class_index
             loss = float(1 - values[index] / self._max_values[index])
             if loss > (MAX_MARGIN_LOSS if index in matches else MAX_MARGIN_LOSS_WITHOUT_MATCH):

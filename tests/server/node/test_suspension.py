@@ -17,6 +17,7 @@ from cutlayer.protocol.records import ClientRecord, LedgerEntry
 from cutlayer.protocol.task import TaskSettings
 from cutlayer.server.ipc.worker_messages import HarmDetected
 from cutlayer.server.node.control.suspension import AutomaticSuspension, are_labels_predictable
+from cutlayer.server.worker.label_monitor import LabelMonitor
 from cutlayer.state.registry import RegistryChanges, SetClientState
 from cutlayer.transport.blocking import run_blocking
 
@@ -130,6 +131,22 @@ async def test_a_suspension_is_submitted_until_it_commits(feature_level, expecte
     (command,) = node.driver.submit.call_args.args
     assert (command.name, command.state, command.seen_version) == ("a", "suspended", 7)
     assert command.suspension_reason == expected_reason
+
+
+async def test_batches_with_one_class_are_no_evidence():
+    """A model that follows each such batch predicts the previous class, as if it were swapped."""
+    link = Mock(version=Mock(number=1, sample_count=0, restores=()), inactive_clients=())
+    queue = Mock(run_committed=AsyncMock(side_effect=asyncio.CancelledError))
+    monitor = LabelMonitor(Mock(task=SETTINGS, replay=Mock(ratio="auto")), link, queue, Mock())
+    classes = torch.arange(256) // 32 % 2
+    for client, labels in (("sorted", classes), ("swapped", classes.view(8, 32).T.flatten())):
+        for index, batch_labels in enumerate(labels.split(32)):
+            batch = Mock(labels=batch_labels, digest=bytes([index]))
+            monitor.add_batch(client, batch, 4 * torch.eye(2)[1 - batch_labels])
+    with pytest.raises(asyncio.CancelledError):
+        await asyncio.wait_for(monitor.run(), timeout=60)
+    _, measure_harm = queue.run_committed.call_args.args
+    assert measure_harm.args[0] == "swapped"
 
 
 def test_random_labels_are_not_predictable():

@@ -24,6 +24,7 @@ from cutlayer.replay.label_conflicts import (
     Floats,
     MarginTracker,
     find_conflicts,
+    is_single_class_batch,
 )
 from cutlayer.server.ipc.worker_messages import HarmDetected
 from cutlayer.server.worker.compute.queue import ComputeQueue
@@ -99,7 +100,7 @@ class LabelMonitor:
             return
         version, labels = self._link.version, batch.labels.numpy()
         window = self._windows.setdefault(client, _ClientWindow(version.number))
-        if batch.digest not in window.batches:
+        if batch.digest not in window.batches and not is_single_class_batch(labels):
             if not self._settings.is_multilabel:
                 labels = labels[:, None] == np.arange(self._settings.class_count)
             live_batch = _LiveBatch(
