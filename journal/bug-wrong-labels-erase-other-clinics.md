@@ -25,7 +25,8 @@ A scratch copy recorded each joiner's outputs before they trained, and the absen
 
 The Brier skill cannot tell `screening` from a swap, because it punishes a shifted output. The others' Brier score moves late, since the tail fits their
 held-out rows with a wide margin; waiting for it had cost an earlier trial 9 points of sensitivity. The margin moves at once, but for correct joiners too. So the
-clinic's own effect and deviation decide, and the margin only confirms that the others know the class and are losing it.
+clinic's own effect and deviation decide, and the margin only confirms that the others know the class and are losing it. These joiners included no
+hospital with harder films, and [the first rule suspended one](bug-correct-labels-are-suspended.md).
 
 ## What failed
 
@@ -52,7 +53,7 @@ These errors were not suspended in 10,000 samples of 5,000 films. The figures ar
 The first two look like a clinic with harder films, and the third like a finding that the tail has only memorized. A rule for them would suspend correct clinics.
 `test_a_wider_definition_of_a_finding_conflicts` is expected to fail.
 
-The correct joiner that came nearest to a suspension had adult pneumonia films after a paediatric clinic, with `cross_entropy`. The tail predicted none of its
+Among these runs, the correct joiner that came nearest to a suspension had adult pneumonia films after a paediatric clinic, with `cross_entropy`. The tail predicted none of its
 classes. Its relative deviation was 0.59, against the limit of 0.7, and the others' margin fell by 9% at most, against 20%.
 
 ## Cost
