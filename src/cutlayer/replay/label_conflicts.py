@@ -102,7 +102,7 @@ def find_random_classes(outputs: Floats, labels: Floats, is_multilabel: bool) ->
     margins = Margins(outputs[-row_count:], labels[-row_count:], is_multilabel, MIN_LABEL_COUNT)
     effects, errors = margins.effects, margins.effect_errors
     if len(labels) < row_count or (margins.is_judged & (effects > 3 * errors)).any():
-        return np.zeros_like(margins.is_judged)
+        return np.zeros(len(effects), np.bool_)
     is_random: NDArray[np.bool_] = margins.is_judged & (effects + 2 * errors < MAX_RANDOM_EFFECT)
     return is_random
 
