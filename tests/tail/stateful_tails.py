@@ -192,6 +192,14 @@ class InitialMaskTail(ScheduledMaskTail):
         self.mask = torch.ones(16, 144)
 
 
+class LateMaskTail(InitialMaskTail):
+    """It first computes its mask in the fourth training pass."""
+
+    def __init__(self):
+        super().__init__()
+        self.step_count = 7
+
+
 class LazyProjectionTail(TwoLayerTail):
     """Its first pass draws a constant from each kind of generator."""
 

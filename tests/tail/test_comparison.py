@@ -132,6 +132,13 @@ def test_random_tail_is_not_taken_for_a_mismatch(monkeypatch):
         assert not harness.replica.committed.is_plain
 
 
+@pytest.mark.xfail(reason="no probe reaches the pass that fills the cache", strict=True)
+def test_mask_that_is_first_computed_in_a_later_pass_stays_in_use():
+    harness = create_harness("stateful_tails:LateMaskTail", local_learning_rate=0.0)
+    losses = [harness.train(create_batch())[0].loss for _ in range(20)]
+    assert len(set(losses[10:])) == 1
+
+
 def test_count_of_the_passes_advances():
     harness = create_harness("stateful_tails:WarmUpTail", local_learning_rate=0.0)
     assert not harness.replica.problem
