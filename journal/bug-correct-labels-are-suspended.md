@@ -35,7 +35,7 @@ We recorded the outputs of joiners that nothing suspended, with frozen heads, an
 
 ## Batches with one class
 
-**Symptom.** With the reference task and private heads, 10 of 16 joiners whose batches cycled through the classes were suspended.
+**Symptom.** With the reference task and private heads, 13 of 25 joiners whose batches cycled through the classes were suspended on a young tail.
 
 **Cause.** A class's positives and negatives then come from different steps. The head and the tail move toward the latest class, so the margin measures that
 movement, and correct labels can look inverted or swapped.

@@ -5,6 +5,7 @@ import torch
 from torch.nn import functional
 
 from cutlayer.model.losses import CustomLoss
+from cutlayer.replay.shares import MAX_WEIGHT
 from cutlayer.tail.custom_targets import find_custom_targets
 from cutlayer.tail.replay_loss import ReplayBatch, compute_replay_losses
 
@@ -62,3 +63,14 @@ def test_class_that_a_client_never_has_is_free_to_rise():
     replay = ReplayBatch(None, torch.full((2, 3), -9.0), targets, torch.empty(2, 0), None)
     compute_replay_losses(CustomLoss(None), outputs, replay).sum().backward()
     assert not outputs.grad[:, 2].any()
+
+
+@pytest.mark.xfail(reason="a custom loss has no offsets and no replayed label term", strict=True)
+def test_replay_cancels_a_joiners_negatives():
+    """The joiner has no positives, and the tail cannot tell its rows from the owner's positives."""
+    outputs = torch.zeros(2, 3, requires_grad=True)
+    targets = find_targets(compute_masked_loss, torch.ones(2, 3))
+    replay = ReplayBatch(None, torch.zeros(2, 3), targets, torch.empty(2, 0), None)
+    replay_loss = compute_replay_losses(CustomLoss(None), outputs, replay).mean()
+    (compute_masked_loss(outputs, torch.zeros(2, 3)) + MAX_WEIGHT * replay_loss).backward()
+    assert outputs.grad.max() <= 0
