@@ -14,7 +14,7 @@ from torch import nn
 from cutlayer.client.state import StateDirectory
 from cutlayer.client.steps.file import StepFile
 from cutlayer.clinic.head_rules import OptimizerName, estimate_checkpoint_bytes
-from cutlayer.clinic.models import build_head, load_weights
+from cutlayer.clinic.models import build_head, load_weights, read_head_state
 from cutlayer.clinic.schedule import Schedule
 from cutlayer.clinic.task_description import TaskDescription
 from cutlayer.clinic.tensor_file import (
@@ -110,12 +110,14 @@ def load_initial_head(
 ) -> nn.Module:
     """Build a head from a checkpoint, an offline model, or a plain safetensors state dict."""
     file = read_safetensors(path)
-    header, weights = _HeadHeader(), file.tensors
+    header, weights, is_model_file = _HeadHeader(), file.tensors, False
     if is_tensor_file(file):
         header, sections = decode_tensor_file(file, _HeadHeader)
-        weights = sections.get("head", {})
+        weights, is_model_file = sections.get("head", {}), "tail" in sections
     head = build_head(description, own_function, header.layer_types)
+    head.train(not is_model_file)
     load_weights(head, weights, "head", path)
+    head.train()
     return head
 
 
@@ -125,7 +127,7 @@ def has_weights(head: nn.Module, weights: Mapping[str, torch.Tensor]) -> bool:
 
 
 def _compute_head_digest(head: nn.Module) -> str:
-    return _compute_weights_digest(head.state_dict())
+    return _compute_weights_digest(read_head_state(head))
 
 
 def _compute_weights_digest(weights: Mapping[str, torch.Tensor]) -> str:
@@ -185,6 +187,7 @@ class CheckpointStore:
         if not self._head_path.exists():
             return None
         checkpoint, sections = read_tensor_file(self._head_path, Checkpoint)
+        head.train()
         load_weights(head, sections.pop("head", {}), "head", self._head_path)
         return checkpoint
 
@@ -201,7 +204,7 @@ class CheckpointStore:
         """Return the size of the file in bytes."""
         state = optimizer.state_dict()["state"]
         sections = {f"optimizer.{index}": tensors for index, tensors in state.items()}
-        sections["head"] = head.state_dict()
+        sections["head"] = read_head_state(head)
         version = FORMAT_VERSION if checkpoint.optimizer == "adam" else MUON_FORMAT_VERSION
         write_tensor_file(self._head_path, checkpoint, sections, version)
         return self._head_path.stat().st_size

@@ -15,6 +15,7 @@ from tqdm import tqdm
 from cutlayer.client.client import Client
 from cutlayer.clinic.checkpoint import Checkpoint
 from cutlayer.clinic.head_rules import adjust_logits
+from cutlayer.clinic.models import use_mode
 from cutlayer.clinic.scoring import Evaluation, Predictions
 from cutlayer.clinic.task_description import TaskDescription
 from cutlayer.clinic.thresholds import Flags, complete_thresholds
@@ -66,8 +67,7 @@ class Classifier:
 
         It is NaN for a finding that was unknown in every training sample of this clinic.
         """
-        self.head.eval()
-        with torch.no_grad():
+        with use_mode(self.head, is_training=False), torch.no_grad():
             batches = torch.split(images, self.description.default_batch_size)
             logits = torch.cat([self._compute_logits(batch) for batch in batches])
         logits = self.calibrate_logits(logits)

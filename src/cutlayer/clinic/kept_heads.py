@@ -15,7 +15,7 @@ from cutlayer.client.client import Client
 from cutlayer.client.releases import PinnedRelease, PinStore, check_membership, has_later_step
 from cutlayer.clinic.checkpoint import Checkpoint, CheckpointStore, has_weights
 from cutlayer.clinic.classifier import Classifier
-from cutlayer.clinic.models import build_head, list_layer_types, load_weights
+from cutlayer.clinic.models import build_head, list_layer_types, load_weights, read_head_state
 from cutlayer.clinic.offline_model import ModelHeader
 from cutlayer.clinic.task_description import TaskDescription
 from cutlayer.clinic.tensor_file import read_tensor_file, write_tensor_file
@@ -170,7 +170,7 @@ class KeptHeads:
         path = self._get_path(header.pinned.release)
         with self._lock:
             PinStore(self.client.state_directory).save_pin(header.pinned, self.session)
-            write_tensor_file(path, header, {"head": head.state_dict()})
+            write_tensor_file(path, header, {"head": read_head_state(head)})
 
     def save_thresholds(self, header: KeptHeader, head: nn.Module, thresholds: Thresholds) -> None:
         """Do nothing if `finetune` has replaced `head` since it was loaded."""

@@ -4,8 +4,9 @@ A name from the servers only selects among the built-in models, and a network de
 fixed layers and operators. Any other code comes from a function that the clinic itself names.
 """
 
+import contextlib
 import secrets
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from pathlib import Path
 
 import torch
@@ -60,6 +61,7 @@ def build_head(
             raise ConfigurationError(
                 f"the head fails on images of shape {input_shape}: {error!r}"
             ) from error
+    head.train()
     if output_shape != description.task.activation_shape:
         raise ConfigurationError(
             f"the head turns images of shape {input_shape} into {output_shape}, and the task's "
@@ -67,6 +69,35 @@ def build_head(
             "or have the operator correct the task's [clinic] table"
         )
     return head
+
+
+@contextlib.contextmanager
+def use_mode(head: nn.Module, *, is_training: bool) -> Iterator[None]:
+    """Set the mode of `head`, and afterwards restore its mode and its exact state dict.
+
+    A head can write its weights in `train`, as LoRA layers do, or in `forward`.
+    """
+    was_training, state = head.training, _copy_state(head)
+    head.train(is_training)
+    try:
+        yield
+    finally:
+        head.train(was_training)
+        head.load_state_dict(state)
+
+
+def read_head_state(head: nn.Module, *, is_training: bool = True) -> dict[str, Tensor]:
+    """Return the state dict that `head` has in the given mode."""
+    if head.training == is_training:
+        return head.state_dict()
+    with use_mode(head, is_training=is_training):
+        return _copy_state(head)
+
+
+def _copy_state(head: nn.Module) -> dict[str, Tensor]:
+    state = head.state_dict()  # It has the metadata that `load_state_dict` reads.
+    state.update({name: tensor.clone() for name, tensor in state.items()})
+    return state
 
 
 def build_tail(description: TaskDescription, own_function: str | None = None) -> nn.Module:

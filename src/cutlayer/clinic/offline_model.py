@@ -16,7 +16,7 @@ from tqdm import tqdm
 
 from cutlayer.clinic.classifier import Classifier, run_head
 from cutlayer.clinic.head_rules import create_head_optimizer, step_head_optimizer
-from cutlayer.clinic.models import build_head, build_tail, load_weights
+from cutlayer.clinic.models import build_head, build_tail, load_weights, read_head_state
 from cutlayer.clinic.running_statistics import discard_initial_statistics
 from cutlayer.clinic.task_description import TaskDescription
 from cutlayer.clinic.tensor_file import read_tensor_file, write_tensor_file
@@ -79,12 +79,14 @@ class OfflineModel:
             raise FormatVersionError(f"{error}; {hint}") from error
         head = build_head(header.description, head_function, header.layer_types)
         tail = build_tail(header.description, tail_function)
+        head.eval()  # A model file has the weights of evaluation mode.
         load_weights(head, sections.get("head", {}), "head", path)
         load_weights(tail, sections.get("tail", {}), "tail", path)
         return cls(header, head, tail)
 
     def save(self, path: Path) -> None:
-        sections = {"head": self.head.state_dict(), "tail": self.tail.state_dict()}
+        head_state = read_head_state(self.head, is_training=False)
+        sections = {"head": head_state, "tail": self.tail.state_dict()}
         write_tensor_file(path, self.header, sections)
 
     def create_classifier(self) -> Classifier:

@@ -4,6 +4,7 @@ import csv
 import inspect
 import shutil
 from concurrent.futures import ThreadPoolExecutor, wait
+from unittest.mock import Mock
 
 import numpy as np
 import onnxruntime
@@ -11,6 +12,7 @@ import pytest
 import torch
 from msgspec.structs import replace
 from PIL import Image
+from torch import nn
 from torch.utils.data import TensorDataset
 
 from cutlayer import Client, Trainer
@@ -21,7 +23,7 @@ from cutlayer.clinic.offline_model import OfflineModel
 from cutlayer.clinic.scans.predicted_samples import PredictedSamples
 from cutlayer.clinic.task_download import fetch_description
 from cutlayer.clinic.thresholds import Thresholds
-from cutlayer.protocol.errors import AuthenticationError, ConfigurationError
+from cutlayer.protocol.errors import AuthenticationError, ConfigurationError, CutlayerError
 from tests.cli.clinic.test_training import run, run_json
 from tests.pretrained.plain_model import build_batch_norm_tail
 from tests.pretrained.test_one_function import write_reference_head
@@ -344,7 +346,7 @@ def test_thresholds_do_not_overwrite_a_head_that_is_saved_meanwhile(
     torch.testing.assert_close(head.state_dict(), fitted_head.state_dict())
 
 
-def test_finetune_of_a_kept_head_follows_a_change_of_views(cluster, dataset, tmp_path):
+def test_finetune_of_a_kept_head_follows_a_change_of_views(cluster, dataset, tmp_path, monkeypatch):
     header, *rows = dataset[5].read_text().splitlines()
     rows = [f"{row},{'AP' if index % 4 > 1 else 'PA'}" for index, row in enumerate(rows)]
     dataset[5].write_text("\n".join([f"{header},view", *rows, ""]))
@@ -358,5 +360,74 @@ def test_finetune_of_a_kept_head_follows_a_change_of_views(cluster, dataset, tmp
         for options in ([*offline, *get_tail_option(cluster)], ["--release", "views"]):
             result = run("finetune", *dataset, *options, "--epochs", 1)
             assert "left out by the task's views" in result.stderr
+        with monkeypatch.context() as patch:
+            patch.setattr(Client, "get_session", Mock(side_effect=CutlayerError("no server")))
+            result = run("finetune", *dataset, *offline, *get_tail_option(cluster), "--epochs", 1)
+        assert "No session with a server" in result.stderr
+        assert "left out by the task's views" in result.stderr
     finally:
         run_admin(cluster, "configure", 'clinic.views=["PA", "AP"]', "--yes")
+
+
+class AdapterHead(nn.Module):
+    """A convolution with a trained addition, which `is_merging` adds in place for evaluation."""
+
+    def __init__(self, is_merging):
+        super().__init__()
+        self.pool = nn.AdaptiveAvgPool2d(16)
+        self.base = nn.Conv2d(1, 64, 1).requires_grad_(False)
+        self.adapter = nn.Parameter(torch.randn(64, 1, 1, 1))
+        self.is_merging, self.is_merged = is_merging, False
+
+    def train(self, mode=True):
+        if self.is_merging and mode == self.is_merged:
+            self.base.weight.data.add_(self.adapter.data, alpha=-1 if mode else 1)
+            self.is_merged = not mode
+        return super().train(mode)
+
+    def forward(self, images):
+        weight = self.base.weight + (0 if self.is_merged else self.adapter)
+        return nn.functional.conv2d(self.pool(images), weight, self.base.bias)
+
+
+def test_head_that_merges_an_adapter_predicts_like_an_unmerged_one(cluster, dataset, tmp_path):
+    (tmp_path / "adapter_head.py").write_text(
+        f"import torch\nfrom torch import nn\n{inspect.getsource(AdapterHead)}\n"
+        "merging, unmerged = lambda: AdapterHead(True), lambda: AdapterHead(False)\n"
+    )
+    merging, unmerged = (
+        ["--head", f"{tmp_path}/adapter_head.py:{name}"] for name in ("merging", "unmerged")
+    )
+    run("train", *dataset, "--epochs", 2, *merging)
+    run_admin(cluster, "release", "adapter")
+    run_admin(cluster, "export", tmp_path / "tail", "--release", "adapter")
+    model = [tmp_path / "model", *get_tail_option(cluster)]
+    expected = get_probabilities(predict(dataset, *unmerged))
+    results = [predict(dataset, *merging), predict(dataset, *merging, "--release", "adapter")]
+    options = ["--release", "adapter", "--tail-weights", tmp_path / "tail", "--output", *model]
+    run("finetune", *dataset, *merging, *options, "--epochs", 0)
+    results.append(predict(dataset, *merging, "--release", "adapter"))
+    results.append(predict(dataset, *merging, "--model", *model))
+    for result in results:
+        np.testing.assert_allclose(get_probabilities(result), expected, atol=0.01)
+
+
+def test_prediction_keeps_the_thresholds_of_a_head_that_writes_its_weights(client):
+    def shrink_weight(module, inputs):
+        module.base.weight.data *= 0.5
+
+    head = AdapterHead(is_merging=True)
+    head.register_forward_pre_hook(shrink_weight)
+    trainer = Trainer(client, head)
+    size = fetch_description(client, client.get_session()).clinic.image_size
+    images = torch.rand(8, 1, size, size)
+    trainer.train(TensorDataset(images, torch.eye(10)[:8]), epochs=1)
+    trainer.predict(images)
+    store, thresholds = (
+        CheckpointStore(client.state_directory),
+        Thresholds((0.5,) * 10, frozenset(), ""),
+    )
+    store.save_thresholds_of_stored_head(trainer.step_id, head, thresholds)
+    loaded_head = AdapterHead(is_merging=True)
+    store.load_head(loaded_head)
+    assert store.read_thresholds(trainer.step_id, loaded_head) == thresholds

@@ -18,7 +18,7 @@ from cutlayer.cli.clinic.input import EXISTING_FILE, DatasetSource
 from cutlayer.cli.clinic.scores import format_evaluation
 from cutlayer.cli.clinic.training import (
     OFFLINE_TIMEOUT_SECONDS,
-    load_description,
+    load_description_with_origin,
     select_scored_samples,
     split_samples,
 )
@@ -217,7 +217,8 @@ def _fit_to_export(
     device: torch.device,
     proxy: str | None,
 ) -> OfflineModel:
-    description, store = load_description(run.state, proxy), CheckpointStore(run.state)
+    description, is_from_server = load_description_with_origin(run.state, proxy)
+    store = CheckpointStore(run.state)
     tail = build_tail(description, tail_function)
     export = read_safetensors(tail_weights)
     is_unscaled_export = offline_model.load_export(tail, export, description)
@@ -226,7 +227,8 @@ def _fit_to_export(
     export_digest = compute_file_digest(export.content)
     if found := read_kept_head(run.state, export_digest, head_function):
         kept, head = found
-        model = OfflineModel(kept.model.replace_views(description), head.to(device), tail)
+        header = kept.model.replace_views(description) if is_from_server else kept.model
+        model = OfflineModel(header, head.to(device), tail)
         return run.fit_offline_model(model, kept.update_count, kept.pinned.input_scaling)
     head = store.build_head(description, head_function)
     description, tail_name = offline_model.describe_export(export, description)

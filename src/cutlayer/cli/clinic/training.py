@@ -222,18 +222,24 @@ def _tune_process_for(head: nn.Module) -> None:
 
 def load_description(state: Path, proxy: str | None) -> TaskDescription:
     """Return the servers' task. Without a server, return it as the checkpoint has it."""
+    return load_description_with_origin(state, proxy)[0]
+
+
+def load_description_with_origin(state: Path, proxy: str | None) -> tuple[TaskDescription, bool]:
+    """Return the result of `load_description`, and whether it came from a server."""
     if (checkpoint := CheckpointStore(state).read_checkpoint()) is None:
         with clinic_input.connect(state, proxy=proxy) as (client, session):
             CheckpointStore(state).compare_with_ledger(session)
-            return fetch_description(client, session)
+            return fetch_description(client, session), True
     try:
         with Client(state, proxy=proxy) as client:
             session = client.get_session(timeout=OFFLINE_TIMEOUT_SECONDS)
     except CutlayerError:
         click.echo("No session with a server; using the settings of the last `train`", err=True)
-        return checkpoint.description
+        return checkpoint.description, False
     CheckpointStore(state).compare_with_ledger(session)
-    return msgspec.structs.replace(checkpoint.description, task=session.task, clinic=session.clinic)
+    stored = checkpoint.description
+    return msgspec.structs.replace(stored, task=session.task, clinic=session.clinic), True
 
 
 def split_samples(
