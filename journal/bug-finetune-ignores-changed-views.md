@@ -6,7 +6,8 @@
 
 **Cause.** It took all settings from the kept head's header, as did `finetune --tail-weights` with a release's export.
 
-**Fix.** Both take the current views, and store them with the fitted head.
+**Fix.** Both take the current views, and store them with the fitted head. The first fix also took the checkpoint's views when no server answered,
+although they can be older than the kept head's. Without a server, the kept head's views now stay.
 
 **Cost.** None.
 
