@@ -11,7 +11,7 @@ layer that took them for merged. Thresholds are tied to a digest of the head, wh
 **Fix.** Checkpoints and kept heads are saved and loaded in training mode, and model files in evaluation mode, as 0.5.0 wrote them.
 A prediction restores the head's mode and state dict. Predicting with a deep copy was rejected, since not every module can be copied.
 
-**Cost.** Each prediction copies the head's state dict twice; that was not timed. A LoRA head that 0.5.0 fitted to a release, or trained as a frozen head, was stored merged,
+**Cost.** Each prediction copies the head's state dict twice; that was not timed. A LoRA head that 0.5.0 fitted to a release was stored merged,
 and nothing in the file says so. It needs the upgrade step in the changelog.
 
 **Tests.** `test_head_that_merges_an_adapter_predicts_like_an_unmerged_one` and `test_prediction_keeps_the_thresholds_of_a_head_that_writes_its_weights`.
