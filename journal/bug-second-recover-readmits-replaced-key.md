@@ -14,8 +14,14 @@ retiring keys are kept.
 An independent test of that fix, run by a model, found a second way: a `suspend` in the first recovered cluster made its whole record,
 with the old key, outrank the newer backup's. A record now has `key_version`, from feature level 3, and keys and states are merged separately.
 
+The next such test found two more. A key that was replaced on 0.5.0 had no `key_version`, so a later `suspend` still outranked it; a change of
+state now stores the record's previous `changed_version` there. And a join in the recovered cluster outranked the newer backup's suspension;
+the state now has `state_version`, which a join carries over.
+
+**Open.** A cluster that is recovered from a backup of 0.5.0 has feature level 2 until all its servers have run, and commits neither field until then.
+
 **Cost.** A key can be revoked needlessly, if the only evidence that its invitation was revoked is not passed again. `recover` prints
 the clinic's name and the remedy.
 
 **Tests.** `test_second_recovery_revokes_a_key_that_later_evidence_shows_as_retiring` and
-`test_suspension_after_a_recovery_does_not_bring_a_replaced_key_back` in `tests/admin/test_recovery.py`.
+`test_suspension_after_a_recovery_does_not_bring_a_replaced_key_back` in `tests/admin/test_recovery.py`, and `tests/state/test_membership_merge.py`.

@@ -37,16 +37,26 @@ class RegistrySnapshot(ConfigFile, frozen=True, kw_only=True):
 def merge_records(
     older: Mapping[str, ClientRecord], newer: Mapping[str, ClientRecord]
 ) -> dict[str, ClientRecord]:
-    def get_rank(record: ClientRecord) -> tuple[bool, int]:
-        return record.state == "left", record.changed_version
+    def get_key_rank(record: ClientRecord) -> tuple[int, int]:
+        return record.get_key_version(), record.changed_version
+
+    def get_state_rank(record: ClientRecord) -> tuple[bool, int, int]:
+        return record.state == "left", record.get_state_version(), record.changed_version
 
     def merge_record(*records: ClientRecord) -> ClientRecord:
-        """A change of state after a recovery must not outrank a key that the recovery lost."""
-        keyed = max(records, key=lambda each: (each.key_version or 0, get_rank(each)))
+        """Rank keys and states separately: a recovery can lose one and then change the other."""
+        keyed, record = max(records, key=get_key_rank), max(records, key=get_state_rank)
+        if keyed.key_version is msgspec.UNSET:
+            # A recovery from below feature level 3 can have changed only the state since `other`.
+            other = min(records, key=get_key_rank)
+            if other.key_version and other.changed_version < keyed.changed_version:
+                keyed = other
+        if keyed is record:
+            return record
         return replace(
-            max(records, key=get_rank),
+            record,
             key_fingerprint=keyed.key_fingerprint,
-            key_version=keyed.key_version,
+            key_version=keyed.get_key_version(),
             invitation_digest=keyed.invitation_digest,
             certificate_expires_at=keyed.certificate_expires_at,
         )

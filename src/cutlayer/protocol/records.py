@@ -40,6 +40,15 @@ class ClientRecord(msgspec.Struct, frozen=True, gc=False, forbid_unknown_fields=
     changed_version: int = 0
     suspension_reason: str | msgspec.UnsetType = msgspec.UNSET
     key_version: int | msgspec.UnsetType = msgspec.UNSET  # The version of its latest join.
+    state_version: int | msgspec.UnsetType = msgspec.UNSET  # Of its latest change of state, or 0.
+
+    def get_key_version(self) -> int:
+        """Return `key_version` or, if that is unset, its upper bound `changed_version`."""
+        return self.changed_version if self.key_version is msgspec.UNSET else self.key_version
+
+    def get_state_version(self) -> int:
+        """Return `state_version` or, if that is unset, its upper bound `changed_version`."""
+        return self.changed_version if self.state_version is msgspec.UNSET else self.state_version
 
 
 class InvitationRecord(msgspec.Struct, frozen=True, gc=False, forbid_unknown_fields=True):

@@ -174,12 +174,15 @@ class RegistryChanges:
             return
         # A command that changes no state still counts as a change, to void the older ones.
         if command.seen_version is None or record.changed_version <= command.seen_version:
+            level = self._version.feature_level
             self.clients[command.name] = replace(
                 record,
                 state=command.state,
                 suspension_reason=command.suspension_reason,
                 changed_at=command.time,
                 changed_version=self._version.number + 1,
+                key_version=record.get_key_version() if level >= 3 else record.key_version,
+                state_version=omit_below_level_3(self._version.number + 1, level),
             )
             if command.state == "left":
                 self._revoke_invitations(command.name)
@@ -227,6 +230,9 @@ class RegistryChanges:
             certificate_expires_at=command.certificate_expires_at,
             invitation_digest=digest,
             key_version=omit_below_level_3(self._version.number + 1, self._version.feature_level),
+            state_version=omit_below_level_3(
+                previous.get_state_version() if previous else 0, self._version.feature_level
+            ),
             changed_version=self._version.number + 1,
         )
         self._revoke_invitations(invitation.name)

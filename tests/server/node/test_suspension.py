@@ -109,7 +109,7 @@ def test_swapped_labels_are_refused_before_absent_clients_lose_accuracy(
 )
 def test_evidence_from_before_a_resume_suspends_no_client(seen_version, expected):
     resumed = ClientRecord("active", "key", 0.0, changed_version=5)
-    changes = RegistryChanges(Mock(number=9, clients={"a": resumed}))
+    changes = RegistryChanges(Mock(number=9, clients={"a": resumed}, feature_level=3))
     changes.apply(SetClientState("a", "suspended", 1.0, seen_version, "swap"))
     record = changes.clients.get("a", resumed)
     assert (record.state, record.suspension_reason) == expected

@@ -4,6 +4,7 @@ import functools
 from collections.abc import Iterable, Sequence
 from pathlib import Path
 
+import msgspec
 from msgspec.structs import replace
 
 from cutlayer.deployment.directories import (
@@ -151,7 +152,7 @@ def _apply_membership(version: Version, membership: RegistrySnapshot) -> Version
             clients[name] = replace(record, key_fingerprint="")
     # An active client that joined after the backup joins again with a new invitation.
     clients = {
-        name: record
+        name: record if version.feature_level >= 3 else replace(record, state_version=msgspec.UNSET)
         for name, record in clients.items()
         if name in version.clients or record.state != "active"
     }
