@@ -85,7 +85,9 @@ class StepFile:
         return self._deferred_records is not None
 
     def read_records(self) -> dict[StepKey, StepRecord]:
-        """It also writes the deferred changes."""
+        """It also writes the deferred changes. A read-only file is read without the lock."""
+        if not self.has_deferred_changes and self._is_read_only():
+            return self._parse_slots(self.path.read_bytes())[0]
         with self.edit_records() as records:
             return dict(records)
 
@@ -133,6 +135,9 @@ class StepFile:
     def sync_records(self) -> None:
         with self.path.open("r+b", buffering=0) as file:
             _sync_data(file.fileno())
+
+    def _is_read_only(self) -> bool:
+        return not os.access(self.path, os.W_OK) and self.path.exists()
 
     def _apply_deferred_changes(
         self, stored_records: dict[StepKey, StepRecord]
