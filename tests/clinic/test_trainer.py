@@ -312,7 +312,8 @@ def test_samples_of_a_lost_first_step_for_a_new_set_count_as_trained(ledger):
 @pytest.mark.parametrize("backup_step_id", [None, 1, 2, 4, 5, 9])
 def test_direct_steps_within_an_epoch_skip_no_sample(ledger, backup_step_id):
     crash(ledger, 3, "before commit")
-    StateDirectory(ledger.state_directory).write_direct_steps(DirectSteps(first_sample_count=8))
+    steps = DirectSteps(first_sample_count=8, sent_sample_count=15)
+    StateDirectory(ledger.state_directory).write_direct_steps(steps)
     ledger.batches += [[999] * 5] * 3
     train(ledger)
     if backup_step_id:

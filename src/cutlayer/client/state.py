@@ -10,6 +10,10 @@ import xxhash
 
 from cutlayer.deployment.directories import FORMAT_VERSION, ConfigFile, read_config, write_config
 from cutlayer.protocol.records import ServerAddress
+from cutlayer.system.files import write_atomically
+
+# The file has a fixed size within one disk sector, so that it can be overwritten in place.
+_DIRECT_STEPS_FILE_SIZE = 256
 
 
 class ClientConfig(ConfigFile, frozen=True, kw_only=True):
@@ -31,9 +35,26 @@ class Observation(ConfigFile, frozen=True, kw_only=True):
 
 
 class DirectSteps(ConfigFile, frozen=True, kw_only=True):
-    """From the ledger's `first_sample_count` on, a program sent steps without Trainer."""
+    """Steps without Trainer added at most `sent_sample_count` to `first_sample_count`.
+
+    Both counts refer to the ledger of `recovery_number`.
+    """
 
     first_sample_count: int
+    sent_sample_count: int = 0
+    recovery_number: int = 0
+
+    def rewind_to(self, sample_count: int, recovery_number: int) -> "DirectSteps":
+        """Drop the samples past `sample_count`, which the recovery has lost."""
+        first_count = min(self.first_sample_count, sample_count)
+        return DirectSteps(
+            first_sample_count=first_count,
+            sent_sample_count=min(self.sent_sample_count, sample_count - first_count),
+            recovery_number=recovery_number,
+        )
+
+    def encode_padded(self) -> bytes:
+        return msgspec.json.encode(self).ljust(_DIRECT_STEPS_FILE_SIZE)
 
 
 class StateDirectory:
@@ -62,7 +83,12 @@ class StateDirectory:
         return read_config(self.direct_steps_file, DirectSteps, "try again")
 
     def write_direct_steps(self, steps: DirectSteps) -> None:
-        write_config(self.direct_steps_file, steps)
+        write_atomically(self.direct_steps_file, steps.encode_padded())
+
+    def overwrite_direct_steps(self, steps: DirectSteps) -> None:
+        """Update the existing file without a sync."""
+        with self.direct_steps_file.open("r+b", buffering=0) as file:
+            file.write(steps.encode_padded())
 
     def read_observation(self) -> Observation:
         """Return the stored observation, or an empty one if the file is missing or torn."""

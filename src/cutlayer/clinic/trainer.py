@@ -263,14 +263,19 @@ class Trainer:
         recorded_count = session.sample_count - self._store.compare_with_ledger(session)
         previous = self._store.read_schedule() or Schedule(id_set)
         stored = previous.follow_ledger(session, id_set)
-        scheduled_count = session.sample_count
+        scheduled_count = direct_end_count = session.sample_count
         if direct_steps:
             # This run's own steps can follow a program's call that sent nothing.
             first_direct_count = max(direct_steps.first_sample_count, self._trained_sample_count)
             scheduled_count = min(scheduled_count, first_direct_count)
+            max_count = scheduled_count + direct_steps.sent_sample_count
+            direct_end_count = min(direct_end_count, max_count)
         if recorded_count < scheduled_count:
             stored = stored.skip_unrecorded_steps(id_set, recorded_count)
-        stored = stored.skip_direct_steps(scheduled_count, session.sample_count)
+        stored = stored.skip_direct_steps(scheduled_count, direct_end_count)
+        if (known_count := max(recorded_count, direct_end_count)) < session.sample_count:
+            # A newer copy of the state directory has trained after the direct steps.
+            stored = stored.skip_unrecorded_steps(id_set, known_count)
         self._trained_sample_count = session.sample_count
         is_changed = stored.sample_ids != id_set
         schedule = stored.continue_with(id_set, session.sample_count) if is_changed else stored

@@ -2,6 +2,7 @@
 
 import itertools
 import os
+import shutil
 import signal
 import subprocess
 import sys
@@ -13,6 +14,7 @@ from torch.utils.data import TensorDataset
 
 from cutlayer import Client, OutcomeUnknownError, Trainer, UnavailableError
 from cutlayer.bench.cluster.local import LocalCluster
+from cutlayer.client.state import DirectSteps, StateDirectory
 from tests.scan_files import write_scans
 
 SAMPLE_COUNT = 4096
@@ -196,3 +198,41 @@ def test_direct_steps_do_not_advance_the_epochs_of_a_trainer(counting_cluster, c
             client.submit_step(*direct_batch).wait()
             assert trainer.train(dataset, epochs, batch_size=8).trained_samples == len(samples)
     assert read_counts(counting_cluster, samples) == [2] * len(samples)
+
+
+def test_older_copy_with_direct_steps_repeats_no_epoch(counting_cluster, client_name, tmp_path):
+    samples = range(SAMPLE_COUNT - 42, SAMPLE_COUNT - 22)
+    dataset = TensorDataset(torch.ones(len(samples), 1), torch.tensor(samples))
+    (state_directory,) = counting_cluster.join_clients([client_name])
+    with Client(state_directory) as client:
+        Trainer(client, torch.nn.Linear(1, 2)).train(dataset, 1, batch_size=8)
+        for _ in range(3):
+            client.train_step(torch.ones(8, 2), torch.full((8,), samples.stop))
+        older_copy = shutil.copytree(state_directory, tmp_path / "older-copy")
+        Trainer(client, torch.nn.Linear(1, 2)).train(dataset, 3, batch_size=8)
+    with Client(older_copy) as client:
+        trainer = Trainer(client, torch.nn.Linear(1, 2))
+        assert trainer.train(dataset, 3, batch_size=8).trained_samples == 0
+        assert trainer.train(dataset, 4, batch_size=8).trained_samples == len(samples)
+
+
+def test_direct_steps_that_a_recovery_lost_skip_no_sample(counting_cluster, client_name):
+    samples = range(SAMPLE_COUNT - 64, SAMPLE_COUNT - 44)
+    dataset = TensorDataset(torch.ones(len(samples), 1), torch.tensor(samples))
+    (state_directory,) = counting_cluster.join_clients([client_name])
+    # The record precedes the cluster's recovery number, and its samples are not in the ledger.
+    lost_steps = DirectSteps(first_sample_count=400, sent_sample_count=96, recovery_number=-1)
+    StateDirectory(state_directory).write_direct_steps(lost_steps)
+    with Client(state_directory) as client:
+        client.train_step(torch.ones(8, 2), torch.full((8,), samples.stop))
+        Trainer(client, torch.nn.Linear(1, 2)).train(dataset, 1, batch_size=8)
+    assert read_counts(counting_cluster, samples) == [1] * len(samples)
+
+
+@pytest.mark.parametrize(
+    ("sample_count", "expected_counts"), [(5, (5, 0)), (14, (10, 4)), (30, (10, 8))]
+)
+def test_direct_steps_in_a_backup_survive_its_recovery(sample_count, expected_counts):
+    steps = DirectSteps(first_sample_count=10, sent_sample_count=8).rewind_to(sample_count, 7)
+    assert (steps.first_sample_count, steps.sent_sample_count) == expected_counts
+    assert steps.recovery_number == 7

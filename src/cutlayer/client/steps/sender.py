@@ -8,7 +8,7 @@ import functools
 import math
 import operator
 import sys
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Iterator
 from dataclasses import dataclass
 
 import msgspec
@@ -156,20 +156,37 @@ class BatchSender:
             self._records.record_return(key)
         return result
 
-    async def _record_direct_steps(self, call: Call) -> None:
-        """Tell the next Trainer where its own steps end. A full disk must not fail a step."""
-        state = self._session.state
-        if self._can_record_direct_steps and not state.direct_steps_file.exists():
-            session = await self._session.get_reply(call)
+    async def _record_direct_step(self, row_count: int, call: Call) -> None:
+        """Tell the next Trainer which samples are not its own. A full disk must not fail a step."""
+        state, steps = self._session.state, None
+        session = self._session.reply or await self._session.get_reply(call)
+        with self._disable_recording_on_error():
+            steps = state.read_direct_steps()
+        if not self._can_record_direct_steps:
+            return
+        is_current = steps is not None and steps.recovery_number >= session.recovery_number
+        if steps is None or not is_current:
             if session.version != state.read_observation().version:
                 # A Trainer of this state directory may have trained since that reply.
                 session = await self._session.refresh(call)
-            steps = DirectSteps(first_sample_count=session.sample_count)
-            try:
+            steps = steps or DirectSteps(first_sample_count=session.sample_count)
+            steps = steps.rewind_to(session.sample_count, session.recovery_number)
+        sent_count = steps.sent_sample_count + row_count
+        steps = msgspec.structs.replace(steps, sent_sample_count=sent_count)
+        # If a Trainer has just deleted the file, the next step creates it again.
+        with self._disable_recording_on_error(), contextlib.suppress(FileNotFoundError):
+            if is_current:
+                state.overwrite_direct_steps(steps)
+            else:
                 await asyncio.to_thread(state.write_direct_steps, steps)
-            except OSError as error:
-                self._can_record_direct_steps = False
-                logger.warning("cannot write %s: %s", state.direct_steps_file, error)
+
+    @contextlib.contextmanager
+    def _disable_recording_on_error(self) -> Iterator[None]:
+        try:
+            yield
+        except (OSError, errors.CutlayerError) as error:
+            self._can_record_direct_steps = False
+            logger.warning("cannot update %s: %s", self._session.state.direct_steps_file, error)
 
     @contextlib.asynccontextmanager
     async def _limit_call(self, digest: bytes, timeout: float | None) -> AsyncIterator[Call]:
@@ -226,8 +243,8 @@ class BatchSender:
     async def _send_numbered_step(self, step: _StepSubmission, step_id: int) -> AsyncPendingStep:
         batch, call, key = step.batch, step.call, StepKey(step_id, step.digest)
         call.description = f"step {step_id}"
-        if not step.is_scheduled:
-            await self._record_direct_steps(call)
+        if self._can_record_direct_steps and not step.is_scheduled:
+            await self._record_direct_step(batch.shape[0], call)
         is_pipelined = step.mode is SendMode.PIPELINED
         is_old_id = step.mode is SendMode.PENDING and step_id < self._window.next_step_id
         waits_for_commit = step.mode.waits_for_commit or is_old_id
