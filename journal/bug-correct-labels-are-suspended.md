@@ -40,6 +40,8 @@ We recorded the outputs of joiners that nothing suspended, with frozen heads, an
 **Cause.** A class's positives and negatives then come from different steps. The head and the tail move toward the latest class, so the margin measures that
 movement, and correct labels can look inverted or swapped.
 
-**Fix.** A batch of 8 or more rows with equal labels is not examined. **Cost.** Wrong labels in such batches are not seen, and sorted batches of under 8 rows are still examined.
+**Fix.** A client is not examined while its labels vary between batches far more than by chance. **Cost.** Wrong labels in sorted batches are not seen.
 
-**Tests.** `test_correct_labels_of_hard_films_are_not_harmful` and `test_batches_with_one_class_are_no_evidence`.
+**What failed.** Skipping only batches whose labels are all equal. With batches that straddled two classes, a second independent test still saw 6 of 28 joiners suspended.
+
+**Tests.** `test_correct_labels_of_hard_films_are_not_harmful` and `test_sorted_batches_are_no_evidence`.

@@ -10,6 +10,7 @@ layer that took them for merged. Thresholds are tied to a digest of the head, wh
 
 **Fix.** Checkpoints and kept heads are saved and loaded in training mode, and model files in evaluation mode, as 0.5.0 wrote them.
 A prediction restores the head's mode and state dict. Predicting with a deep copy was rejected, since not every module can be copied.
+The first fix had no lock, so one thread's prediction could put another's BatchNorm back in training mode.
 
 **Cost.** Each prediction copies the head's state dict twice; that was not timed. A LoRA head that 0.5.0 fitted to a release was stored merged,
 and nothing in the file says so. It needs the upgrade step in the changelog.

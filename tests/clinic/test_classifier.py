@@ -1,4 +1,6 @@
 import csv
+import threading
+from concurrent.futures import ThreadPoolExecutor
 
 import msgspec
 import pytest
@@ -142,3 +144,24 @@ def test_unusable_own_head_is_a_configuration_error(tmp_path, suffix, message):
     (tmp_path / "unusable_heads.py").write_text("from torch.nn import Linear, ReLU")
     with pytest.raises(ConfigurationError, match=message):
         build_head(describe_task(), f"{tmp_path / 'unusable_heads.py'}{suffix}")
+
+
+def test_end_of_one_prediction_leaves_another_in_evaluation_mode():
+    head, entered, first_call_done = nn.BatchNorm1d(3), threading.Event(), threading.Event()
+    images, calls = torch.arange(12.0).view(4, 3), []
+    classifier = Classifier(describe_task(class_count=3), head, lambda logits: logits, ())
+    expected = classifier.predict(images)
+
+    def overlap_calls(module, inputs):
+        if threading.current_thread() is threading.main_thread():
+            calls.append(executor.submit(classifier.predict, images))
+            entered.wait(timeout=1)
+        else:
+            entered.set()
+            first_call_done.wait(timeout=60)
+
+    head.register_forward_pre_hook(overlap_calls)
+    with ThreadPoolExecutor(1) as executor:
+        classifier.predict(images)
+        first_call_done.set()
+        torch.testing.assert_close(calls[0].result(), expected)

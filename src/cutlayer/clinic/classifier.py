@@ -67,7 +67,7 @@ class Classifier:
 
         It is NaN for a finding that was unknown in every training sample of this clinic.
         """
-        with use_mode(self.head, is_training=False), torch.no_grad():
+        with torch.no_grad():
             batches = torch.split(images, self.description.default_batch_size)
             logits = torch.cat([self._compute_logits(batch) for batch in batches])
         logits = self.calibrate_logits(logits)
@@ -141,7 +141,9 @@ class Classifier:
         return replace(evaluation, tail=self.get_tail_name())
 
     def _compute_logits(self, images: Tensor) -> Tensor:
-        logits = self.run_tail(run_head(self.head, images))
+        with use_mode(self.head, is_training=False):
+            activations = run_head(self.head, images)
+        logits = self.run_tail(activations)
         expected_shape = (len(images), self.description.task.class_count)
         if logits.squeeze().shape == tuple(size for size in expected_shape if size != 1):
             return logits.reshape(expected_shape)

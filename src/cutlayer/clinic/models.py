@@ -6,6 +6,7 @@ fixed layers and operators. Any other code comes from a function that the clinic
 
 import contextlib
 import secrets
+import threading
 from collections.abc import Callable, Iterator, Mapping
 from pathlib import Path
 
@@ -24,6 +25,7 @@ from cutlayer.tail.input_folding import load_folded_state
 _Builders = Mapping[str, Callable[[], nn.Module]]
 
 _BUILT_IN_TAILS: _Builders = {"cutlayer.reference.model:build_tail": model.build_tail}
+_MODE_LOCK = threading.RLock()
 
 
 def list_layer_types(head: nn.Module) -> tuple[str, ...]:
@@ -77,13 +79,14 @@ def use_mode(head: nn.Module, *, is_training: bool) -> Iterator[None]:
 
     A head can write its weights in `train`, as LoRA layers do, or in `forward`.
     """
-    was_training, state = head.training, _copy_state(head)
-    head.train(is_training)
-    try:
-        yield
-    finally:
-        head.train(was_training)
-        head.load_state_dict(state)
+    with _MODE_LOCK:
+        was_training, state = head.training, _copy_state(head)
+        head.train(is_training)
+        try:
+            yield
+        finally:
+            head.train(was_training)
+            head.load_state_dict(state)
 
 
 def read_head_state(head: nn.Module, *, is_training: bool = True) -> dict[str, Tensor]:

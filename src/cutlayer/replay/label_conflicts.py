@@ -4,6 +4,7 @@ Every statistic is a difference of mean outputs, so neither offsets nor a client
 frequencies affect it. docs/monitoring.md describes the rule.
 """
 
+from collections.abc import Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -29,6 +30,8 @@ MIN_STANDARD_ERROR_COUNT = 4
 MAX_MARGIN_LOSS = 0.1
 MAX_MARGIN_LOSS_WITHOUT_MATCH = 0.2
 """The limit for a class whose output matches no other labels, or no longer does."""
+MAX_BATCH_FRACTION = 0.25
+"""If batches explain more of the labels' variance, the rows are sorted by class."""
 MIN_PERMUTATION_COUNT = 5
 """Labels that are a permutation at this many evaluations are harmful without a loss of margin.
 
@@ -71,12 +74,24 @@ class Margins:
         return int((effects * is_related).argmax()) if is_related.any() else None
 
 
-def is_single_class_batch(labels: NDArray[np.generic]) -> bool:
-    """Return whether a batch is evidence of sorted rows: at least `MIN_LABEL_COUNT` equal labels.
+def are_batches_sorted(labels: Floats, batch_sizes: Sequence[int]) -> bool:
+    """Return whether, in any window, the labels differ between batches far more than by chance.
 
     Margins across such batches measure how the model changed between them, and not the labels.
     """
-    return len(labels) >= MIN_LABEL_COUNT and bool((labels == labels[0]).all())
+    batch_indices = np.repeat(np.arange(len(batch_sizes)), batch_sizes)
+    for row_count in WINDOW_ROW_COUNTS:
+        _, starts, sizes = np.unique(
+            batch_indices[-row_count:], return_index=True, return_counts=True
+        )
+        positives = labels[-row_count:] > 0.5
+        residuals = positives - positives.mean(axis=0)
+        variation = (residuals**2).sum()
+        batch_variation = (np.add.reduceat(residuals, starts) ** 2 / sizes[:, None]).sum()
+        chance_fraction = (len(sizes) - 1) / len(positives)
+        if batch_variation > variation * max(MAX_BATCH_FRACTION, 3 * chance_fraction):
+            return True
+    return False
 
 
 class Conflict(NamedTuple):

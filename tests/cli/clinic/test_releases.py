@@ -321,7 +321,7 @@ def test_thresholds_do_not_overwrite_a_head_that_is_saved_meanwhile(
     cluster, dataset, client, monkeypatch
 ):
     run("train", *dataset, "--epochs", 1, "--no-validate")
-    run_admin(cluster, "release", "overlap")
+    run_admin(cluster, "release", "saved-meanwhile")
     session = client.get_session()
     release, description = session.releases[-1], fetch_description(client, session)
     evaluation, finetuning = (KeptHeads(client, session, description) for _ in range(2))

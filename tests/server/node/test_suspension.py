@@ -133,12 +133,13 @@ async def test_a_suspension_is_submitted_until_it_commits(feature_level, expecte
     assert command.suspension_reason == expected_reason
 
 
-async def test_batches_with_one_class_are_no_evidence():
+@pytest.mark.parametrize("run_length", [32, 33, 50])
+async def test_sorted_batches_are_no_evidence(run_length):
     """A model that follows each such batch predicts the previous class, as if it were swapped."""
     link = Mock(version=Mock(number=1, sample_count=0, restores=()), inactive_clients=())
     queue = Mock(run_committed=AsyncMock(side_effect=asyncio.CancelledError))
     monitor = LabelMonitor(Mock(task=SETTINGS, replay=Mock(ratio="auto")), link, queue, Mock())
-    classes = torch.arange(256) // 32 % 2
+    classes = torch.arange(256) // run_length % 2
     for client, labels in (("sorted", classes), ("swapped", classes.view(8, 32).T.flatten())):
         for index, batch_labels in enumerate(labels.split(32)):
             batch = Mock(labels=batch_labels, digest=bytes([index]))

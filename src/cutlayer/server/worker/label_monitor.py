@@ -23,8 +23,8 @@ from cutlayer.replay.label_conflicts import (
     Conflict,
     Floats,
     MarginTracker,
+    are_batches_sorted,
     find_conflicts,
-    is_single_class_batch,
 )
 from cutlayer.server.ipc.worker_messages import HarmDetected
 from cutlayer.server.worker.compute.queue import ComputeQueue
@@ -100,7 +100,7 @@ class LabelMonitor:
             return
         version, labels = self._link.version, batch.labels.numpy()
         window = self._windows.setdefault(client, _ClientWindow(version.number))
-        if batch.digest not in window.batches and not is_single_class_batch(labels):
+        if batch.digest not in window.batches:
             if not self._settings.is_multilabel:
                 labels = labels[:, None] == np.arange(self._settings.class_count)
             live_batch = _LiveBatch(
@@ -138,6 +138,8 @@ class LabelMonitor:
         row_count = window.checked_row_count = window.total_row_count
         outputs, labels, _ = zip(*window.batches.values(), strict=True)
         if sum(map(len, labels)) < CHECK_ROW_COUNT:
+            return
+        if are_batches_sorted(np.concatenate(labels), list(map(len, labels))):
             return
         is_multilabel = self._settings.is_multilabel
         conflicts = find_conflicts(np.concatenate(outputs), np.concatenate(labels), is_multilabel)
