@@ -32,5 +32,7 @@ default budget uncompressed. Stored tasks keep 128. [Learning](../docs/learning.
 
 **Cost.** The cache is three times as large within its budget, and takes three times as long to fill. Replay stays at its full weight, with its smaller merge
 steps, while a finding's only teachers are absent. [Replay](../docs/replay.md#cost-in-throughput) has the throughput.
+With the other fixes of 0.6.0 included, `cutlayer bench --servers 3 --clients 32 --absent-clients 16 --duration 15` gave 12,454, 16,867 and 12,734 samples/s
+on 32 AMD EPYC cores, against 13,021, 15,533 and 13,860 for 0.5.0 in alternating runs. The ranges overlap. The whole command, which first fills the cache, took 80 s instead of 51.
 
 **Tests.** `test_joiners_that_outnumber_the_absent_clients_do_not_lower_replay`, `test_only_teacher_of_a_label_gets_much_of_a_full_replay`.

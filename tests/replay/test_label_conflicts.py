@@ -7,6 +7,7 @@ from cutlayer.replay.label_conflicts import (
     MIN_PERMUTATION_COUNT,
     Conflict,
     MarginTracker,
+    are_batches_sorted,
     find_conflicts,
 )
 
@@ -201,3 +202,18 @@ def test_shuffled_labels_of_a_small_client_are_harmful():
     outputs, labels = np.tile(outputs, (8, 1)), np.tile(labels[::-1], (8, 1))
     epoch_indices = np.arange(len(labels))[:, None] // 512
     assert count_rows_until_harm(outputs + 0.4 * epoch_indices * labels, labels)
+
+
+@pytest.mark.parametrize("batch_size", [1, 2, 32, 512])
+def test_shuffled_batches_are_not_sorted(batch_size):
+    _, labels = draw_rows(2048)
+    assert not are_batches_sorted(labels, [batch_size] * (2048 // batch_size))
+
+
+@pytest.mark.xfail(reason="sorted batches are not examined", strict=True)
+def test_inverted_labels_in_sorted_batches_conflict():
+    outputs, labels = (each[:, :1] for each in draw_rows(2048))
+    order = labels[:, 0].argsort()
+    outputs, labels = outputs[order], 1 - labels[order]
+    assert not are_batches_sorted(labels, [32] * 64)
+    assert find_conflicts(outputs, labels, True)

@@ -200,6 +200,15 @@ def test_direct_steps_do_not_advance_the_epochs_of_a_trainer(counting_cluster, c
     assert read_counts(counting_cluster, samples) == [2] * len(samples)
 
 
+@pytest.mark.xfail(strict=True, reason="a resent step is counted again")
+def test_resent_direct_step_is_counted_once(counting_cluster, client_name):
+    (state_directory,) = counting_cluster.join_clients([client_name])
+    with Client(state_directory) as client:
+        for _ in range(2):
+            client.train_step(torch.ones(8, 2), torch.full((8,), SAMPLE_COUNT - 22), step_id=1)
+    assert StateDirectory(state_directory).read_direct_steps().sent_sample_count == 8
+
+
 def test_older_copy_with_direct_steps_repeats_no_epoch(counting_cluster, client_name, tmp_path):
     samples = range(SAMPLE_COUNT - 42, SAMPLE_COUNT - 22)
     dataset = TensorDataset(torch.ones(len(samples), 1), torch.tensor(samples))
