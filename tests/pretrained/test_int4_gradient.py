@@ -1,19 +1,43 @@
+"""`cutlayer split` keeps "int4" only for a tail whose gradient tolerates it."""
+
+import tomllib
+
 import pytest
 import torch
 import transformers
 from torch.nn import functional
 
-from cutlayer.protocol.task import TaskSettings
+from cutlayer.protocol.task import convert_task
 from cutlayer.protocol.tensors import decode_batch, encode_batch
 from cutlayer.reference.images import SyntheticClinic
+from tests.examples.test_released_example import run
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="4-bit activations change the tail's ReLU pattern")
-def test_int4_keeps_the_gradient_of_resnet_50_within_a_tenth():
+def split_task(model_name, directory, layer, *options):
+    run(
+        "split",
+        model_name,
+        directory,
+        "--layer",
+        layer,
+        "--classes",
+        "a,b",
+        "--image-size",
+        96,
+        *options,
+    )
+    return convert_task(tomllib.loads((directory / "task.toml").read_text()))
+
+
+def download_model(name):
     try:
-        model = transformers.ResNetForImageClassification.from_pretrained("microsoft/resnet-50")
+        return transformers.AutoModelForImageClassification.from_pretrained(name)
     except OSError as error:
         pytest.skip(f"the model cannot be downloaded: {error}")
+
+
+def test_default_format_keeps_the_gradient_of_resnet_50_within_a_tenth(tmp_path):
+    model = download_model("microsoft/resnet-50")
     *head_stages, last_stage = model.eval().resnet.encoder.stages
     images, labels = SyntheticClinic(seed=1).generate_samples(range(4))
     with torch.no_grad():
@@ -25,7 +49,20 @@ def test_int4_keeps_the_gradient_of_resnet_50_within_a_tenth():
         logits = model.classifier(model.resnet.pooler(last_stage(inputs)))
         return torch.autograd.grad(functional.cross_entropy(logits, labels), inputs)[0]
 
-    task = TaskSettings("tail:build", tuple(activations.shape[1:]), 1000)
-    received = decode_batch(encode_batch(activations, labels, "int4"), task, labeled=True)
+    task = split_task("microsoft/resnet-50", tmp_path, "encoder.stages.3")
+    body = encode_batch(activations, labels % 2, task.clinic.wire_format)
+    received = decode_batch(body, task.task, labeled=True)
     expected = compute_gradient(activations)
     assert (compute_gradient(received.activations) - expected).norm() < 0.1 * expected.norm()
+
+
+@pytest.mark.parametrize(
+    ("name", "arguments"),
+    [
+        ("facebook/dinov2-small", ["encoder.layer.10"]),
+        ("microsoft/resnet-50", ["encoder.stages.3", "--freeze-head"]),
+    ],
+)
+def test_transformer_and_frozen_head_keep_int4(name, arguments, tmp_path):
+    download_model(name)
+    assert split_task(name, tmp_path, *arguments).clinic.wire_format == "int4"

@@ -12,6 +12,7 @@ import tomli_w
 import torch
 
 from cutlayer.pretrained.cutting import Part, SplitModel
+from cutlayer.pretrained.wire_format import choose_wire_format
 from cutlayer.protocol.errors import ConfigurationError
 from cutlayer.system.files import write_atomically
 
@@ -59,6 +60,8 @@ def write_task(
         },
         "merge": _choose_merge_settings(model, weight_size, is_multilabel, sample_count),
     }
+    if not clinic_settings.get("freeze_head"):  # A frozen head gets no gradient.
+        tables["clinic"]["wire_format"] = choose_wire_format(model)
     directory.mkdir(parents=True, exist_ok=True)
     for role, part in (("head", model.head), ("tail", model.tail)):
         write_atomically(directory / f"{role}.json", msgspec.json.encode(part.graph))

@@ -101,15 +101,16 @@ def test_train_command_sends_masked_int4_by_default(
     assert all(each.gradient_mask is not None for each in sent_batches)
 
 
+@pytest.mark.parametrize("shape", [[256, 64], [64, 4, 64]], ids=["tokens", "signed-feature-maps"])
 def test_token_task_trains_with_bounded_error_and_names_bfloat16_to_older_clients(
-    tmp_path, monkeypatch
+    shape, tmp_path, monkeypatch
 ):
     (tmp_path / "token_tail.py").write_text(
         "from torch import nn\n"
         "build = lambda: nn.Sequential(nn.LayerNorm(64), nn.Flatten(), nn.Linear(16384, 2))\n"
     )
     (tmp_path / "task.toml").write_text(
-        '[task]\ntail = "token_tail:build"\nactivation_shape = [256, 64]\nclass_count = 2\n'
+        f'[task]\ntail = "token_tail:build"\nactivation_shape = {shape}\nclass_count = 2\n'
     )
     session_bodies = []
 
@@ -118,8 +119,8 @@ def test_token_task_trains_with_bounded_error_and_names_bfloat16_to_older_client
         return decode_message(body, message_type)
 
     monkeypatch.setattr(session, "decode_message", record_session)
-    activations = torch.randn(4, 256, 64, generator=torch.Generator().manual_seed(0))
-    activations[0, :, 0], labels = 2000, torch.arange(4) % 2
+    activations = torch.randn(4, *shape, generator=torch.Generator().manual_seed(0))
+    activations[0, ..., 0], labels = 2000, torch.arange(4) % 2
     with LocalCluster(tmp_path / "cluster", 1, tmp_path / "task.toml") as cluster:
         invitation = cluster.admin.invite(["clinic"])["clinic"]
         with Client.join(invitation, tmp_path / "state", wire_format="int4") as client:

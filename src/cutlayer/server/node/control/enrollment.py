@@ -5,7 +5,6 @@ from msgspec.structs import asdict, replace
 from cutlayer.deployment.certificates import get_request_fingerprint
 from cutlayer.protocol import api
 from cutlayer.protocol.errors import AuthenticationError, InvalidRequestError
-from cutlayer.protocol.formats.layout import has_features_last
 from cutlayer.protocol.invitation import check_client_name, digest_secret
 from cutlayer.protocol.operations import RenewalRequest
 from cutlayer.protocol.records import Identity, InvitationRecord
@@ -142,7 +141,9 @@ class Enrollment:
             recovery_number=version.recovery_number,
         )
         tables = {"task": describe_table(reply.task), "clinic": describe_table(reply.clinic)}
-        if reply.clinic.wire_format == "int4" and has_features_last(reply.task.activation_shape):
+        # The "int4" of 0.4.0 has no error bound, and was measured on the reference model only.
+        is_reference = reply.task.tail == "cutlayer.reference.model:build_tail"
+        if reply.clinic.wire_format == "int4" and not is_reference:
             reply = replace(reply, wire_format="int4")
             tables["clinic"]["wire_format"] = "bfloat16"
         return asdict(reply) | tables
