@@ -11,8 +11,12 @@ from msgspec.structs import replace
 from cutlayer import Client
 from cutlayer.admin.operations import restore_backup
 from cutlayer.bench.cluster.local import LocalCluster, wait_until
+from cutlayer.clinic.offline_model import is_offset_setting_missing, load_export
+from cutlayer.clinic.task_description import TaskDescription
 from cutlayer.deployment.directories import AdminDirectory, ServerDirectory, write_config
+from cutlayer.model.safetensors_file import read_safetensors
 from cutlayer.protocol.api import Route
+from cutlayer.protocol.task import ClinicSettings, TaskSettings
 from cutlayer.server.setup.recovery import create_recovery_directory
 from cutlayer.storage import history
 from cutlayer.transport.blocking import run_blocking
@@ -26,6 +30,7 @@ from tests.task.write_release_0_4_0 import (
     GAINS_AND_OFFSETS,
     STEP_COUNT,
     TASK_FILE,
+    create_batch,
     train_steps,
 )
 
@@ -143,3 +148,16 @@ def test_export_gives_the_predictions_of_the_median_client(fixture_directory, pr
     tail = build_tail().eval()
     tail.load_state_dict(safetensors.torch.load_file(fixture_directory / "export.safetensors"))
     torch.testing.assert_close(tail(predictions["plain.activations"]), predictions["plain.outputs"])
+
+
+@pytest.mark.parametrize("fixture_directory", [write_release_0_5_0.FIXTURE_DIRECTORY])
+def test_export_of_release_0_5_0_opens_and_gives_its_predictions(fixture_directory, predictions):
+    export, tail = read_safetensors(fixture_directory / "export.safetensors"), build_tail().eval()
+    task = TaskSettings("normalized_tail:build_tail", (4, 2, 2), 3, "multilabel")
+    assert load_export(tail, export, TaskDescription(task, ClinicSettings()))
+    assert is_offset_setting_missing(export)
+    labels = torch.cat([create_batch("plain", seed)[1] for seed in range(STEP_COUNT)])
+    positives, negatives = labels.sum(dim=0), (1 - labels).sum(dim=0)
+    offsets = (positives / negatives * (negatives + 1) / (positives + 1)).log()
+    outputs = tail.eval()(predictions["plain.activations"]) + offsets
+    torch.testing.assert_close(outputs, predictions["plain.outputs"])

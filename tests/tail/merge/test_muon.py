@@ -102,6 +102,27 @@ def test_adam_rule_follows_adamw():
         assert error[entry.span].norm() < limit * (expected - initial)[entry.span].norm()
 
 
+@pytest.mark.parametrize("shape", [(30, 200), (200, 30)])
+def test_muon_rule_follows_the_muon_of_pytorch(shape):
+    layers = nn.Linear(*shape[::-1], bias=False), nn.Linear(shape[0], 4, bias=False)
+    rule, layout, state = create_rule(*layers, weight_decay=1.0)
+    initial = torch.tensor(rule.get_weights(state)[: layout.hidden_count]).view(shape)
+    expected = initial.clone()
+    optimizer = torch.optim.Muon(
+        [expected], 1e-3, weight_decay=1.0, momentum=0.9, adjust_lr_fn="match_rms_adamw"
+    )
+    for seed in range(20):
+        slot = create_slot(layout, seed)
+        state = rule.apply_update(state, compute_update(rule, state, slot))
+        expected.grad = torch.tensor(slot[: layout.hidden_count]).view(shape)
+        optimizer.step()
+    actual = torch.tensor(rule.get_weights(state)[: layout.hidden_count]).view(shape)
+    # The step has 4 bits, whose rounding adds noise and no bias.
+    error, change = actual - expected, expected - initial
+    assert error.norm() < 0.06 * change.norm()
+    assert (error * change).sum().abs() < 0.01 * change.square().sum()
+
+
 @pytest.mark.parametrize("shape", [(5, 9), (9, 5)])
 def test_matrices_of_one_shape_get_the_steps_that_they_would_get_separately(shape, monkeypatch):
     def compute_weights():
