@@ -326,6 +326,59 @@ class WarmUpTail(TwoLayerTail):
         return self.hidden(rows) * (self.step_count if self.training else 1)
 
 
+class LoggingTail(WarmUpTail):
+    """No output depends on the attribute that it sets in every fifth pass."""
+
+    def compute_features(self, rows):
+        if self.step_count % 5 == 4:
+            self.input_norm = rows.norm()
+        return super().compute_features(rows)
+
+
+class VeryLateMaskTail(WarmUpTail):
+    pruning_step = 150
+
+    def __init__(self):
+        super().__init__()
+        self.register_buffer("mask", torch.ones(16, 144))
+
+    def compute_features(self, rows):
+        self.step_count += self.training
+        if self.step_count == self.pruning_step:
+            self.mask.copy_(self.hidden.weight > 0)
+        return rows @ (self.hidden.weight * self.mask).T
+
+
+class LazySubmoduleTail(TwoLayerTail):
+    """Its first pass creates a submodule, whose buffer has the shape of a tensor without data."""
+
+    def __init__(self):
+        super().__init__()
+        self.template = torch.empty(144, device="meta")
+
+    def compute_features(self, rows):
+        if not hasattr(self, "constants"):
+            self.constants = nn.Module()
+            self.constants.register_buffer("scales", torch.full(self.template.shape, 2.0))
+        return self.hidden(rows * self.constants.scales)
+
+
+class LazyParameterTail(TwoLayerTail):
+    def compute_features(self, rows):
+        if not hasattr(self, "activation"):
+            self.activation = nn.PReLU()
+        return self.activation(self.hidden(rows))
+
+
+class UnloadingTail(TwoLayerTail):
+    """Loading deletes one of its parameters."""
+
+    def __init__(self):
+        super().__init__()
+        self.unused = nn.Parameter(torch.ones(1))
+        self.register_load_state_dict_post_hook(lambda module, _: delattr(module, "unused"))
+
+
 class CenterTail(TwoLayerTail):
     """Its outputs have a matrix with one row for each class, and integers."""
 

@@ -108,7 +108,16 @@ def test_duplicate_does_not_apply_a_constraint_to_later_predictions():
     assert torch.equal(harness.replica.predict(batch.activations), expected)
 
 
-@pytest.mark.parametrize("tail", ["UnchainedTail", "build_symmetric_quantization"])
+@pytest.mark.parametrize(
+    "tail",
+    [
+        "UnchainedTail",
+        "build_symmetric_quantization",
+        "WarmUpTail",
+        "LoggingTail",
+        "LazySubmoduleTail",
+    ],
+)
 @pytest.mark.filterwarnings("ignore:(?s).*torch.ao.quantization")
 def test_valid_tail_is_accepted(tail):
     harness = create_harness(f"stateful_tails:{tail}")
@@ -132,11 +141,19 @@ def test_random_tail_is_not_taken_for_a_mismatch(monkeypatch):
         assert not harness.replica.committed.is_plain
 
 
-@pytest.mark.xfail(reason="no probe reaches the pass that fills the cache", strict=True)
-def test_mask_that_is_first_computed_in_a_later_pass_stays_in_use():
-    harness = create_harness("stateful_tails:LateMaskTail", local_learning_rate=0.0)
-    losses = [harness.train(create_batch())[0].loss for _ in range(20)]
-    assert len(set(losses[10:])) == 1
+def test_mask_that_is_first_computed_in_a_later_pass_is_refused():
+    harness = create_harness("stateful_tails:LateMaskTail")
+    with pytest.raises(ConfigurationError, match=r"sets \['mask'\] in some training passes"):
+        validate_task(harness.task, TASK_DIRECTORY, harness.export())
+
+
+def test_mask_that_is_computed_after_the_passes_of_init_is_reported():
+    harness = create_harness("stateful_tails:VeryLateMaskTail")
+    for _ in range(stateful_tails.VeryLateMaskTail.pruning_step):
+        assert not harness.replica.problem
+        harness.train(create_batch())
+    assert "sets ['mask'] in some training passes" in harness.replica.problem
+    assert harness.train(create_batch())[0].gradient.any()
 
 
 def test_count_of_the_passes_advances():
@@ -216,11 +233,21 @@ def test_tail_that_depends_on_memory_formats_trains(tail, precision):
     assert harness.train(create_batch(32))[0].gradient.any()
 
 
-@pytest.mark.xfail(reason="no compared batch reaches the call of view", strict=True)
 def test_tail_that_calls_view_only_for_very_large_batches_trains(monkeypatch):
     monkeypatch.setattr(stateful_tails.RareViewTail, "max_flattened_row_count", 100)
     harness = create_harness(f"{stateful_tails.__name__}:RareViewTail", "bfloat16")
-    assert harness.train(create_batch(128))[0].gradient.any()
+    replica, batch, initial = harness.replica, create_batch(128), harness.export()
+    expected = load_export(harness)(batch.activations)
+    torch.testing.assert_close(replica.predict(batch.activations), expected)
+    assert replica.recompute(batch, ()).gradient.any()
+    assert_step_matches_export(harness, batch, 1e-5)
+    harness.rebase()
+    harness.run_round(batch)
+    reference = create_harness(harness.task.task.tail, "float32")
+    reference.run_round(batch)
+    for name in ("convolution.weight", "output.weight"):
+        weight = reference.export()[name]
+        assert harness.export()[name].dist(weight) < 0.02 * initial[name].dist(weight)
 
 
 @pytest.mark.parametrize(
@@ -228,6 +255,8 @@ def test_tail_that_calls_view_only_for_very_large_batches_trains(monkeypatch):
     [
         ("build_shared_memory", "'1.weight'. If it shares memory"),
         ("build_expanded_parameter", "`load_state_dict` fails"),
+        ("LazyParameterTail", r"creates the parameters \['activation.weight'\]"),
+        ("UnloadingTail", "the comparison fails with KeyError"),
         ("build_unseeded", r"the layer '1' \(UnseededSigns\)"),
         ("build_hidden_state", r"the layer '0' \(HiddenPeak\)"),
     ],

@@ -68,7 +68,10 @@ def preserve_attributes(
             pending += value
         elif isinstance(value, Tensor) and value.layout == torch.strided and value not in tensors:
             needs_copy = value in parameters or not isinstance(value, nn.Parameter)
-            tensors[value] = value.data, value.data.clone() if needs_copy else None
+            tensors[value] = (
+                value.data,
+                value.data.clone() if needs_copy and not value.is_meta else None,
+            )
     try:
         yield
     finally:

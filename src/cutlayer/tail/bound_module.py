@@ -17,10 +17,12 @@ from cutlayer.model.layer_graph import find_redundant_biases, replace_tensors
 from cutlayer.model.layout import MATRIX_LAYERS, FlatArray, Layout, build_tail, use_fixed_seed
 from cutlayer.model.normalization import correct_batch_norm_gradients, find_running_statistics
 from cutlayer.protocol.task import Task, TaskSettings
+from cutlayer.tail.allocation import convert_allocation_failure
 from cutlayer.tail.buffers import BufferUpdates, disable_merging, find_buffer_updates, find_owner
 from cutlayer.tail.cpu.functions import run_operations
 from cutlayer.tail.cpu.layers import Bfloat16Layers, Float32Layers
 from cutlayer.tail.cpu.small_images import SmallImageGuard
+from cutlayer.tail.late_caches import LateCacheDetector
 from cutlayer.tail.segments import Segments
 from cutlayer.tail.standard_layers import has_only_standard_layers
 
@@ -37,7 +39,8 @@ class BoundModule:
     mode. Only the updates of `merged_buffer_names`, which depend on no batch, outlast a pass.
 
     Unless the tail `is_standard`, its code may change anything, so each pass belongs in a block of
-    `preserve_buffers`. With `is_plain`, all passes use float32 and PyTorch's own layers.
+    `preserve_buffers`. With `is_plain`, or while `is_float32_forced`, all passes use float32 and
+    PyTorch's own layers.
     """
 
     def __init__(
@@ -46,9 +49,9 @@ class BoundModule:
         build_module = use_fixed_seed()(partial(build_tail, task, task_directory))
         self.module, self.is_plain = build_module(), is_plain
         self.is_standard = has_only_standard_layers(self.module)
-        updates = BufferUpdates()
+        updates, self._probe_problem = BufferUpdates(), ""
         if not self.is_standard:
-            with use_fixed_seed():
+            with self._report_probe_failure(), use_fixed_seed():
                 updates = find_buffer_updates(build_module, task.task.activation_shape)
         self._frozen_modules = set(find_running_statistics(self.module))
         self._frozen_modules |= {
@@ -113,6 +116,12 @@ class BoundModule:
                 if name in self.merged_buffer_names and entry in layout.buffers:
                     self._buffer_views.append((owner, attribute, getattr(owner, attribute), tensor))
         self._copy_entries()
+        self.cache_detector: LateCacheDetector | None = None
+        if updates.counters:
+            with self._report_probe_failure(), use_fixed_seed():
+                rows = torch.rand(2, *task.task.activation_shape).to(device)
+                self.cache_detector = LateCacheDetector(self.module, updates.counters, rows)
+        self.is_float32_forced = False
         is_packed = self.is_bfloat16 and device.type == "cpu"
         self._layers = Bfloat16Layers(self.module, not self.is_standard) if is_packed else None
         has_chains = self.flat.is_cpu and not is_plain
@@ -137,6 +146,11 @@ class BoundModule:
             self._find_constant_outputs(task.task.activation_shape)
         if self.flat.is_cpu:
             self._probe_kernels(task.task.activation_shape)
+
+    @property
+    def problem(self) -> str:
+        """Why the tail's own state may be handled wrongly, or an empty string."""
+        return self._probe_problem or (self.cache_detector.problem if self.cache_detector else "")
 
     def load(self, weights: FlatArray) -> None:
         """Copy `weights` into the module."""
@@ -164,6 +178,7 @@ class BoundModule:
         """Like `forward`, on all `batches` in one pass. Return the outputs of each."""
         row_counts = [len(batch) for batch in batches]
         segments, chain = Segments(row_counts), None
+        in_float32 |= self.is_float32_forced
         if self._input_offset is not None:
             batches = [batch + self._input_offset for batch in batches]
         if self._is_training != training:
@@ -260,10 +275,19 @@ class BoundModule:
         parameters = self._written_parameters
         if copies_all_parameters:
             parameters = set(self.module.parameters())
+        detector = None if self.problem else self.cache_detector
+        checksums = detector.compute_checksums() if detector else {}
+        changes: dict[str, object] = {}
         with preserve_attributes(self.module, parameters, self._generators):
             yield
             counts = self._read_counters()
+            if detector and self._is_training:
+                with self._report_probe_failure():
+                    changes = detector.copy_changes(checksums)
         self._write_counters(counts)
+        if detector and changes:
+            with self._report_probe_failure():
+                detector.check_changes(changes)
 
     def reset_counters(self) -> None:
         self._write_counters(self._initial_counts)
@@ -290,6 +314,17 @@ class BoundModule:
                 "of tensors with one row per sample"
             )
         return torch.cat(columns, dim=1)
+
+    @contextmanager
+    def _report_probe_failure(self) -> Iterator[None]:
+        """A probe must not stop a cluster that already has this tail."""
+        try:
+            with convert_allocation_failure():
+                yield
+        except (torch.AcceleratorError, torch.OutOfMemoryError):
+            raise
+        except Exception as error:
+            self._probe_problem = f"the probe of its buffers and attributes fails with {error!r}"
 
     def _copy_entries(self) -> None:
         for entry in self._copied_entries:

@@ -80,6 +80,7 @@ def find_buffer_updates(
         module = build_perturbed()
         states = [_read_state(module)]
         shapes.update(_list_shapes(module))
+        paths.update(path for path, _ in module.named_modules(remove_duplicate=False))
         for _ in range(2):
             # A tail may reject random activations. What it did not reach stays constant.
             with contextlib.suppress(Exception), torch.no_grad():
@@ -91,12 +92,19 @@ def find_buffer_updates(
         return {name for name in old.keys() | new.keys() if old.get(name) != new.get(name)}
 
     shapes: set[tuple[str, torch.Size]] = set()
+    paths: set[str] = set()
     initial, first, second = record_states(torch.rand(2, *activation_shape))[1]
     module, others = record_states(torch.randn(3, *activation_shape) * 100)
     dependent = list_changes(first, others[1]) | list_changes(second, others[2])
     updated, advanced = list_changes(initial, first), list_changes(first, second)
     buffer_names = {name for name, _ in module.named_buffers(remove_duplicate=False)}
     parameter_names = {name for name, _ in module.named_parameters(remove_duplicate=False)}
+    if created_names := sorted(parameter_names - initial.keys()):
+        raise ValueError(f"`forward` creates the parameters {created_names}; do so in `__init__`")
+    # A submodule that a pass creates is discarded with its buffers after that pass.
+    buffer_names = {
+        each for each in buffer_names if each in initial or each.rpartition(".")[0] in paths
+    }
     stored_names = set(module.state_dict())
     module.eval()
     evaluated = _read_state(module)
@@ -131,17 +139,17 @@ def _do_counters_schedule_caches(
 ) -> bool:
     """Return whether a second pass needs a cache that only the initial counts would fill again."""
     module = build_module()
-    first = _compute_outputs(module, rows)
+    first = compute_outputs(module, rows)
     counts = {name: getattr(*find_owner(module, name)) for name in counters}
     counts = tree_map_only(Tensor, lambda count: count.detach().clone(), counts)
-    second = _compute_outputs(module, rows)
+    second = compute_outputs(module, rows)
     del module
     module = build_module()
     for name, count in counts.items():
         setattr(*find_owner(module, name), count)
-    if (resumed := _compute_outputs(module, rows)) is None:
+    if (resumed := compute_outputs(module, rows)) is None:
         return second is not None
-    return _are_close(first, second) and not _are_close(resumed, second)
+    return are_close(first, second) and not are_close(resumed, second)
 
 
 def _is_merging_optional(
@@ -153,13 +161,13 @@ def _is_merging_optional(
         module = build_module()
         disable_merging(module, disabled_names)
         module.eval()
-        return _compute_outputs(module, rows)
+        return compute_outputs(module, rows)
 
     expected = evaluate_module(())
-    return expected is None or _are_close(evaluate_module(names), expected)
+    return expected is None or are_close(evaluate_module(names), expected)
 
 
-def _compute_outputs(module: nn.Module, rows: Tensor) -> Tensor | None:
+def compute_outputs(module: nn.Module, rows: Tensor) -> Tensor | None:
     """Return all outputs in one vector, or None if the tail rejects `rows`."""
     with contextlib.suppress(Exception), torch.no_grad(), use_fixed_seed():
         leaves = tree_leaves(module(rows.clone()))
@@ -167,7 +175,7 @@ def _compute_outputs(module: nn.Module, rows: Tensor) -> Tensor | None:
     return None
 
 
-def _are_close(actual: Tensor | None, expected: Tensor | None) -> bool:
+def are_close(actual: Tensor | None, expected: Tensor | None) -> bool:
     if actual is None or expected is None or actual.shape != expected.shape:
         return False
     return bool(torch.dist(actual, expected) <= 1e-4 * torch.linalg.vector_norm(expected))
@@ -186,10 +194,14 @@ def _read_state(module: nn.Module) -> dict[str, object]:
         state[name] = zlib.crc32(pickle.dumps(generator_state))
     for list_tensors in (module.named_parameters, module.named_buffers):
         for name, tensor in list_tensors(remove_duplicate=False):
-            # Without a copy, `numpy` would forbid the tail to resize the tensor.
-            values = tensor.detach().to_dense().clone(memory_format=torch.contiguous_format)
-            state[name] = zlib.crc32(values.view(-1).view(torch.uint8).numpy().data)
+            state[name] = compute_checksum(tensor)
     return state
+
+
+def compute_checksum(tensor: Tensor) -> int:
+    # Without a copy, `numpy` would forbid the tail to resize the tensor.
+    values = tensor.detach().to_dense().to("cpu", copy=True, memory_format=torch.contiguous_format)
+    return zlib.crc32(values.view(-1).view(torch.uint8).numpy().data)
 
 
 def _list_shapes(module: nn.Module) -> set[tuple[str, torch.Size]]:

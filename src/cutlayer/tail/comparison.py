@@ -63,8 +63,13 @@ def bind_verified_tail(
         model = BoundModule(task, task_directory, device, is_plain)
         if state is not None:
             model.load(model.layout.flatten_state(state))
-        with use_fixed_seed():
-            return model, TailComparison(task, task_directory, model).find_mismatch()
+        try:
+            with convert_allocation_failure(), use_fixed_seed():
+                return model, TailComparison(task, task_directory, model).find_mismatch()
+        except (torch.AcceleratorError, torch.OutOfMemoryError):
+            raise
+        except Exception as error:  # A probe must not stop a cluster that already has this tail.
+            return model, f"the comparison fails with {error!r}"
 
     model, mismatch = bind_and_compare(is_plain=False)
     if not mismatch:
@@ -74,9 +79,14 @@ def bind_verified_tail(
     model, mismatch = bind_and_compare(is_plain=True)
     if not mismatch:
         return model, ""
-    problem = f"tail {task.task.tail!r} computes another function than its export: {mismatch}"
+    problem = format_problem(task, mismatch)
     # The compared instance may have kept state from the dummy batches.
     return BoundModule(task, task_directory, device, is_plain=True), problem
+
+
+def format_problem(task: Task, cause: str) -> str:
+    """Return an empty string if `cause` is empty."""
+    return cause and f"tail {task.task.tail!r} computes another function than its export: {cause}"
 
 
 class TailComparison:

@@ -2,10 +2,12 @@
 
 import itertools
 import math
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass, field, replace
+from functools import wraps
 from pathlib import Path
+from typing import Concatenate, ParamSpec, TypeVar
 
 import numpy as np
 import torch
@@ -23,7 +25,7 @@ from cutlayer.protocol.task import Task
 from cutlayer.protocol.tensors import Batch
 from cutlayer.tail.allocation import convert_allocation_failure
 from cutlayer.tail.bound_module import BoundModule
-from cutlayer.tail.comparison import bind_verified_tail
+from cutlayer.tail.comparison import bind_verified_tail, format_problem
 from cutlayer.tail.cpu import kernels
 from cutlayer.tail.cpu.workspace import reserve_huge_pages
 from cutlayer.tail.custom_targets import find_custom_targets
@@ -37,6 +39,9 @@ from cutlayer.tail.row_clipping import clip_row_gradients, compute_row_limits
 # reaches MAX_GRADIENT, which would void it.
 MAX_MUON_GRADIENT_NORM = MAX_GRADIENT / 1e6
 MAX_DUPLICATED_BYTES = 128 << 20
+
+Arguments = ParamSpec("Arguments")
+Result = TypeVar("Result")
 
 
 @dataclass(frozen=True)
@@ -74,6 +79,33 @@ class GroupOutput:
     replay_error: Exception | None = None
 
 
+def _retry_in_float32(
+    method: Callable[Concatenate["Replica", Arguments], Result],
+) -> Callable[Concatenate["Replica", Arguments], Result]:
+    """Reject a batch for an exception of a custom tail only if plain PyTorch raises one too.
+
+    A branch that no probe reached may fail on bfloat16 or channels-last tensors, as `view` does.
+    """
+
+    @wraps(method)
+    def run_method(
+        replica: "Replica", /, *args: Arguments.args, **kwargs: Arguments.kwargs
+    ) -> Result:
+        local, committed = replica._local, replica.committed
+        try:
+            return method(replica, *args, **kwargs)
+        except InvalidBatchError as error:
+            if local.is_standard or local.is_plain or error.__cause__ is None:
+                raise
+        local.is_float32_forced = committed.is_float32_forced = True
+        try:
+            return method(replica, *args, **kwargs)
+        finally:
+            local.is_float32_forced = committed.is_float32_forced = False
+
+    return run_method
+
+
 class Replica:
     """Two instances of the tail: one that takes local steps, and the committed one.
 
@@ -103,7 +135,7 @@ class Replica:
         self._merge_weight = 1.0
         self.should_group_batches = False
         reserve_huge_pages()
-        self._local, self.problem = bind_verified_tail(
+        self._local, self._mismatch = bind_verified_tail(
             task, task_directory, self._device, initial_state
         )
         flat = self._local.flat
@@ -117,6 +149,10 @@ class Replica:
         if task.merge.rule != "mean":  # Its replicas are defined by one step for each batch.
             self.group_limits = find_group_limits(self._local, task.task.activation_shape)
         self._optimizer = create_local_optimizer(self._local, task.merge.local_learning_rate)
+
+    @property
+    def problem(self) -> str:
+        return self._mismatch or format_problem(self._task, self._local.problem)
 
     def set_task(self, task: Task) -> None:
         """Use other tunable settings. The local learning rate follows at the next `rebase`."""
@@ -207,6 +243,7 @@ class Replica:
         """Complete the latest step's slot. Only a step must not run at the same time."""
         self._optimizer.flush_slot()
 
+    @_retry_in_float32
     @convert_allocation_failure()
     def recompute(
         self, batch: Batch, label_counts: LabelCounts, scaling: InputScaling | None = None
@@ -220,6 +257,7 @@ class Replica:
             step = StepInput(batch, label_counts, scaling)
             return self._compute_gradients([step], None, is_duplicate=True)[0][0]
 
+    @_retry_in_float32
     @convert_allocation_failure()
     def predict(
         self,
@@ -242,6 +280,7 @@ class Replica:
         scaling = self.update_scaling(step.scaling, step.batch.activations, step.reference_rms)
         return replace(step, scaling=scaling)
 
+    @_retry_in_float32
     @convert_allocation_failure()
     def _run_pass(
         self,

@@ -13,10 +13,12 @@ from torch.utils._pytree import tree_leaves
 
 from cutlayer.protocol.errors import ConfigurationError
 from cutlayer.protocol.task import Task, TaskSettings, import_function
-from cutlayer.tail.comparison import bind_verified_tail
+from cutlayer.tail.comparison import bind_verified_tail, format_problem
 from cutlayer.tail.segments import Segments
 
 ROW_COUNT = 3
+COUNTED_PASS_COUNT = 128
+"""A tail that counts its passes runs this many. Workers report a cache that it fills later."""
 
 logger = logging.getLogger(__name__)
 
@@ -33,6 +35,12 @@ def validate_task(task: Task, task_directory: Path, state: Mapping[str, Tensor])
     with report_tail_failure(settings, "to predict"), torch.no_grad(), tail.preserve_buffers():
         predictions = tail.forward(activations, training=False).clone()
     with report_tail_failure(settings, "in training mode"):
+        for _ in range(COUNTED_PASS_COUNT):
+            if tail.problem or not tail.cache_detector:
+                break
+            with tail.preserve_buffers():
+                tail.forward(activations, training=True)
+        tail.reset_counters()
         outputs = tail.forward(activations.requires_grad_(), training=True)
     tensors = [leaf for leaf in tree_leaves(outputs) if isinstance(leaf, Tensor)]
     if settings.has_custom_loss:
@@ -47,7 +55,7 @@ def validate_task(task: Task, task_directory: Path, state: Mapping[str, Tensor])
         _check_logits(settings, outputs, row_count, "training")
     with report_tail_failure(settings, "in its backward pass"):
         tail.differentiate([tensor.sum() for tensor in tensors], [activations], Segments())
-    if problem:
+    if problem := problem or format_problem(task, tail.problem):
         raise ConfigurationError(problem)
 
 

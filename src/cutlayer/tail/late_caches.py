@@ -1,0 +1,81 @@
+"""Detects an attribute that a tail sets in a scheduled training pass and reads in later ones.
+
+Such state cannot be served: each worker counts its own passes, and no version stores the attribute.
+"""
+
+import contextlib
+from collections.abc import Iterator, Mapping, Sequence, Set
+
+from torch import Tensor, nn
+from torch.utils._pytree import tree_leaves, tree_map_only
+
+from cutlayer.model.attributes import find_generators, preserve_attributes
+from cutlayer.tail.buffers import are_close, compute_checksum, compute_outputs, find_owner
+
+_BASE_ATTRIBUTES = vars(nn.Module()).keys()
+
+
+class LateCacheDetector:
+    """`problem` describes the first such attribute of `module`, whose passes advance `counters`."""
+
+    def __init__(self, module: nn.Module, counters: Set[str], rows: Tensor) -> None:
+        self.problem = ""
+        self._module, self._rows, self._ignored_names = module, rows, set(counters)
+        checksums = self.compute_checksums()
+        with self._preserve_module():
+            compute_outputs(module, rows)
+            # The first pass's changes are those that `find_buffer_updates` has classified.
+            self._ignored_names |= self.copy_changes(checksums).keys()
+
+    def compute_checksums(self) -> dict[str, Sequence[object]]:
+        return {name: _summarize_value(value) for name, value in self._list_attributes()}
+
+    def copy_changes(self, checksums: Mapping[str, Sequence[object]]) -> dict[str, object]:
+        """Return the attributes that have changed since `compute_checksums`."""
+        return {
+            name: tree_map_only(Tensor, lambda tensor: tensor.detach().clone(), value)
+            for name, value in self._list_attributes()
+            if _summarize_value(value) != checksums.get(name)
+        }
+
+    def check_changes(self, changes: Mapping[str, object]) -> None:
+        """Set `problem` if the outputs depend on `changes`, which have been undone."""
+        if not changes or self.problem:
+            return
+        with self._preserve_module():
+            actual = compute_outputs(self._module, self._rows)
+        expected = None
+        with self._preserve_module(), contextlib.suppress(Exception):
+            for name, value in changes.items():
+                setattr(*find_owner(self._module, name), value)
+            expected = compute_outputs(self._module, self._rows)
+        is_comparable = any(
+            each is not None and each.isfinite().all() for each in (actual, expected)
+        )
+        if is_comparable and not are_close(actual, expected):
+            self.problem = (
+                f"it sets {sorted(changes)} in some training passes and reads the result in "
+                "others, but attributes are restored after each pass. Compute the value in every "
+                "pass"
+            )
+
+    def _preserve_module(self) -> contextlib.AbstractContextManager[None]:
+        module = self._module
+        return preserve_attributes(
+            module, set(module.parameters()), find_generators(module).values()
+        )
+
+    def _list_attributes(self) -> Iterator[tuple[str, object]]:
+        for path, owner in self._module.named_modules():
+            for attribute, value in (*vars(owner).items(), *owner._buffers.items()):
+                name = f"{path}.{attribute}".removeprefix(".")
+                if attribute not in _BASE_ATTRIBUTES and name not in self._ignored_names:
+                    yield name, value
+
+
+def _summarize_value(value: object) -> list[object]:
+    return [
+        compute_checksum(leaf) if isinstance(leaf, Tensor) else repr(leaf)
+        for leaf in tree_leaves(value)
+        if isinstance(leaf, Tensor | int | float | str | None)
+    ]
