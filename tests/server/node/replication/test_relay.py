@@ -186,3 +186,14 @@ async def test_recipient_requests_nothing_after_its_own_stall(has_stalled):
     block_event_loop(2 * relay.MAX_INTERVAL_SECONDS * has_stalled)
     await asyncio.sleep(0.75 * relay.PROGRESS_INTERVAL_SECONDS)
     assert requests == ([] if has_stalled else [PieceRequest(7, (1,))])
+
+
+@use_virtual_time
+async def test_recipient_whose_event_loop_is_always_late_requests_missing_pieces():
+    requests = []
+    recipient = Relay(1, lambda recipients, message: requests.append(message), pytest.fail)
+    recipient.receive(0, Piece(0, 7, 0, 2, 0, memoryview(b"")))
+    for _ in range(8):
+        block_event_loop(1.1 * relay.MAX_INTERVAL_SECONDS)
+        await asyncio.sleep(0.001)
+    assert requests == [PieceRequest(7, (1,))]

@@ -33,6 +33,8 @@ MAX_PIECE_COUNT = 64
 RETAINED_BROADCAST_COUNT = 2
 PROGRESS_INTERVAL_SECONDS = 0.1
 MAX_INTERVAL_SECONDS = 0.14
+MAX_EMPTY_INTERVAL_COUNT = 2
+"""An event loop that is late in every interval still reads its sockets between them."""
 MIN_PROGRESS_RATIO = 0.25
 EXCLUSION_SECONDS = 10.0
 
@@ -160,7 +162,12 @@ class Relay:
                 self._deliver(piece.origin, frame.toreadonly())
 
     def _watch_progress(
-        self, origin: int, broadcast_id: int, assembly: _Assembly, peak_count: int
+        self,
+        origin: int,
+        broadcast_id: int,
+        assembly: _Assembly,
+        peak_count: int,
+        empty_interval_count: int = 0,
     ) -> None:
         """Request the missing pieces once an interval brings far fewer than the best one did.
 
@@ -174,8 +181,12 @@ class Relay:
             count = previous_count - len(assembly.missing_indices)
             # After a stall of this event loop, the pieces may be waiting in its sockets.
             has_stalled = time.monotonic() - started_at > MAX_INTERVAL_SECONDS
-            if has_stalled or count > MIN_PROGRESS_RATIO * peak_count:
-                self._watch_progress(origin, broadcast_id, assembly, max(count, peak_count))
+            empty_count = 0 if count else empty_interval_count + 1
+            may_have_unread = has_stalled and empty_count <= MAX_EMPTY_INTERVAL_COUNT
+            if may_have_unread or count > MIN_PROGRESS_RATIO * peak_count:
+                self._watch_progress(
+                    origin, broadcast_id, assembly, max(count, peak_count), empty_count
+                )
             else:
                 self._send([origin], PieceRequest(broadcast_id, tuple(assembly.missing_indices)))
 
