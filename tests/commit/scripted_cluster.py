@@ -18,7 +18,7 @@ TICK_SECONDS = 0.01
 class ScriptedCluster:
     """Messages to the nodes in `paused` are buffered, as are those that `should_hold` selects.
 
-    Messages and writes take no time, unless `get_delay` or `write_seconds` says otherwise.
+    Nothing takes time, unless `get_delay`, `write_seconds` or `apply_seconds` says otherwise.
     """
 
     def __init__(self, server_count=3):
@@ -39,6 +39,7 @@ class ScriptedCluster:
         self.should_hold = lambda sender, recipient, message: False
         self.get_delay = lambda sender, recipient: 0.0
         self.write_seconds = {}
+        self.apply_seconds = {}
         self.answers = {}
         self._timers = []
         self._timer_ids = itertools.count()
@@ -163,7 +164,8 @@ class ScriptedCluster:
             case actions.RunMerge():
                 machine.finish_merge(action, action.compute())
             case actions.ApplyDelta():
-                machine.finish_apply(action.compute())
+                finished_at = self.now + self.apply_seconds.get(index, 0.0)
+                self._call_at(finished_at, partial(machine.finish_apply, action.compute()))
             case actions.Publish():
                 self.answers |= dict.fromkeys(action.request_ids, action)
             case actions.AllowTraining() | actions.AllowRead() | actions.Refuse():

@@ -16,6 +16,12 @@ def hold_large_messages(cluster, index):
     )
 
 
+def hold_large_incoming_messages(cluster, index):
+    cluster.should_hold = lambda _, recipient, message: (
+        recipient == index and isinstance(message, BulkMessage)
+    )
+
+
 def commit_command(cluster, index):
     request_id = cluster.submit_command(index, SetClientState("b", "active", 0.0))
     assert isinstance(cluster.wait_for_answer(request_id), Publish)
@@ -104,7 +110,6 @@ def test_version_raises_the_alarm_only_if_every_server_lacks_it(paused, has_alar
     assert cluster.get_status(0).unavailable_reason.startswith("ALARM") == has_alarm
 
 
-@pytest.mark.xfail(reason="a half-connected coordinator keeps its role", strict=True)
 def test_connected_majority_replaces_a_half_connected_coordinator():
     cluster = ScriptedCluster(5)
     neighbor, bridge, *others = cluster.followers
@@ -129,15 +134,95 @@ def test_each_incident_of_lost_proposals_ends_as_soon_as_the_first():
             commit_command(cluster, cluster.coordinator)
 
 
-@pytest.mark.xfail(strict=True, reason="a coordinator without contributions has no stalled round")
 def test_coordinator_that_receives_no_contribution_is_replaced():
     cluster = ScriptedCluster()
     coordinator = cluster.coordinator
-    cluster.should_hold = lambda _, recipient, message: (
-        recipient == coordinator and isinstance(message, BulkMessage)
-    )
+    hold_large_incoming_messages(cluster, coordinator)
     for _ in range(12):
         for follower in cluster.followers:
             cluster.submit_command(follower, SetClientState("b", "active", 0.0))
         cluster.run_for(5)
     assert cluster.record.number
+
+
+@pytest.mark.parametrize("server_count", [3, 5])
+def test_step_that_does_not_reach_the_coordinator_is_reported_and_commits_once(server_count):
+    cluster = ScriptedCluster(server_count)
+    coordinator, follower = cluster.coordinator, cluster.followers[0]
+    hold_large_incoming_messages(cluster, coordinator)
+    request_id = cluster.train_step(follower, "a", 1)
+    cluster.run_for(6)
+    for index in cluster.running:
+        assert "do not reach it" in cluster.get_status(index).slow_servers[coordinator].reason
+    assert isinstance(cluster.wait_for_answer(request_id), Publish)
+    epoch = cluster.record.epoch
+    cluster.run_for(40)
+    assert cluster.record.epoch == epoch
+    assert cluster.get_counts("a", 1) == [1]
+
+
+def test_coordinator_that_commits_only_its_own_contributions_is_replaced():
+    cluster = ScriptedCluster()
+    coordinator, followers = cluster.coordinator, cluster.followers
+    hold_large_incoming_messages(cluster, coordinator)
+    for follower, client in zip(followers, "ac", strict=True):
+        cluster.train_step(follower, client, 1)
+    for _ in range(18):
+        cluster.submit_command(coordinator, SetClientState("b", "active", 0.0))
+        cluster.run_for(0.5)
+    assert cluster.coordinator != coordinator
+    assert not any(cluster.get_status(index).contribution_problem for index in followers)
+
+
+@pytest.mark.parametrize("is_other_paused", [False, True])
+def test_follower_whose_contributions_are_lost_never_takes_the_role(is_other_paused):
+    cluster = ScriptedCluster()
+    (follower, other), epoch = cluster.followers, cluster.record.epoch
+    cluster.paused = {other} if is_other_paused else set()
+    hold_large_messages(cluster, follower)
+    for _ in range(90):
+        cluster.submit_command(follower, SetClientState("b", "active", 0.0))
+        cluster.run_for(1)
+        cluster.drop_messages()
+        assert cluster.coordinator != follower
+    assert cluster.record.epoch - epoch <= (0 if is_other_paused else 3)
+
+
+def test_contribution_that_waits_for_the_write_limit_moves_no_role():
+    cluster = ScriptedCluster()
+    epoch, follower = cluster.record.epoch, cluster.followers[0]
+    cluster.run_for(20)
+    for machine in cluster.machines:
+        machine.context.max_write_bytes_per_second = 40
+    cluster.wait_for_answer(cluster.train_step(follower, "a", 1))
+    started_at, request_id = cluster.now, cluster.train_step(follower, "a", 2)
+    cluster.run_until(lambda: request_id in cluster.answers, timeout=60)
+    assert isinstance(cluster.answers[request_id], Publish)
+    assert cluster.now - started_at > 10
+    assert cluster.record.epoch == epoch
+
+
+@pytest.mark.parametrize(("server_count", "bridge_count"), [(5, 1), (7, 1), (7, 2), (9, 3)])
+def test_role_moves_once_in_a_partial_partition(server_count, bridge_count):
+    cluster = ScriptedCluster(server_count)
+    majority, epoch = cluster.followers[server_count // 2 - 1 :], cluster.record.epoch
+    minority = set(cluster.running) - set(majority)
+    groups = [minority, set(majority), {cluster.coordinator, *majority[:bridge_count]}]
+    cluster.get_delay = lambda *link: 0.0 if any(set(link) <= each for each in groups) else 1e6
+    cluster.run_for(6)
+    for index in majority:
+        commit_command(cluster, index)
+    cluster.run_for(30)
+    assert cluster.record.epoch == epoch + 1
+
+
+@pytest.mark.xfail(strict=True, reason="a slow server applies its whole backlog before it votes")
+def test_commits_resume_quickly_when_a_slow_server_is_needed_for_the_majority():
+    cluster = ScriptedCluster()
+    slow_index, other = cluster.followers
+    cluster.apply_seconds[slow_index] = 0.2
+    for _ in range(80):
+        commit_command(cluster, other)
+        cluster.run_for(0.05)
+    cluster.paused = {other}
+    commit_command(cluster, cluster.coordinator)

@@ -31,8 +31,8 @@ class _Open:
 class Contributor:
     """`nonce` is random for each process, so that a restarted node never reuses an incarnation.
 
-    `ignored_resend_count` counts the resends, since the last merged contribution, before which the
-    same coordinator committed a version without it.
+    `resend_count` counts the resends to the same coordinator since the last merged contribution.
+    `ignored_resend_count` counts those before which it committed a version.
     """
 
     def __init__(self, context: Context, nonce: int) -> None:
@@ -50,7 +50,7 @@ class Contributor:
         self._flush_at = 0.0
         self._has_new_proposal = False
         self._progress_at = 0.0
-        self.ignored_resend_count = 0
+        self.resend_count = self.ignored_resend_count = 0
         self._has_new_version = False
 
     @property
@@ -105,7 +105,7 @@ class Contributor:
             request_ids += self._submitted.popleft()[1]
             self._proposed_sequence = max(self._proposed_sequence, cursor.sequence)
             self._progress_at = self._context.now
-            self.ignored_resend_count, self._has_new_version = 0, False
+            self._reset_resend_counts()
             self._resend_at = self._context.now + self._context.timeouts.resend
         return request_ids
 
@@ -126,15 +126,17 @@ class Contributor:
         self._sequence = self._proposed_sequence = 0
         self._open, self._encoding = _Open(), None
         self._submitted.clear()
-        self.ignored_resend_count, self._has_new_version = 0, False
+        self._reset_resend_counts()
 
     def resend_if_due(self, coordinator: int, epoch: int) -> None:
         now, self._coordinator = self._context.now, coordinator
         if epoch != self._sent_epoch or now >= self._resend_at:
             for contribution, _ in self._submitted:
                 self._context.send(contribution, coordinator)
-            count = self.ignored_resend_count + self._has_new_version
-            self.ignored_resend_count = count if epoch == self._sent_epoch else 0
+            self.resend_count += bool(self._submitted)
+            self.ignored_resend_count += self._has_new_version
+            if epoch != self._sent_epoch:
+                self._reset_resend_counts()
             self._has_new_version = False
             self._sent_epoch = epoch
             self._resend_at = now + self._context.timeouts.resend
@@ -152,6 +154,10 @@ class Contributor:
         if is_due and self._open.request_ids and not self._encoding:
             self._has_new_proposal = False
             self._flush_contribution()
+
+    def _reset_resend_counts(self) -> None:
+        self.resend_count = self.ignored_resend_count = 0
+        self._has_new_version = False
 
     def _add_request(self, request_id: int) -> None:
         if not self.has_work:

@@ -53,6 +53,12 @@ class Coordinator:
         self._queues: dict[int, dict[int, Contribution]] = defaultdict(dict)
         self._round: _Round | None = None
         self._schedule = RoundSchedule()
+        self._busy_at = context.now
+
+    @property
+    def idle_seconds(self) -> float:
+        """How long there has been neither a round nor a queued contribution."""
+        return self._context.now - self._busy_at
 
     @property
     def is_stalled(self) -> bool:
@@ -129,6 +135,8 @@ class Coordinator:
     def advance(self) -> None:
         """Take the next step of the current round."""
         now, current = self._context.now, self._round
+        if current or any(self._queues.values()):
+            self._busy_at = now
         if current is None or current.candidate is None:
             return
         if self._chain.version.digest == current.candidate.digest:

@@ -4,6 +4,7 @@ from msgspec.structs import replace
 
 from cutlayer.commit.actions import Context
 from cutlayer.commit.chain import Chain
+from cutlayer.commit.connectivity import MINORITY_GAUGE
 from cutlayer.commit.handover import Handover
 from cutlayer.commit.log import CommitRecord
 from cutlayer.commit.messages import Heartbeat
@@ -37,6 +38,8 @@ class Election:
         self._next_swap_at: float | None = 0.0
         self._leaderless_since: tuple[int, float] | None = None
         self._connected: dict[int, Heartbeat] = {}
+        self._unpartitioned_at = context.now
+        self._partitioned_seconds = 0.0
         self.handover = Handover(context)
 
     @property
@@ -48,6 +51,11 @@ class Election:
     def has_majority(self) -> bool:
         voter_count = sum(heartbeat.voting for heartbeat in self._connected.values())
         return self.is_voting and voter_count + 1 >= self._context.majority
+
+    @property
+    def is_partitioned(self) -> bool:
+        """Whether, for longer than a failover, too few peers have had a majority of their own."""
+        return self._partitioned_seconds > self._context.timeouts.failover
 
     @property
     def coordinator(self) -> int | None:
@@ -88,6 +96,7 @@ class Election:
 
     def tick(self, is_log_ready: bool) -> None:
         self._update_connected()
+        self._update_partitioned_seconds()
         if self.is_retired:
             return
         record = self._chain.record
@@ -110,6 +119,12 @@ class Election:
             for peer in self.list_live_peers()
             if self._context.index in self.heartbeats[peer].live_peers
         }
+
+    def _update_partitioned_seconds(self) -> None:
+        peer_count = sum(MINORITY_GAUGE not in each.gauges for each in self._connected.values())
+        if not self.has_majority or peer_count + 1 >= self._context.majority:
+            self._unpartitioned_at = self._context.now
+        self._partitioned_seconds = self._context.now - self._unpartitioned_at
 
     def _start_voting(self, may_swap: bool) -> None:
         record = self._chain.record

@@ -1,8 +1,9 @@
-"""When this node takes the role from a live but slow coordinator."""
+"""When this node takes the role from a live coordinator that is slow or badly connected."""
 
 from collections.abc import Mapping
 
 from cutlayer.commit.actions import Context
+from cutlayer.commit.connectivity import find_link_fault
 from cutlayer.commit.messages import Heartbeat
 from cutlayer.commit.slowness import Slowness, collect_server_times, find_slow_servers, rank_servers
 
@@ -38,11 +39,17 @@ class Handover:
         """`heartbeats` are those of the connected peers and of this node."""
         times = collect_server_times(heartbeats, self._context.majority)
         self.slow_servers = find_slow_servers(times)
-        self._update_slow_seconds(coordinator)
         self.successor = None
-        if coordinator in self.slow_servers:
+        if coordinator is not None and (
+            fault := find_link_fault(heartbeats, coordinator, self._context.majority)
+        ):
+            slowness = self.slow_servers.get(coordinator, Slowness("", 0.0, False))
+            self.slow_servers[coordinator] = slowness._replace(reason=fault.reason)
+            self.successor = next(iter(fault.successors), None)
+        elif coordinator in self.slow_servers:
             eligible = (each for each in rank_servers(times) if self._is_eligible(each, heartbeats))
             self.successor = next(eligible, None)
+        self._update_slow_seconds(coordinator)
 
     def _update_slow_seconds(self, coordinator: int | None) -> None:
         now = self._context.now

@@ -12,7 +12,7 @@ import numpy as np
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
-from cutlayer.commit import messages
+from cutlayer.commit import connectivity, messages
 from cutlayer.commit.actions import (
     Action,
     Context,
@@ -77,6 +77,7 @@ class CommitMachine:
         self._is_admission_stale = False
         self._max_proposal_count = MAX_PROPOSAL_COUNT
         self._may_lead_at = self._may_contribute_at = self._published_at = -math.inf
+        self._ignored_epoch = 0
         self._version_found_at = context.now
 
     def set_time(self, now: float) -> None:
@@ -209,9 +210,7 @@ class CommitMachine:
             connected_peers=tuple(self.election.connected),
             slow_servers=self.election.handover.slow_servers,
             successor=self.election.handover.successor,
-            contribution_problem=(
-                _CONTRIBUTION_PROBLEM if self.context.now < self._may_contribute_at else ""
-            ),
+            contribution_problem=_CONTRIBUTION_PROBLEM if self._is_ignored else "",
             stall_problem=self._find_stall_problem(),
         )
 
@@ -237,9 +236,28 @@ class CommitMachine:
             leading_epoch=self.election.leading_epoch,
             has_coordinator=self.election.coordinator is not None,
             available=not self.unavailable_reason,
-            gauges=self.gauges,
+            gauges=self.gauges | self._create_connectivity_gauges(),
             latencies=self._latency_meter.get_latencies(),
         )
+
+    @property
+    def _is_ignored(self) -> bool:
+        """The fault may have been the coordinator's, so a new epoch ends this state."""
+        is_same_epoch = self._ignored_epoch == self.chain.record.epoch
+        return is_same_epoch and self.context.now < self._may_contribute_at
+
+    def _create_connectivity_gauges(self) -> dict[str, float]:
+        idle_seconds = self._coordinator.idle_seconds if self._coordinator else 0.0
+        max_idle_seconds = MAX_IGNORED_RESEND_COUNT * self.context.timeouts.resend
+        resend_count = self._contributor.resend_count
+        flags = {
+            connectivity.IDLE_GAUGE: idle_seconds > max_idle_seconds,
+            connectivity.RESENDING_GAUGE: resend_count >= MAX_IGNORED_RESEND_COUNT,
+            connectivity.IGNORED_GAUGE: self._is_ignored,
+            connectivity.MINORITY_GAUGE: not self.election.has_majority,
+            connectivity.PARTITIONED_GAUGE: self.election.is_partitioned,
+        }
+        return {name: 1.0 for name, is_set in flags.items() if is_set}
 
     def _detect_lost_messages(self) -> None:
         """Heartbeats are small, so they can pass a link that proposals and contributions do not."""
@@ -251,6 +269,7 @@ class CommitMachine:
             self._may_lead_at = now + is_replaceable * 2 * timeouts.failover
         if self._contributor.ignored_resend_count >= MAX_IGNORED_RESEND_COUNT:
             self._may_contribute_at = now + 2 * timeouts.commit
+            self._ignored_epoch = self.chain.record.epoch
             self._reset_incarnation(f"this server timed out, because {_CONTRIBUTION_PROBLEM}")
 
     def _find_stall_problem(self) -> str:
