@@ -20,7 +20,7 @@ PARTITIONED_GAUGE = "is_partitioned"
 """The sender has no majority without the peers that lack one."""
 
 
-class LinkFault(NamedTuple):
+class ConnectivityFault(NamedTuple):
     """`successors` are the servers that the fault does not seem to affect, best first."""
 
     reason: str
@@ -29,7 +29,7 @@ class LinkFault(NamedTuple):
 
 def find_link_fault(
     heartbeats: Mapping[int, Heartbeat], coordinator: int, majority: int
-) -> LinkFault | None:
+) -> ConnectivityFault | None:
     def list_flagged(gauge: str) -> set[int]:
         return {index for index, each in heartbeats.items() if each.gauges.get(gauge)}
 
@@ -53,4 +53,4 @@ def find_link_fault(
     ]
     # In a partition the nodes see different latencies, so each could rank another one first.
     successors.sort(key=lambda index: (-len(heartbeats[index].live_peers), index))
-    return LinkFault(reason, successors)
+    return ConnectivityFault(reason, successors)
