@@ -8,6 +8,6 @@
   missed, the counters are restored too, so each pass fills it. A generator that only the first pass advances is
   restored. Restoring all generators was rejected, because it would make a layer's noise constant.
 - **Cost:** Such a cache is computed in every pass, and the tail's other counters stay at their initial values. A cache
-  that is first filled after the second pass is not detected, and lasts for its pass only.
+  that is first filled after the second pass is [refused or reported](bug-late-cache-lasts-one-step.md).
 - **Test:** `test_steps_predictions_and_releases_equal_the_export[ScheduledMaskTail, InitialMaskTail,
   LazyProjectionTail]` in `tests/tail/test_comparison.py`.

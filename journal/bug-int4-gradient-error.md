@@ -1,9 +1,25 @@
-# ResNet-50's gradient is about 30% off in `int4` (open)
+# ResNet-50's gradient was about 30% off in `int4`
 
 **Found by** the work on [the wire error](bounded-wire-error.md), and reproduced with the published weights: 0.26 on four synthetic images.
 
-**Cause.** The bound covers the activations' error, and not what the tail makes of it.
+**Cause.** The bound covers the activations' error, and not what the tail makes of it: rounding switches its ReLUs.
 
-**State.** No fix has been tried. The measured cost in AUROC is 0.002.
+**Fix.** `cutlayer split` measures the error of the gradient at the cut, and writes the smallest format within 0.07. The table has
+one run on eight synthetic images with a float32 tail: that error, and the KB of a sample in both directions.
 
-**Test.** `tests/pretrained/test_int4_gradient.py`, expected to fail.
+| Model | `int4` | `int8` | `bfloat16` | `sparse` |
+|---|---|---|---|---|
+| ResNet-50 | 0.41, 90 | 0.13, 410 | 0.07, 803 | 0, 686 |
+| ResNet-18 at 128 pixels | 0.26, 9 | 0.07, 35 | 0.03, 66 | 0, 67 |
+| DINOv2-small | 0.04, 88 | 0.05, 199 | 0.002, 395 | 0, 814 |
+| Reference, untrained | 0.37, 9 | 0.13, 33 | 0.05, 66 | 0, 70 |
+
+`split` has only random images, on which ResNet-50's `int8` had 0.09, so the limit is below 0.1. The reply's unbiased rounding is
+not counted. Sessions now name `bfloat16` to clinics on 0.4.0 for every tail but the reference one.
+
+**Cost.** The bytes above. Clinics on 0.3.0 refuse the key `wire_format`, so they stop with any tail but the reference one.
+
+**Open.** A task that `split` did not write keeps `int4`. That includes the reference task, whose gradient is as far off,
+and whose accuracy was within 0.3 points of float32.
+
+**Test.** `tests/pretrained/test_int4_gradient.py`, in which the reference model is expected to fail, and `tests/client/steps/test_wire_formats.py`.

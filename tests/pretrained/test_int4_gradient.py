@@ -7,8 +7,9 @@ import torch
 import transformers
 from torch.nn import functional
 
-from cutlayer.protocol.task import convert_task
+from cutlayer.protocol.task import REFERENCE_TASK_FILE, convert_task
 from cutlayer.protocol.tensors import decode_batch, encode_batch
+from cutlayer.reference import model as reference
 from cutlayer.reference.images import SyntheticClinic
 from tests.examples.test_released_example import run
 
@@ -43,17 +44,29 @@ def test_default_format_keeps_the_gradient_of_resnet_50_within_a_tenth(tmp_path)
     with torch.no_grad():
         images = functional.interpolate(images, 96).expand(-1, 3, -1, -1)
         activations = torch.nn.Sequential(model.resnet.embedder, *head_stages)(images)
+    tail = torch.nn.Sequential(last_stage, model.resnet.pooler, model.classifier)
+    task = split_task("microsoft/resnet-50", tmp_path, "encoder.stages.3")
+    assert measure_gradient_error(task, tail, activations, labels) < 0.1
 
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="4-bit activations switch ReLUs")
+def test_default_format_keeps_the_gradient_of_the_reference_model_within_a_tenth():
+    task = convert_task(tomllib.loads(REFERENCE_TASK_FILE.read_text()))
+    images, labels = SyntheticClinic(seed=1).generate_samples(range(8))
+    activations = reference.build_head(seed=0)(images).detach()
+    torch.manual_seed(0)
+    assert measure_gradient_error(task, reference.build_tail(), activations, labels) < 0.1
+
+
+def measure_gradient_error(task, tail, activations, labels):
     def compute_gradient(inputs):
         inputs = inputs.clone().requires_grad_()
-        logits = model.classifier(model.resnet.pooler(last_stage(inputs)))
-        return torch.autograd.grad(functional.cross_entropy(logits, labels), inputs)[0]
+        return torch.autograd.grad(functional.cross_entropy(tail(inputs), labels), inputs)[0]
 
-    task = split_task("microsoft/resnet-50", tmp_path, "encoder.stages.3")
-    body = encode_batch(activations, labels % 2, task.clinic.wire_format)
+    body = encode_batch(activations, torch.zeros_like(labels), task.clinic.wire_format)
     received = decode_batch(body, task.task, labeled=True)
     expected = compute_gradient(activations)
-    assert (compute_gradient(received.activations) - expected).norm() < 0.1 * expected.norm()
+    return compute_gradient(received.activations).dist(expected) / expected.norm()
 
 
 @pytest.mark.parametrize(

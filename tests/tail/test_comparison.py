@@ -141,8 +141,17 @@ def test_random_tail_is_not_taken_for_a_mismatch(monkeypatch):
         assert not harness.replica.committed.is_plain
 
 
-def test_mask_that_is_first_computed_in_a_later_pass_is_refused():
-    harness = create_harness("stateful_tails:LateMaskTail")
+@pytest.mark.parametrize(
+    "tail",
+    [
+        "LateMaskTail",
+        pytest.param(
+            "VeryLateMaskTail", marks=pytest.mark.xfail(reason="init runs 128 passes", strict=True)
+        ),
+    ],
+)
+def test_mask_that_is_first_computed_in_a_later_pass_is_refused(tail):
+    harness = create_harness(f"stateful_tails:{tail}")
     with pytest.raises(ConfigurationError, match=r"sets \['mask'\] in some training passes"):
         validate_task(harness.task, TASK_DIRECTORY, harness.export())
 
