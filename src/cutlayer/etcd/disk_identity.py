@@ -47,6 +47,8 @@ class DiskMarker(msgspec.Struct, frozen=True):
 
     `initial_member_ids` are the disk IDs, by server index, that formed the cluster.
     `fault` says why the etcd data must never be started again, and is empty for an intact disk.
+    `skipped_counts` are open intervals of write counts that this disk's history does not contain.
+    `peer_rollback` says why the other servers may lack commits that this disk has, or is empty.
     """
 
     server_name: str
@@ -58,6 +60,8 @@ class DiskMarker(msgspec.Struct, frozen=True):
     watermark: WalWatermark = WalWatermark()
     peer_stamps: dict[int, DiskStamp] = {}
     file_identity: str = ""
+    skipped_counts: tuple[tuple[int, int], ...] = ()
+    peer_rollback: str = ""
 
 
 @contextlib.contextmanager
@@ -145,7 +149,7 @@ def trust_disk(data_directory: Path) -> None:
     if fault := find_etcd_fault(data_directory, marker):
         raise ConfigurationError(f"{data_directory} cannot be trusted: {fault}")
     sync_copied_directory(data_directory)
-    write_marker(data_directory, msgspec.structs.replace(marker, fault=""))
+    write_marker(data_directory, msgspec.structs.replace(marker, fault="", peer_rollback=""))
 
 
 def sync_copied_directory(data_directory: Path) -> None:

@@ -13,6 +13,8 @@ from cutlayer.etcd.disk_identity import DiskStamp, DiskState
 _MARKER_INTERVAL_SECONDS = 0.25
 _SLOW_WRITE_SECONDS = 0.2
 _SLOW_WRITE_COUNT = 3
+_MIN_SKIPPED_COUNT = 1 << 28  # Two years of marker writes.
+_MAX_SKIPPED_INTERVALS = 64
 
 
 class DiskReport(msgspec.Struct, frozen=True):
@@ -22,6 +24,7 @@ class DiskReport(msgspec.Struct, frozen=True):
     state: DiskState
     initial_member_ids: tuple[str, ...]
     remembered_stamp: DiskStamp | None
+    skipped_counts: tuple[tuple[int, int], ...] = ()
 
 
 class DiskTracker:
@@ -34,6 +37,7 @@ class DiskTracker:
         self._wal_directory = disk_identity.get_wal_directory(data_directory)
         self._peer_stamps = dict(self.marker.peer_stamps)
         self._slow_write_count = 0
+        self._may_be_reverted = self.marker.state != "empty"
         self._marker_lock = asyncio.Lock()
         disk_identity.write_marker(data_directory, self.marker)
 
@@ -45,7 +49,11 @@ class DiskTracker:
     def get_report(self, asking_index: int) -> DiskReport:
         marker, remembered_stamp = self.marker, self._peer_stamps.get(asking_index)
         return DiskReport(
-            self._get_stamp(), marker.state, marker.initial_member_ids, remembered_stamp
+            self._get_stamp(),
+            marker.state,
+            marker.initial_member_ids,
+            remembered_stamp,
+            marker.skipped_counts,
         )
 
     def remember_stamp(self, index: int, stamp: DiskStamp) -> None:
@@ -56,6 +64,29 @@ class DiskTracker:
     def is_rolled_back(self, report: DiskReport) -> bool:
         """Return whether a peer's `report` remembers a later state of this disk."""
         return _is_later(report.remembered_stamp, self._get_stamp())
+
+    def has_voted_after_rollback(self, index: int, report: DiskReport) -> bool:
+        """Return whether server `index` has started etcd without a state that it once reported."""
+        stamp = self._peer_stamps.get(index)
+        return (
+            stamp is not None
+            and stamp.disk_id == report.stamp.disk_id
+            and any(start < stamp.write_count < end for start, end in report.skipped_counts)
+        )
+
+    async def record_etcd_start(self) -> None:
+        """Skip the write counts that this disk may have used before an undetected revert.
+
+        The wall clock only makes the interval cover the skips of the reverted runs. A wrong clock
+        cannot put a count of the disk's real history into it.
+        """
+        if not self._may_be_reverted:
+            return await self.update_marker()
+        self._may_be_reverted = False
+        start = self.marker.write_count
+        end = max(time.time_ns(), start + _MIN_SKIPPED_COUNT)
+        skipped_counts = (*self.marker.skipped_counts, (start, end))[-_MAX_SKIPPED_INTERVALS:]
+        await self.update_marker(write_count=end, skipped_counts=skipped_counts)
 
     async def track_wal(self) -> None:
         """Make every copy of the marker out of date as soon as etcd has written after it."""
@@ -79,8 +110,8 @@ class DiskTracker:
                     self.marker,
                     write_count=self.marker.write_count + 1,
                     peer_stamps=dict(self._peer_stamps),
-                    **changes,
                 )
+                marker = msgspec.structs.replace(marker, **changes)
                 await asyncio.to_thread(disk_identity.write_marker, self._data_directory, marker)
                 self.marker = marker
 

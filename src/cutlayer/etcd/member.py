@@ -11,6 +11,7 @@ committed a write. See docs/recovery.md.
 import asyncio
 import contextlib
 import logging
+import math
 import shutil
 import time
 from collections.abc import Awaitable, Callable, Mapping, Sequence
@@ -43,6 +44,10 @@ _YIELD_INTERVAL_SECONDS = 30.0
 _REPORT_TIMEOUT_FACTOR = 5
 
 
+class _PeerRollbackError(Exception):
+    """This member must neither run nor be discarded: its peers may have another Raft history."""
+
+
 class EtcdMember:
     """`is_ready` is true while this server's disk may count towards a majority.
 
@@ -73,7 +78,7 @@ class EtcdMember:
         self._gateway = EtcdGateway(servers, server_directory.create_peer_client_context())
         self._cluster = EtcdCluster(self._gateway, self._index)
         self._crash_count = 0
-        self._report_deadline: float | None = None
+        self._report_deadline = self._majority_reached_at = -math.inf
         self.disk = DiskTracker(data_directory, server_directory.config.server_name)
 
     @property
@@ -90,6 +95,9 @@ class EtcdMember:
             while True:
                 try:
                     await self._advance_state()
+                except _PeerRollbackError as error:
+                    self.is_ready = False
+                    self._set_unavailable(str(error))
                 except EtcdError as error:
                     reason = self._marker.fault or "it is empty"
                     self._set_unavailable(
@@ -101,6 +109,7 @@ class EtcdMember:
             await self._gateway.close()
 
     async def _advance_state(self) -> None:
+        self._require_no_peer_rollback()
         if self._marker.fault:
             await self._discard_member()
         elif self._marker.state == "empty":
@@ -157,11 +166,13 @@ class EtcdMember:
         if server_count < self._gateway.majority:
             self._set_unavailable("waiting for a majority of the servers")
             return False
-        if self._report_deadline is None:
-            failure_timeout = self._server_directory.config.failure_timeout_seconds
-            self._report_deadline = time.monotonic() + _REPORT_TIMEOUT_FACTOR * failure_timeout
-        is_complete = server_count == len(self._gateway.servers)
-        return is_complete or time.monotonic() > self._report_deadline
+        now = time.monotonic()
+        timeout = _REPORT_TIMEOUT_FACTOR * self._server_directory.config.failure_timeout_seconds
+        # One lost reply does not restart the timeout, or it would never end on a lossy link.
+        if now > self._majority_reached_at + timeout:
+            self._report_deadline = now + timeout
+        self._majority_reached_at = now
+        return server_count == len(self._gateway.servers) or now > self._report_deadline
 
     async def _discard_member(self) -> None:
         """Remove this server's member and its data, if the others can commit without it."""
@@ -213,7 +224,7 @@ class EtcdMember:
             f"--initial-cluster={','.join(f'{index}={url}' for index, url in peer_urls.items())}",
             f"--initial-cluster-state={'new' if is_bootstrapping else 'existing'}",
         ]
-        await self.disk.update_marker()
+        await self.disk.record_etcd_start()
         started_at = time.monotonic()
         process = asyncio.create_task(self._run_process(arguments))
         tasks: list[asyncio.Task[Any]] = [
@@ -327,10 +338,23 @@ class EtcdMember:
     async def _collect_reports(self) -> Mapping[int, DiskReport]:
         reports = await self._query_peers()
         for index, report in reports.items():
+            if self.disk.has_voted_after_rollback(index, report):
+                await self.disk.update_marker(
+                    peer_rollback=f"server {index} has voted on a reverted disk"
+                )
+                self._require_no_peer_rollback()
             self.disk.remember_stamp(index, report.stamp)
             if self.disk.is_rolled_back(report):
                 await self._record_fault(f"server {index} remembers a later state of it")
         return reports
+
+    def _require_no_peer_rollback(self) -> None:
+        if self._marker.peer_rollback:
+            raise _PeerRollbackError(
+                f"{self._marker.peer_rollback}, so the other servers may lack acknowledged "
+                f"batches, leaves and suspensions; to accept that loss, stop this server, delete "
+                f"{self._data_directory} and start it again"
+            )
 
     async def _record_fault(self, fault: str) -> None:
         self.is_ready = self.is_verified = False
