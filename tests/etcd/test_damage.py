@@ -254,6 +254,34 @@ async def test_offline_check_ignores_a_swap_that_a_snapshot_replaced(harness, mo
     assert not await stop_and_check_first_member(harness)
 
 
+async def test_offline_checks_across_wal_segments(harness):
+    harness.start(0)
+    await harness.wait_until_healthy()
+    data_directory = harness.data_directories[0]
+    wal_directory = disk_identity.get_wal_directory(data_directory)
+    first_segment = disk_identity.find_last_segment(wal_directory)
+    # The branch that is not taken fills the WAL, and leaves the database small.
+    put = {"request_put": {"key": b"padding", "value": bytes(1_000_000)}}
+    while disk_identity.find_last_segment(wal_directory) == first_segment:
+        await harness.gateway.call(0, "kv/txn", {"failure": [put]}, timeout=60)
+    await harness.wait_until_stored(0)
+    tracker = harness.members[0].disk
+    await wait_until(lambda: tracker.marker.watermark.segment > first_segment)
+    await harness.kill(0)
+    assert not disk_identity.find_etcd_fault(data_directory, tracker.marker)
+
+    database = harness.get_database_file(0)
+    intact = database.read_bytes()
+    database.write_bytes(drop_latest_revisions(intact))
+    assert "lost a commit" in disk_identity.find_etcd_fault(data_directory, tracker.marker)
+    database.write_bytes(intact)
+    (wal_directory / tracker.marker.watermark.segment).rename(data_directory / "segment")
+    assert "lost synced records" in disk_identity.find_etcd_fault(data_directory, tracker.marker)
+    (data_directory / "segment").rename(wal_directory / tracker.marker.watermark.segment)
+    (wal_directory / first_segment).unlink()  # As etcd purges it after a snapshot.
+    assert not disk_identity.find_etcd_fault(data_directory, tracker.marker)
+
+
 async def test_offline_check_accepts_unknown_formats(harness):
     database = harness.get_database_file(0)
     wal_directory = disk_identity.get_wal_directory(harness.data_directories[0])
