@@ -64,14 +64,21 @@ def test_old_machine_is_refused_and_disturbs_nobody(cluster, old_machine):
     assert not cluster.wait_until_healthy().servers[2].refusal
 
 
-@pytest.mark.xfail(reason="etcd accepts every certificate of the server CA", strict=True)
 async def test_etcd_refuses_the_old_key(cluster, old_machine):
     context = ServerDirectory(old_machine.get_server_directory(2)).create_peer_client_context()
     gateway = EtcdGateway(cluster.addresses, context)
+    context = ServerDirectory(cluster.get_server_directory(2)).create_peer_client_context()
+    successor_gateway = EtcdGateway(cluster.addresses, context)
     try:
-        with pytest.raises(EtcdError):
-            await gateway.call(0, "maintenance/status", {}, timeout=60)
+        for index in range(3):
+            await successor_gateway.call(index, "maintenance/status", {}, timeout=60)
+            await successor_gateway.probe_peer_port(index, timeout=60)
+            with pytest.raises(EtcdError):
+                await gateway.call(index, "maintenance/status", {}, timeout=60)
+            with pytest.raises(EtcdError):
+                await gateway.probe_peer_port(index, timeout=60)
     finally:
+        await successor_gateway.close()
         await gateway.close()
 
 

@@ -27,23 +27,42 @@ class PeerIdentity(NamedTuple):
 
     name: str
     generation: int
+    serial_number: str
 
     @classmethod
     def from_connection(cls, writer: asyncio.StreamWriter) -> Self:
-        subject = dict(pair for (pair,) in writer.get_extra_info("peercert")["subject"])
-        return cls(subject["userId"], int(subject.get("generationQualifier", 0)))
+        certificate = writer.get_extra_info("peercert")
+        subject = dict(pair for (pair,) in certificate["subject"])
+        generation = int(subject.get("generationQualifier", 0))
+        return cls(subject["userId"], generation, certificate["serialNumber"])
+
+    def get_certificate_entry(self) -> dict[str, int]:
+        """Return the GenerationTable entry that records this certificate's serial number."""
+        return {f"{self.name}/{self.serial_number}": self.generation + 1}
 
     def is_replaced(self, generations: Mapping[str, int]) -> bool:
         return self.generation < generations.get(self.name, 0)
 
 
 class GenerationTable:
-    """`latest` maps certificate names to generations. Peers restore a lost or damaged file."""
+    """`latest` maps certificate names to generations. Peers restore a lost or damaged file.
+
+    It also maps `NAME/SERIAL`, for each certificate that a server has presented, to the lowest
+    generation that replaces that certificate. `SERIAL` is hexadecimal.
+    """
 
     def __init__(self, data_directory: Path) -> None:
         self._path = path = data_directory / FILE_NAME
         content = decode_checked(path.read_bytes(), FORMAT_VERSION, path) if path.exists() else None
         self.latest = msgspec.json.decode(content or b"{}", type=dict[str, int])
+
+    def find_replaced_serial_numbers(self) -> set[int]:
+        serial_numbers = set()
+        for key, replacing_generation in self.latest.items():
+            name, _, serial_number = key.partition("/")
+            if serial_number and self.latest.get(name, 0) >= replacing_generation:
+                serial_numbers.add(int(serial_number, 16))
+        return serial_numbers
 
     def merge_generations(self, generations: Mapping[str, int]) -> bool:
         """Store those that are higher, and return whether there were any. Raises OSError."""

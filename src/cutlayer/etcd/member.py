@@ -27,6 +27,7 @@ from cutlayer.etcd.disk_tracker import DiskReport, DiskTracker
 from cutlayer.etcd.gateway import EtcdError, EtcdGateway
 from cutlayer.etcd.peer_proxy import serve_peer_proxy
 from cutlayer.etcd.process import EtcdExit, build_flags, find_etcd_command, run_etcd
+from cutlayer.etcd.revocation import RevocationList
 from cutlayer.etcd.wal import WalWatermark
 from cutlayer.protocol.records import ServerAddress
 
@@ -79,6 +80,7 @@ class EtcdMember:
         self._cluster = EtcdCluster(self._gateway, self._index)
         self._crash_count = 0
         self._report_deadline = self._majority_reached_at = -math.inf
+        self._revocation_list = RevocationList(server_directory, data_directory)
         self.disk = DiskTracker(data_directory, server_directory.config.server_name)
 
     @property
@@ -219,11 +221,13 @@ class EtcdMember:
         arguments = [
             *self._command,
             *build_flags(self._server_directory, self._etcd_directory, self._listen_host, address),
+            *self._revocation_list.flags,
             f"--name={self._index}",
             f"--initial-advertise-peer-urls={peer_urls[self._index]}",
             f"--initial-cluster={','.join(f'{index}={url}' for index, url in peer_urls.items())}",
             f"--initial-cluster-state={'new' if is_bootstrapping else 'existing'}",
         ]
+        await asyncio.to_thread(self._revocation_list.update_file)
         await self.disk.record_etcd_start()
         started_at = time.monotonic()
         process = asyncio.create_task(self._run_process(arguments))
@@ -328,6 +332,7 @@ class EtcdMember:
         next_yield_at = 0.0
         while not self._marker.fault:
             await asyncio.sleep(_MONITOR_INTERVAL_SECONDS)
+            await asyncio.to_thread(self._revocation_list.update_file)
             await self._collect_reports()
             with contextlib.suppress(EtcdError):
                 await self._cluster.reclaim_space()
