@@ -87,6 +87,11 @@ class EtcdMember:
     def _marker(self) -> DiskMarker:
         return self.disk.marker
 
+    @property
+    def rollback_alarm(self) -> str:
+        """Why the other servers may lack commits that this disk has, or ""."""
+        return self._marker.peer_rollback
+
     def set_servers(self, servers: Sequence[ServerAddress]) -> None:
         """Use new addresses for the same number of servers."""
         self._gateway.servers = servers

@@ -174,6 +174,7 @@ class Node:
                 if self._etcd:
                     tasks.create_task(self.peers.run(self._listen_host, self.pool.cache_inbox))
                     tasks.create_task(self._etcd[0].run())
+                    tasks.create_task(self._report_peer_rollback(self._etcd[0]))
                     tasks.create_task(self._keep_etcd_leadership(*self._etcd))
                 # The pool stops first: its control requests add tasks, which a stopping group bars.
                 await self.pool.run(worker_count, listener, self._steps.choose_worker)
@@ -285,6 +286,12 @@ class Node:
             previous_update_at, updated_at = updated_at, time.monotonic()
             self.gauges.update(self._steps.update_gauges(updated_at - previous_update_at))
             await asyncio.sleep(GAUGE_SECONDS)
+
+    async def _report_peer_rollback(self, member: EtcdMember) -> None:
+        while not member.rollback_alarm:
+            await asyncio.sleep(GAUGE_SECONDS)
+        with self.driver.update() as machine:
+            machine.chain.alarm = member.rollback_alarm
 
     async def _keep_etcd_leadership(self, member: EtcdMember, log: EtcdLog) -> None:
         """A swap takes one round trip fewer when the coordinator's member leads etcd.
