@@ -19,8 +19,6 @@ directory again, and a cluster of two could not commit it while the server is aw
 **Cost.** An earlier directory cannot be used again once a later one has connected. Directories from
 before 0.6.0 all have generation 0, so two of them are still told apart only by their addresses.
 
-**Still open.** etcd accepts the old key. The old machine does not use it, because it starts and changes
-no member without its peers' reports, but a thief could. That needs revocation lists for etcd, which
-were not tried.
+etcd's ports needed [a separate fix](bug-replaced-server-key-opens-etcd.md).
 
 **Tests.** `tests/admin/test_replaced_server.py`, and for the cache `tests/server/cache/test_process.py`.

@@ -12,6 +12,10 @@ connections were not yet open then.
 **Fix.** etcd starts at once only if every peer has answered. Otherwise the server keeps asking for five
 failure timeouts after it first had a majority. Each query waits for one failure timeout.
 
+A review of the code found that this timeout ran only once in a process: a server that had briefly
+reached a majority did not wait when the peers returned later. It now restarts after an equally long
+time without a majority (`test_report_timeout_restarts_when_the_majority_returns`).
+
 **Cost.** While a server is down, another one's restart takes 3 s longer. A peer that stays silent
 for that long still cannot report a rollback.
 

@@ -1,13 +1,43 @@
-# A reverted volume votes if no peer remembers it (open)
+# A reverted volume votes if no peer remembers it (open, now reported)
 
 **Found by** the design work on [disk loss](disk-loss.md), and confirmed by an independent test of the core, run by a model.
 
-**Symptom.** After a block-level revert, a server that reaches only peers which never saw its later state votes as if it were intact.
+**Symptom.** Three real servers, with B's data on a loop device. C stops, B's image is copied, and A and B acknowledge a join and 45 steps.
+Both stop, B's image is reverted, and B and C start. The clinic and its steps are gone. Another clinic trains for 15 s, and A returns.
+It took the new history and called itself available. For the 48 s observed, the only warning was that its etcd member commits nothing.
 
-**Cause.** Such a disk is bit for bit one that stopped at the snapshot, so nothing on it can show the revert.
+**The vote cannot be prevented.** Compare two runs:
 
-**State.** A distant peer's report is now awaited, which closes the case in which a running server remembers. The remaining one needs a
-witness outside the volume, such as a hardware counter, or waiting for every server at each start, which would end the tolerance of a
-lost minority. Neither was built. Random damage to etcd's database did not make a member lose a commit.
+1. C stops, B's volume is copied, A and B commit, both stop, and B is reverted.
+2. C stops, and A and B lose power at the moment of that copy. A never returns.
 
-**Test.** `tests/etcd/test_reverted_volume.py`, expected to fail.
+B and C start with the same bytes and receive the same messages in both, and their clocks can be equal too. In run 2 they must commit,
+because a majority restarts by itself. So they commit in run 1. Only state outside the volume separates the runs. A file on a second
+volume is reverted with a virtual machine, and is absent in the default layout. A hardware counter was not tried.
+A record of a clean stop does not help: run 2 can end with one too.
+
+**Why the loss was silent.** A remembers B's write count. B's count went on from the reverted value, and soon passed it.
+The alarm for a commit log that went back compares version numbers, which the new history had passed as well.
+
+**Fix for that.** Before a process first starts etcd, it raises the write count to the time in nanoseconds, and by at least 2^28.
+The marker and the reports list the last 64 skipped intervals. If A remembers a count inside one, B has voted without that state.
+A then stores the finding, keeps its etcd member stopped, and raises the alarm. No version number is involved, so a rollback
+of one version is no special case. A wrong clock cannot cause an alarm, because no count of B's real history lies in an interval.
+With the same schedule, A refused at once.
+
+**Rejected.** Stopping B and C too. The evidence proves the revert, but not that a batch was lost, and they have acknowledged new steps.
+
+**Cost.** Two fields in the marker and one in the report, which earlier releases ignore. A revert that lost nothing also raises the alarm
+if only an absent server remembered it. A report that arrives just after the timeout used to make B rejoin, and now raises the alarm.
+
+**Still open.**
+
+- A samples B's count once a second and stores it within 0.25 s, so it can miss a revert to B's last 1.25 s. It also misses one if B has been wiped since.
+- A's node still fetches the new history's versions over its own.
+- A receipt holds only a version number. It raises the alarm until the new history has reached that number. Afterwards, a clinic that lost
+  steps gets `StepGapError`, and no alarm follows. Checking more needs the digests of old versions in the replicated state.
+- A damaged database that the write-ahead log cannot expose leaves the marker intact, so this evidence does not apply to it. Letting a
+  member with a later record accuse the majority was considered and not built: a damaged minority can hold a record that the others refused.
+  Random damage to etcd's database did not make a member lose a commit.
+
+**Tests.** `tests/etcd/test_reverted_volume.py`. The test of the vote itself is expected to fail.
