@@ -82,6 +82,19 @@ async def test_etcd_refuses_the_old_key(cluster, old_machine):
         await gateway.close()
 
 
+@pytest.mark.xfail(reason="no server knows the certificate's serial number", strict=True)
+async def test_etcd_refuses_an_old_key_that_no_node_has_seen(cluster, tmp_path):
+    directory, admin = ServerDirectory(tmp_path), cluster.admin.async_admin.directory
+    directory.write_credentials(admin.load_authority("server"), "server-2", "127.0.0.1")
+    directory.server_ca_file.write_bytes(admin.server_ca_file.read_bytes())
+    gateway = EtcdGateway(cluster.addresses, directory.create_peer_client_context())
+    try:
+        with pytest.raises(EtcdError):
+            await gateway.call(0, "maintenance/status", {}, timeout=60)
+    finally:
+        await gateway.close()
+
+
 def test_machine_exits_instead_of_adopting_its_successors_address(cluster, old_machine):
     """Its data has the change of address and its directory lacks it, as after a hang."""
     directory = ServerDirectory(cluster.get_server_directory(2))
