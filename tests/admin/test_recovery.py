@@ -157,6 +157,20 @@ def test_second_recovery_revokes_a_key_that_later_evidence_shows_as_retiring(
     run_command(cluster, "revoke", client.name)
 
 
+def test_second_recovery_keeps_the_new_key_of_a_client_that_the_first_dropped(cluster, tmp_path):
+    run_command(cluster, "backup", tmp_path / "older")
+    cluster.join_clients(["dropped"])
+    backup = read_backup(cluster, tmp_path / "newer")
+    replace_key(cluster, "dropped", tmp_path / "new-key")
+    expected = read_backup(cluster, tmp_path / "newest").version.clients["dropped"]
+    admin = shutil.copytree(cluster.admin_directory, tmp_path / "lost" / "admin")
+    first, second = tmp_path / "first", tmp_path / "second"
+    run_command(cluster, "recover", tmp_path / "older", first, "--admin", admin)
+    run_command(cluster, "recover", tmp_path / "newer", second, "--admin", first / "admin")
+    recovered = Backup.decode((second / "server-0" / "recovery").read_bytes(), backup.cluster_id)
+    assert recovered.version.clients["dropped"].key_fingerprint == expected.key_fingerprint
+
+
 def test_state_directory_repeats_a_leave_that_the_cluster_lost(cluster, make_batch, tmp_path):
     running, restarted, removed = cluster.join_clients(["running", "restarted", "notified"])
     run_command(cluster, "backup", tmp_path / "backup")

@@ -4,10 +4,11 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
-from cutlayer.deployment.membership import merge_records
-from cutlayer.protocol.records import ClientRecord, ClientState, InvitationRecord
+from cutlayer.deployment.membership import RegistrySnapshot, merge_records
+from cutlayer.protocol.records import ClientRecord, ClientState, InvitationRecord, LedgerEntry
 from cutlayer.state.registry import Enroll, RegistryChanges, SetClientState
 from cutlayer.state.version import Version
+from cutlayer.storage.backup import describe_membership
 
 RECOVERY_NUMBER = 1000
 Clients = dict[str, ClientRecord]
@@ -88,3 +89,28 @@ def test_versions_stay_unset_below_level_3() -> None:
     for clients in (joined, suspended, replaced, merge_records(suspended, replaced)):
         assert clients["clinic"].key_version is msgspec.UNSET
         assert clients["clinic"].state_version is msgspec.UNSET
+
+
+def test_invitation_after_recovery_retires_the_key_of_late_evidence() -> None:
+    older = enroll_key({}, "first", 1)
+    evidence = RegistrySnapshot(version=6, clients=enroll_key(older, "second", 5))
+    invited = RegistrySnapshot(
+        version=RECOVERY_NUMBER + 1,
+        recovery_number=RECOVERY_NUMBER,
+        clients=older,
+        retiring_keys=frozenset({"first"}),
+    )
+    merged = evidence.merge(invited)
+    assert "second" in merged.retiring_keys
+    revoked = merged.merge(replace(invited, version=RECOVERY_NUMBER + 2, retiring_keys=frozenset()))
+    assert not revoked.retiring_keys | revoked.earlier_retiring_keys
+
+
+def test_step_dated_by_a_fast_clock_hides_no_retiring_key() -> None:
+    version = replace(
+        Version(2, b"", {}, ()),
+        clients=enroll_key({}, "stolen", 1),
+        invitations={"secret": InvitationRecord("clinic", expires_at=10.0, replaces_key=True)},
+        ledger={"other": LedgerEntry(step_id=1, seen_at=1e6)},
+    )
+    assert describe_membership(version).retiring_keys == {"stolen"}

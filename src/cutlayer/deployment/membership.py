@@ -31,7 +31,15 @@ class RegistrySnapshot(ConfigFile, frozen=True, kw_only=True):
         if older.recovery_number != newer.recovery_number:
             earlier_keys |= older.retiring_keys
         clients = merge_records(older.clients, newer.clients)
-        return replace(newer, clients=clients, earlier_retiring_keys=earlier_keys)
+        # An invitation also replaces an earlier key of its client that a recovery had lost.
+        retiring_keys = newer.retiring_keys | {
+            clients[name].key_fingerprint
+            for name, record in newer.clients.items()
+            if record.key_fingerprint in newer.retiring_keys
+        }
+        return replace(
+            newer, clients=clients, retiring_keys=retiring_keys, earlier_retiring_keys=earlier_keys
+        )
 
 
 def merge_records(

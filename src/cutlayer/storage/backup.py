@@ -187,14 +187,11 @@ def create_first_record(version: Version) -> CommitRecord:
 
 
 def describe_membership(version: Version) -> RegistrySnapshot:
-    """An invitation that had expired by the latest step can no longer replace a key."""
-    latest_time = max((entry.seen_at for entry in version.ledger.values()), default=0.0)
+    """An expired invitation counts too, because `version` holds no time of a majority."""
     retiring_keys = frozenset(
         version.clients[invitation.name].key_fingerprint
         for invitation in version.invitations.values()
-        if invitation.replaces_key
-        and invitation.name in version.clients
-        and invitation.expires_at > latest_time
+        if invitation.replaces_key and invitation.name in version.clients
     )
     return RegistrySnapshot(
         version=version.number,

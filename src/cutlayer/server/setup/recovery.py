@@ -69,7 +69,9 @@ def create_recovery_directory(
         tokens = filter(Path.exists, [old_admin.dashboard_token_file])
         copy_shared_files(old_admin, (old_admin.certificate_file, *keys, *tokens), admin.path)
         write_config(admin.config_file, config)
-        write_config(get_membership_file(admin), describe_membership(backup.version))
+        write_config(
+            get_membership_file(admin), membership.merge(describe_membership(backup.version))
+        )
         for index in range(len(servers)):
             server = write_server_directory(staging_directory / f"server-{index}", admin, index)
             write_atomically(server.recovery_file, encoded)
