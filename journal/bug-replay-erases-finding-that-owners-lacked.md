@@ -32,3 +32,31 @@ depends on, and for their direction. Its rows have payload version 3, which rele
 
 **Tests.** `test_stored_output_of_a_class_that_the_owner_lacks_has_no_effect`, `test_replay_does_not_hold_a_finding_whose_label_is_unknown`,
 `test_without_offsets_a_row_is_not_given_a_class_that_its_owner_lacks`, `tests/tail/test_custom_targets.py`.
+
+## A joiner's negatives without offsets (open)
+
+**A mask on the live gradient helps, and is not merged.** If a client has no positives of a class, and absent clients hold most of them, that output
+gave the tail a gradient only on rows that predict it. The client still got the gradient of its whole loss, from a second pass. Under a softmax the
+label's logit must lose the same amount, or it lowers the class anyway. A custom loss's counts came from the targets of live and replayed rows.
+
+These are the absent teacher's sensitivities to COVID-19 before the joiners and at each later evaluation. Each is one run on one server, with frozen heads and the small tail.
+
+| Case | Without the mask | With it |
+|---|---|---|
+| One joiner, `balance_labels = false` | 55; 27, 36 | 47; 63, 65 |
+| The same with the ResNet tail | Not repeated | 70; 71, 70 |
+| The same with `cross_entropy` | 26; 7, 9 | 34; 21, 32 |
+| One joiner, `finding_offsets = false` | 25; 5, 10 | 21; 21, 37 |
+| 24 joiners, `balance_labels = false` | 79; 64, 53, 53 | 84; 81, 76, 68 |
+| 24 joiners, `finding_offsets = false` | Not run | 80; 70, 63, 61 |
+| 24 joiners, custom loss | 83; 69, 54, 38 | 83; 90, 71, 68 |
+
+With 24 joiners the sensitivity was still falling at the last evaluation. The mask's cluster test passed once and failed once with `cross_entropy`, for a reason that was not
+found, and no film run had trained heads. In a one-process emulation, `source` and `paediatric` joiners ended within 0.3 points of their AUROC without it.
+
+**What failed**, in that emulation, on one or two seeds:
+
+- A penalty on the fall of the mean output of replayed rows, or of their positives, cost 4 to 8 points of AUROC, and the sensitivity stayed at 0. The tail was undertrained in those runs.
+- Damping the live negatives by the fall on held-out positives left a loss of about 20 points with 24 joiners, against 25.
+- Under a custom loss, releasing the classes that a row's owner lacks did not let a later clinic teach one: its sensitivity stayed at 0. It reached 15 to 25 if
+  every client's lacked classes were also masked from the start.

@@ -6,6 +6,7 @@ figures and the attempts that failed.
 **Causes.** A tail that trained without offsets has learned the prevalences that they add. Extreme rows are found by the lower quartile of
 their pass, which one client can own. Replay's weight holds back a joiner with few, large batches.
 
-**State.** No new fix has been tried. The last of the three shows only in runs of `python -m experiments.learning`, and has no test.
+**State.** Clipping each row's gradient in a final BatchNorm too was not enough: with 5 of 8 rows 80 times too large, or 7 of 8 rows 10,000 times,
+the others kept at most 0.8 of their gradient. No new fix has been tried for the other two. The last of the three shows only in runs of `python -m experiments.learning`, and has no test.
 
 **Test.** `tests/tail/test_replay_limits.py`, expected to fail.
