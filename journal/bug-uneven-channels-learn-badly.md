@@ -6,6 +6,8 @@
 
 **Cause.** The tail's statistics are frozen, and a client's gain is one number for all channels.
 
-**State.** Release 0.4.0 fitted each channel, and that was removed for the reasons in that page. No new fix has been tried.
+**State.** Release 0.4.0 fitted each channel, and that was removed for the reasons in that page. One prototype standardized each channel
+by the first batch. In one run of the test below, with other random rows, it raised the accuracy from 0.51 to 0.68, and 0.9 is required.
+When a channel grew later, the fit was discarded. It was not kept.
 
 **Test.** `tests/tail/test_uneven_channels.py`, expected to fail.
