@@ -217,3 +217,11 @@ def test_inverted_labels_in_sorted_batches_conflict():
     outputs, labels = outputs[order], 1 - labels[order]
     assert not are_batches_sorted(labels, [32] * 64)
     assert find_conflicts(outputs, labels, True)
+
+
+@pytest.mark.xfail(reason="a tenth less margin counts as harm at the same AUROC", strict=True)
+def test_correcting_a_confounder_is_no_harm_while_the_classes_separate_as_well():
+    outputs, labels = draw_rows()
+    tracker, inverted = create_tracker(labels), [Conflict(1, 1, 2.0)]
+    tracker.find_harm(outputs, inverted)
+    assert tracker.find_harm(0.85 * outputs, inverted) is None

@@ -158,3 +158,9 @@ def test_random_labels_are_not_predictable():
     multilabel = msgspec.structs.replace(SETTINGS, loss="multilabel", finding_offsets=True)
     assert not are_labels_predictable([rare], multilabel)
     assert are_labels_predictable([msgspec.structs.replace(rare, loss=0.03)], multilabel)
+
+
+@pytest.mark.xfail(reason="no loss is below the baseline of a client with one class", strict=True)
+def test_large_client_with_one_class_does_not_disable_suspension():
+    screening = LedgerEntry(label_counts=(2000, 0), sample_count=2000, loss=0.001)
+    assert are_labels_predictable([LEARNED_ENTRY, screening], SETTINGS)
