@@ -1,6 +1,7 @@
 """Real etcd members under disk faults. `harness.commit()` fails if an earlier record was lost."""
 
 import asyncio
+import math
 import random
 import shutil
 import socket
@@ -209,8 +210,39 @@ async def test_hung_member_is_restarted_when_the_quorum_needs_it(harness, monkey
     await wait_until(lambda: not hung_process.is_running())
     await harness.commit()
     assert harness.get_disk_id(0) == disk_id
-    if not other_process.is_running():
-        pytest.xfail("the healthy member is sometimes restarted too")
+    assert other_process.is_running()
+
+
+def fail_own_probes(harness, monkeypatch, peer_commit_limit):
+    """Fail member 0's own writes until it has seen `peer_commit_limit` commits of its peers."""
+    cluster, peer_commits = harness.members[0]._cluster, []
+    commit_barrier, find_quorum_peer = cluster.commit_barrier, cluster.find_quorum_peer
+
+    async def commit_or_fail(index):
+        if index == 0 and len(peer_commits) < peer_commit_limit:
+            raise EtcdError("timeout")
+        return await commit_barrier(index)
+
+    async def record_peer_commit():
+        peer_commits.append(await find_quorum_peer())
+        return peer_commits[-1]
+
+    monkeypatch.setattr(cluster, "commit_barrier", commit_or_fail)
+    monkeypatch.setattr(cluster, "find_quorum_peer", record_peer_commit)
+    return peer_commits
+
+
+@pytest.mark.parametrize("peer_commit_limit", [1, 2, math.inf])
+async def test_member_is_restarted_only_if_it_fails_after_the_quorum_returned(
+    harness, monkeypatch, peer_commit_limit
+):
+    monkeypatch.setattr(etcd_member, "_STALL_TIMEOUT_SECONDS", 0.5)
+    member, process = harness.members[0], harness.find_process(0)
+    member.is_verified = False
+    await wait_until(lambda: member.is_verified)  # This probe has used the shorter timeout.
+    peer_commits = fail_own_probes(harness, monkeypatch, peer_commit_limit)
+    await wait_until(lambda: peer_commits and (member.is_verified or not process.is_running()))
+    assert process.is_running() == math.isfinite(peer_commit_limit)
 
 
 async def test_member_that_hangs_before_its_first_commit_is_restarted(harness, monkeypatch):

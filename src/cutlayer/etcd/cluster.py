@@ -30,6 +30,7 @@ _JOIN_LOOKUP_TIMEOUT_SECONDS = 30.0
 _MAINTENANCE_TIMEOUT_SECONDS = 60.0
 _FIRST_MEMBER_TIMEOUT_SECONDS = 5.0
 _FIRST_MEMBER_POLL_SECONDS = 0.05
+_STALL_PROBE_COUNT = 3
 
 
 class Member(msgspec.Struct, frozen=True):
@@ -159,6 +160,22 @@ class EtcdCluster:
             await self._get_own_status()
             return True
         return False
+
+    async def is_own_member_stalled(self) -> bool:
+        """Return whether writes through this member fail between commits of its peers.
+
+        A quorum that has just returned explains earlier failures, and an election one more.
+        """
+        try:
+            await self.find_quorum_peer()
+            for _ in range(_STALL_PROBE_COUNT):
+                with contextlib.suppress(EtcdError):
+                    await self.commit_barrier(self._own_index)
+                    return False
+                await self.find_quorum_peer()
+        except EtcdError:
+            return False
+        return True
 
     async def yield_leadership(self) -> bool:
         """Pass the leadership to the peer that commits first. Return False on a follower."""

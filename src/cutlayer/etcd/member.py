@@ -316,8 +316,7 @@ class EtcdMember:
                         return
                     if not await self._gateway.accepts_peers(self._index):
                         return
-                    with contextlib.suppress(EtcdError):
-                        await self._cluster.find_quorum_peer()
+                    if await self._cluster.is_own_member_stalled():
                         return
                     deadline = time.monotonic() + _STALL_TIMEOUT_SECONDS
                 await asyncio.sleep(_POLL_INTERVAL_SECONDS)
