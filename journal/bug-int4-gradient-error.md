@@ -15,9 +15,13 @@ one run on eight synthetic images with a float32 tail: that error, and the KB of
 | Reference, untrained | 0.37, 9 | 0.13, 33 | 0.05, 66 | 0, 70 |
 
 `split` has only random images, on which ResNet-50's `int8` had 0.09, so the limit is below 0.1. The reply's unbiased rounding is
-not counted. Sessions now name `bfloat16` to clinics on 0.4.0 for every tail but the reference one.
+not counted. Sessions now name `bfloat16` to clinics on 0.4.0, unless the tail is the reference one.
 
-**Cost.** The bytes above. Clinics on 0.3.0 refuse the key `wire_format`, so they stop with any tail but the reference one.
+**A failed attempt.** The first version named `bfloat16` for every such task. Clinics on 0.3.0 refuse the key `wire_format`, so an upgrade of the
+servers would have stopped them, although they send exact values. A request for a session does not show the client's release. The key is now added only if
+the session has another key that 0.3.0 refuses, or the activations are tokens. With the remaining tasks, a clinic on 0.4.0 sends unbounded codes until it upgrades.
+
+**Cost.** The bytes above.
 
 **Open.** A task that `split` did not write keeps `int4`. That includes the reference task, whose gradient is as far off,
 and whose accuracy was within 0.3 points of float32.

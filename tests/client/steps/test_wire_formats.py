@@ -101,9 +101,16 @@ def test_train_command_sends_masked_int4_by_default(
     assert all(each.gradient_mask is not None for each in sent_batches)
 
 
-@pytest.mark.parametrize("shape", [[256, 64], [64, 4, 64]], ids=["tokens", "signed-feature-maps"])
+@pytest.mark.parametrize(
+    ("shape", "optional_key", "expected_wire_format"),
+    [
+        pytest.param([256, 64], "", "bfloat16", id="tokens"),
+        pytest.param([64, 4, 64], "augment = false", "bfloat16", id="signed-feature-maps"),
+        pytest.param([64, 4, 64], "", None, id="readable-by-0.3.0"),
+    ],
+)
 def test_token_task_trains_with_bounded_error_and_names_bfloat16_to_older_clients(
-    shape, tmp_path, monkeypatch
+    shape, optional_key, expected_wire_format, tmp_path, monkeypatch
 ):
     (tmp_path / "token_tail.py").write_text(
         "from torch import nn\n"
@@ -111,6 +118,7 @@ def test_token_task_trains_with_bounded_error_and_names_bfloat16_to_older_client
     )
     (tmp_path / "task.toml").write_text(
         f'[task]\ntail = "token_tail:build"\nactivation_shape = {shape}\nclass_count = 2\n'
+        f"[clinic]\n{optional_key}\n"
     )
     session_bodies = []
 
@@ -131,4 +139,4 @@ def test_token_task_trains_with_bounded_error_and_names_bfloat16_to_older_client
                 expected = exact_client.train_step(activations, labels, step_id=2).gradient
             gradient = client.train_step(activations, labels, step_id=1).gradient
     assert (gradient - expected).norm() < 0.4 * expected.norm()
-    assert session_bodies[-1]["clinic"]["wire_format"] == "bfloat16"
+    assert session_bodies[-1]["clinic"].get("wire_format") == expected_wire_format

@@ -5,10 +5,11 @@ from msgspec.structs import asdict, replace
 from cutlayer.deployment.certificates import get_request_fingerprint
 from cutlayer.protocol import api
 from cutlayer.protocol.errors import AuthenticationError, InvalidRequestError
+from cutlayer.protocol.formats.layout import has_features_last
 from cutlayer.protocol.invitation import check_client_name, digest_secret
 from cutlayer.protocol.operations import RenewalRequest
 from cutlayer.protocol.records import Identity, InvitationRecord
-from cutlayer.protocol.settings import describe_table
+from cutlayer.protocol.settings import REQUIRED_SESSION_NAMES, describe_table
 from cutlayer.server.node.node import Node
 from cutlayer.server.node.steps.receipts import create_receipt
 from cutlayer.state.ledger import EMPTY_ENTRY, authenticate_client, find_reference_scaling
@@ -142,8 +143,13 @@ class Enrollment:
         )
         tables = {"task": describe_table(reply.task), "clinic": describe_table(reply.clinic)}
         # The "int4" of 0.4.0 has no error bound, and was measured on the reference model only.
+        # A client of 0.3.0 refuses the key that turns it off, like every other optional key.
         is_reference = reply.task.tail == "cutlayer.reference.model:build_tail"
-        if reply.clinic.wire_format == "int4" and not is_reference:
+        has_optional_keys = not {*tables["task"], *tables["clinic"]} <= {*REQUIRED_SESSION_NAMES}
+        if reply.clinic.wire_format == "int4" and (
+            has_features_last(reply.task.activation_shape)
+            or (has_optional_keys and not is_reference)
+        ):
             reply = replace(reply, wire_format="int4")
             tables["clinic"]["wire_format"] = "bfloat16"
         return asdict(reply) | tables
