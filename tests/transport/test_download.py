@@ -17,8 +17,11 @@ from cutlayer.protocol.api import Route
 from cutlayer.protocol.records import Identity
 from cutlayer.protocol.task import REFERENCE_TASK_FILE
 from cutlayer.server.ipc.worker_messages import ControlRequest, Failed
-from cutlayer.server.node.control import api as control_api
+from cutlayer.server.node.control import downloads
+from cutlayer.server.node.control.api import ControlApi
 from cutlayer.storage.backup import Backup
+from cutlayer.transport.connection import Request
+from cutlayer.transport.download import Download
 
 HEAD_WEIGHTS = safetensors.torch.save({"weight": torch.arange(250_000.0)})
 
@@ -99,6 +102,22 @@ async def test_backup_from_before_a_leave_is_not_resumed(cluster):
     assert not backup.version.ledger["leaver"].label_counts
 
 
+async def test_repeated_request_gets_the_export_that_was_built_for_the_first(cluster):
+    async def request_export(download):
+        request = Request("GET", "/admin/export", b"", download.get_headers(), 1 << 30)
+        async with admin.limit_call("export", 60) as call:
+            return await admin.send(request, lambda reply: reply.body, call, is_read_only=True)
+
+    first, second = (Download(lambda: None, is_immutable=False) for _ in range(2))
+    async with (
+        AsyncClient(cluster.state_directory) as client,
+        connect_admin(cluster, Link(), [0]) as admin,
+    ):
+        export = await request_export(first)
+        await client.train_step(torch.rand(2, 64, 16, 16), torch.arange(2))
+        assert await request_export(first) == export != await request_export(second)
+
+
 async def test_timeout_counts_only_the_time_without_progress(cluster):
     size = len(await asyncio.to_thread(cluster.admin.export))
     link = Link(bytes_per_second=size / 6)
@@ -110,7 +129,7 @@ async def test_timeout_counts_only_the_time_without_progress(cluster):
 
 
 async def test_reply_is_resumed_only_for_its_etag_and_role_until_it_expires(monkeypatch):
-    async def create_content(identity, body):
+    async def create_content():
         return os.urandom(10)
 
     async def send_request(etag="", offset=4, role="admin"):
@@ -118,9 +137,9 @@ async def test_reply_is_resumed_only_for_its_etag_and_role_until_it_expires(monk
             ControlRequest(1, Identity(role), "GET", "/v1/a", b"", "", etag, offset)
         )
 
-    monkeypatch.setattr(control_api, "MIN_RETENTION_SECONDS", 0)
-    api = control_api.ControlApi()
-    api.add_route("GET", "/a", "admin", create_content)
+    monkeypatch.setattr(downloads, "MIN_RETENTION_SECONDS", 0)
+    api = ControlApi()
+    api.add_download_route("/a", create_content)
     first = await send_request()
     assert (await send_request(first.etag)).body == first.body[4:]
     assert isinstance(await send_request(first.etag, role="client"), Failed)

@@ -22,6 +22,7 @@ RECEIPT_HEADER = "Cutlayer-Receipt"
 ACKNOWLEDGED_HEADER = "Cutlayer-Acknowledged"
 RATE_HEADER = "Cutlayer-Max-Bytes-Per-Second"
 PROGRESS_BACKOFF_HEADER = "Cutlayer-Progress-Backoff"
+DOWNLOAD_ID_HEADER = "Cutlayer-Download-Id"
 RESULT_HEADER = "Cutlayer-Result"
 STREAM_CONTENT_TYPE = "application/vnd.cutlayer.stream"
 PROGRESS_INTERVAL_SECONDS = 0.2

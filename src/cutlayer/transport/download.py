@@ -1,6 +1,9 @@
 """The received part of a long reply, from which the next attempt continues with an HTTP range."""
 
+import secrets
 from collections.abc import Callable
+
+from cutlayer.protocol.api import DOWNLOAD_ID_HEADER
 
 
 class Download:
@@ -13,15 +16,17 @@ class Download:
     def __init__(self, on_progress: Callable[[], None], *, is_immutable: bool) -> None:
         self.content = bytearray()
         self._etag = ""
+        self._download_id = secrets.token_hex(16)
         self._max_size = 0
         self._on_progress = on_progress
         self._is_immutable = is_immutable
 
     def get_headers(self) -> dict[str, str]:
+        headers = {} if self._is_immutable else {DOWNLOAD_ID_HEADER: self._download_id}
         if not self.content:
-            return {}
+            return headers
         condition = {} if self._is_immutable else {"If-Range": self._etag}
-        return {"Range": f"bytes={len(self.content)}-", **condition}
+        return {"Range": f"bytes={len(self.content)}-", **condition, **headers}
 
     def clear_content(self, new_etag: str = "") -> None:
         self.content, self._etag = bytearray(), new_etag

@@ -100,6 +100,7 @@ class ControlRequest(_WorkerMessage, frozen=True):
     receipt: str
     resumed_etag: str = ""
     offset: int = 0
+    download_id: str = ""
 
 
 class Admitted(_WorkerMessage, frozen=True):

@@ -35,7 +35,7 @@ class Administration:
         node.api.add_route("GET", "/admin/invitations", "admin", self._list_invitations)
         node.api.add_route("GET", "/admin/membership", "admin", self._get_membership)
         node.api.add_route("GET", "/admin/server-generations", "admin", self._list_generations)
-        node.api.add_route("GET", "/admin/backup", "admin", self._create_backup)
+        node.api.add_download_route("/admin/backup", self._create_backup)
         for path, handler, request_type in (
             ("/admin/client-state", self._set_client_state, operations.ClientStateRequest),
             ("/admin/revoke", self._revoke_invitations, operations.RevokeRequest),
@@ -149,7 +149,7 @@ class Administration:
             await asyncio.sleep(0.1)
         return False
 
-    async def _create_backup(self, identity: Identity, body: bytes) -> Buffer:
+    async def _create_backup(self) -> Buffer:
         version = await self._driver.read()
         files = await self._releases.read_files(version)
         backup = replace(

@@ -1,8 +1,6 @@
 """Routes the HTTP requests that are not batches. Workers forward them to the node."""
 
-import asyncio
 import logging
-import secrets
 from collections.abc import Awaitable, Callable
 from typing import Any, NamedTuple
 
@@ -17,12 +15,10 @@ from cutlayer.protocol.errors import (
 )
 from cutlayer.protocol.records import Identity, Role, require_role
 from cutlayer.server.ipc.worker_messages import ControlReply, ControlRequest, Failed
+from cutlayer.server.node.control.downloads import DownloadSource
 from cutlayer.system.buffers import Buffer, has_buffer
 
 Handler = Callable[[Identity, Any], Awaitable[object]]
-
-MIN_RETENTION_SECONDS = 120.0
-SLOW_LINK_BYTES_PER_SECOND = 250_000
 
 logger = logging.getLogger(__name__)
 
@@ -33,19 +29,10 @@ class _ControlRoute(NamedTuple):
     request_type: type | None
 
 
-class _RetainedReply(NamedTuple):
-    etag: str
-    body: Buffer
-    expiry: asyncio.TimerHandle
-
-
 class ControlApi:
-    """Keeps each path's last binary reply, such as a backup, so that its download can resume."""
-
     def __init__(self) -> None:
         self._routes: dict[tuple[str, str], _ControlRoute] = {}
-        self._retained_replies: dict[tuple[Role, str], _RetainedReply] = {}
-        self._discard_count = 0
+        self._downloads: dict[tuple[str, str], DownloadSource] = {}
 
     def add_route(
         self, method: str, path: str, role: Role, handler: Handler, request_type: type | None = None
@@ -58,45 +45,31 @@ class ControlApi:
         """
         self._routes[method, API_PREFIX + path] = _ControlRoute(role, handler, request_type)
 
+    def add_download_route(self, path: str, create_body: Callable[[], Awaitable[Buffer]]) -> None:
+        """Serve a long reply to admins at GET API_PREFIX + `path`, so that it can be resumed."""
+        self._downloads["GET", API_PREFIX + path] = DownloadSource(create_body)
+
     async def answer(self, request: ControlRequest) -> ControlReply | Failed:
-        key, offset = (request.identity.role, request.path), request.offset
-        retained = self._retained_replies.get(key)
-        if retained and retained.etag == request.resumed_etag and offset < len(retained.body):
-            return self._retain_reply(request, retained.etag, retained.body, offset)
-        discard_count = self._discard_count
         try:
+            if download := self._downloads.get((request.method, request.path)):
+                require_role(request.identity, "admin")
+                return await download.answer(request)
             result = await self._call_handler(request)
+            if isinstance(result, bytes):
+                return ControlReply(request.request_id, "application/octet-stream", result)
+            if isinstance(result, str):
+                return ControlReply(request.request_id, "text/plain", result.encode())
+            return ControlReply(request.request_id, "application/json", msgspec.json.encode(result))
         except CutlayerError as error:
             return Failed(request.request_id, ErrorReply.from_error(error))
         except Exception:
             logger.exception("%s %r failed", request.method, request.path)
             return Failed(request.request_id, ErrorReply("error", "internal error; see the log"))
-        if isinstance(result, bytes | memoryview):
-            reply = self._retain_reply(request, f'"{secrets.token_hex(16)}"', result, 0)
-            if discard_count != self._discard_count:  # It may be from before a leave.
-                self._retained_replies.pop(key).expiry.cancel()
-            return reply
-        if isinstance(result, str):
-            return ControlReply(request.request_id, "text/plain", result.encode())
-        return ControlReply(request.request_id, "application/json", msgspec.json.encode(result))
 
     def discard_retained_replies(self) -> None:
         """Call this after a leave, since a backup holds each client's label counts."""
-        self._discard_count += 1
-        while self._retained_replies:
-            self._retained_replies.popitem()[1].expiry.cancel()
-
-    def _retain_reply(
-        self, request: ControlRequest, etag: str, body: Buffer, offset: int
-    ) -> ControlReply:
-        """Return `body` from `offset`, and keep it until a slow link can have carried that."""
-        key, remainder = (request.identity.role, request.path), memoryview(body)[offset:]
-        if previous := self._retained_replies.get(key):
-            previous.expiry.cancel()
-        seconds = MIN_RETENTION_SECONDS + len(remainder) / SLOW_LINK_BYTES_PER_SECOND
-        expiry = asyncio.get_running_loop().call_later(seconds, self._retained_replies.pop, key)
-        self._retained_replies[key] = _RetainedReply(etag, body, expiry)
-        return ControlReply(request.request_id, "application/octet-stream", remainder, etag, offset)
+        for download in self._downloads.values():
+            download.discard_replies()
 
     async def _call_handler(self, request: ControlRequest) -> object:
         if not request.path.startswith(f"{API_PREFIX}/"):

@@ -50,7 +50,7 @@ class Inspection:
         node.api.add_route("GET", "/admin/metrics", "admin", self._get_metrics)
         node.api.add_route("GET", "/health", "anonymous", self._get_health)
         node.api.add_route("GET", "/admin/status", "admin", self._get_status)
-        node.api.add_route("GET", "/admin/export", "admin", self._export_tail)
+        node.api.add_download_route("/admin/export", self._export_tail)
 
     async def _get_health(self, identity: Identity, body: bytes) -> api.HealthReply:
         node = self._node
@@ -192,7 +192,7 @@ class Inspection:
             )
         return servers
 
-    async def _export_tail(self, identity: Identity, body: bytes) -> bytes:
+    async def _export_tail(self) -> bytes:
         version = await self._node.driver.read()
         return await asyncio.to_thread(encode_tail, self._node, version)
 

@@ -139,7 +139,7 @@ class HttpApi:
         path: str,
         body: Buffer,
         receipt: str,
-        resumption: tuple[str, int] = ("", 0),
+        resumption: tuple[str, int, str] = ("", 0, ""),
     ) -> messages.ControlReply:
         pending = self._link.open_request()
         try:
@@ -207,16 +207,21 @@ def _get_certificate(request: web.BaseRequest) -> bytes | None:
         return None
 
 
+def _get_ascii_header(request: web.BaseRequest, name: str) -> str:
+    value = request.headers.get(name, "")
+    return value if value.isascii() else ""
+
+
 def _get_receipt(request: web.BaseRequest) -> str:
-    receipt = request.headers.get(api.RECEIPT_HEADER, "")
-    return receipt if receipt.isascii() else ""
+    return _get_ascii_header(request, api.RECEIPT_HEADER)
 
 
-def _get_resumption(request: web.BaseRequest) -> tuple[str, int]:
-    """Return the ETag and the offset of a resumed download. HTTP lets a server ignore a range."""
-    etag = request.headers.get("If-Range", "")
+def _get_resumption(request: web.BaseRequest) -> tuple[str, int, str]:
+    """Return the ETag, the offset and the ID of a download. HTTP lets a server ignore a range."""
+    etag = _get_ascii_header(request, "If-Range")
     match = _OPEN_RANGE.fullmatch(request.headers.get("Range", ""))
-    return (etag, int(match[1])) if match and etag.isascii() else ("", 0)
+    resumed_range = (etag, int(match[1])) if match else ("", 0)
+    return *resumed_range, _get_ascii_header(request, api.DOWNLOAD_ID_HEADER)
 
 
 def _parse_step_id(text: str) -> int:
