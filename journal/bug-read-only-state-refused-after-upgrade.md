@@ -12,3 +12,14 @@ lock on NFS needs that.
 **Cost.** One `access` call for each read.
 
 **Test.** `test_records_of_a_read_only_file_are_read`.
+
+## The same symptom on an older copy
+
+**Found by** an independent test of the client library, run by a model. No release had the bug.
+
+**Cause.** If the ledger had steps that the copy did not know, `predict` stored that in `unrecorded-steps.safetensors`, and read the
+file back to decide which releases match the head. Ignoring the write's error would have paired the old head with a later release.
+
+**Fix.** The decision uses the comparison's result in memory. `predict` and `evaluate` still store it where they can, for later offline commands.
+
+**Test.** `test_read_only_older_copy_predicts_and_matches_no_earlier_release`.

@@ -293,19 +293,29 @@ class CheckpointStore:
         """Return whether `read_trained_ids` may miss patients that trained the head or the tail."""
         return self.read_origin().is_incomplete or self._unrecorded_steps_path.exists()
 
-    def compare_with_ledger(self, session: SessionReply) -> int:
+    def count_unrecorded_samples(self, session: SessionReply) -> int:
         """Return how many of the ledger's samples no run of this state directory has planned.
 
         An older copy of the directory has such samples, as has a client that sent other steps.
         """
-        sample_count = max(0, session.sample_count - self._get_max_sample_count(session))
+        return max(0, session.sample_count - self._get_max_sample_count(session))
+
+    def find_unrecorded_steps(self, session: SessionReply) -> UnrecordedSteps | None:
+        """Return what `compare_with_ledger` stores for `session`, without writing it."""
         stored = self.read_unrecorded_steps()
-        if sample_count and not (stored and stored.sample_count == session.sample_count):
-            digests = frozenset(release.digest for release in session.releases)
+        is_stored = stored is not None and stored.sample_count == session.sample_count
+        if is_stored or not self.count_unrecorded_samples(session):
+            return stored
+        digests = frozenset(release.digest for release in session.releases)
+        return UnrecordedSteps(session.sample_count, digests)
+
+    def compare_with_ledger(self, session: SessionReply) -> int:
+        """Store that the ledger has unplanned steps, and return `count_unrecorded_samples`."""
+        steps = self.find_unrecorded_steps(session)
+        if steps and steps != self.read_unrecorded_steps():
             create_directory(self._directory)
-            steps = UnrecordedSteps(session.sample_count, digests)
             write_tensor_file(self._unrecorded_steps_path, steps, {})
-        return sample_count
+        return self.count_unrecorded_samples(session)
 
     def _get_max_sample_count(self, session: SessionReply) -> int:
         if (schedule := self.read_schedule()) is None:

@@ -73,8 +73,7 @@ class KeptHeads:
         if has_later_step(session, release):
             return False
         store = CheckpointStore(self.client.state_directory)
-        store.compare_with_ledger(session)
-        unrecorded_steps = store.read_unrecorded_steps()
+        unrecorded_steps = store.find_unrecorded_steps(session)
         return not (unrecorded_steps and release.digest in unrecorded_steps.release_digests)
 
     def keep_matching_heads(self, head: nn.Module, checkpoint: Checkpoint) -> None:

@@ -7,6 +7,7 @@ fixed layers and operators. Any other code comes from a function that the clinic
 import contextlib
 import secrets
 import threading
+import weakref
 from collections.abc import Callable, Iterator, Mapping
 from pathlib import Path
 
@@ -25,7 +26,7 @@ from cutlayer.tail.input_folding import load_folded_state
 _Builders = Mapping[str, Callable[[], nn.Module]]
 
 _BUILT_IN_TAILS: _Builders = {"cutlayer.reference.model:build_tail": model.build_tail}
-_MODE_LOCK = threading.RLock()
+_HEAD_LOCKS = weakref.WeakKeyDictionary[nn.Module, contextlib.AbstractContextManager[object]]()
 
 
 def list_layer_types(head: nn.Module) -> tuple[str, ...]:
@@ -73,34 +74,45 @@ def build_head(
     return head
 
 
+def lock_head(head: nn.Module) -> contextlib.AbstractContextManager[object]:
+    """Return the reentrant lock for each pass, update and change of mode of `head`."""
+    return _HEAD_LOCKS.setdefault(head, threading.RLock())
+
+
 @contextlib.contextmanager
 def use_mode(head: nn.Module, *, is_training: bool) -> Iterator[None]:
-    """Set the mode of `head`, and afterwards restore its mode and its exact state dict.
+    """Set the mode of `head`, and afterwards restore its layers' modes and its exact state dict.
 
-    A head can write its weights in `train`, as LoRA layers do, or in `forward`.
+    A head can write its weights in `train`, as LoRA layers do, or in `forward`. The backward pass
+    of an earlier forward pass stays valid.
     """
-    with _MODE_LOCK:
-        was_training, state = head.training, _copy_state(head)
+    with lock_head(head):
+        modes, state = {layer: layer.training for layer in head.modules()}, _copy_state(head)
         head.train(is_training)
         try:
             yield
         finally:
-            head.train(was_training)
-            head.load_state_dict(state)
+            head.train(modes[head])
+            for layer, was_training in modes.items():
+                if layer.training != was_training:
+                    layer.train(was_training)
+            for name, tensor in head.state_dict(keep_vars=True).items():
+                if name in state and not torch.equal(tensor, state[name]):
+                    # Unlike `load_state_dict`, a write through `data` keeps autograd's version.
+                    tensor.data = tensor.data.resize_(state[name].shape).copy_(state[name])
 
 
 def read_head_state(head: nn.Module, *, is_training: bool = True) -> dict[str, Tensor]:
-    """Return the state dict that `head` has in the given mode."""
-    if head.training == is_training:
-        return head.state_dict()
-    with use_mode(head, is_training=is_training):
-        return _copy_state(head)
+    """Return a copy of the state dict that `head` has in the given mode."""
+    with lock_head(head):
+        if head.training == is_training:
+            return _copy_state(head)
+        with use_mode(head, is_training=is_training):
+            return _copy_state(head)
 
 
 def _copy_state(head: nn.Module) -> dict[str, Tensor]:
-    state = head.state_dict()  # It has the metadata that `load_state_dict` reads.
-    state.update({name: tensor.clone() for name, tensor in state.items()})
-    return state
+    return {name: tensor.clone() for name, tensor in head.state_dict().items()}
 
 
 def build_tail(description: TaskDescription, own_function: str | None = None) -> nn.Module:

@@ -10,6 +10,7 @@ from typing import cast
 from torch import Tensor, nn
 from torch.nn.parameter import is_lazy
 
+from cutlayer.clinic.models import lock_head
 from cutlayer.model.normalization import find_running_statistics
 
 _logger = logging.getLogger("cutlayer.client")
@@ -30,18 +31,19 @@ def discard_initial_statistics(head: nn.Module, update_count: int) -> Iterator[N
             vars(layer)["momentum"] = max(minimum, 1 / next(numbers))
 
     with ExitStack() as stack:
-        for layer, statistics in find_running_statistics(head).items():
-            first_number = update_count + 1
-            if layer.training and not are_finite(statistics):
-                _logger.warning(
-                    "the running statistics of %s are not finite; resetting them", layer
-                )
-                cast(nn.BatchNorm2d, layer).reset_running_stats()
-                first_number = 1
-            if momentum := vars(layer)["momentum"]:
-                hook = partial(set_momentum, momentum, itertools.count(first_number))
-                stack.enter_context(layer.register_forward_pre_hook(hook))
-                stack.callback(setattr, layer, "momentum", momentum)
+        with lock_head(head):
+            for layer, statistics in find_running_statistics(head).items():
+                first_number = update_count + 1
+                if layer.training and not are_finite(statistics):
+                    _logger.warning(
+                        "the running statistics of %s are not finite; resetting them", layer
+                    )
+                    cast(nn.BatchNorm2d, layer).reset_running_stats()
+                    first_number = 1
+                if momentum := vars(layer)["momentum"]:
+                    hook = partial(set_momentum, momentum, itertools.count(first_number))
+                    stack.enter_context(layer.register_forward_pre_hook(hook))
+                    stack.callback(setattr, layer, "momentum", momentum)
         yield
 
 

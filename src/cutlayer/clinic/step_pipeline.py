@@ -14,6 +14,7 @@ from cutlayer.client.client import Client
 from cutlayer.client.steps.pending_step import AsyncPendingStep
 from cutlayer.client.steps.sender import SendMode
 from cutlayer.clinic.classifier import run_head
+from cutlayer.clinic.models import lock_head
 from cutlayer.clinic.running_statistics import BufferSnapshot
 from cutlayer.protocol.errors import (
     BatchTooLargeError,
@@ -109,10 +110,11 @@ class StepPipeline:
                 if not overlaps:
                     yield from self._receive_gradients(submissions, 0)
                     predictor = WeightPredictor(self._head)
-                weights = predictor.predict_weights() if overlaps else None
-                self._snapshots.append(snapshot := BufferSnapshot(self._head))
-                activations = run_head(self._head, images, weights)
-                snapshot.undo_nonfinite_pass(activations)
+                with lock_head(self._head):
+                    weights = predictor.predict_weights() if overlaps else None
+                    self._snapshots.append(snapshot := BufferSnapshot(self._head))
+                    activations = run_head(self._head, images, weights)
+                    snapshot.undo_nonfinite_pass(activations)
                 mode = SendMode.PENDING if step_id == first_step_id else SendMode.PIPELINED
                 future = self._client.start_submission(
                     activations, labels, step_id, mode, record_digest
@@ -128,7 +130,8 @@ class StepPipeline:
             for *_, future in reversed(submissions):
                 future.cancel()
             if self._snapshots:
-                self._snapshots[0].restore_buffers()
+                with lock_head(self._head):
+                    self._snapshots[0].restore_buffers()
                 self._snapshots.clear()
 
     def _should_overlap(self) -> bool:

@@ -26,7 +26,7 @@ from cutlayer.clinic.head_rules import (
     step_head_optimizer,
 )
 from cutlayer.clinic.kept_heads import KeptHeads
-from cutlayer.clinic.models import list_layer_types
+from cutlayer.clinic.models import list_layer_types, lock_head
 from cutlayer.clinic.running_statistics import discard_initial_statistics
 from cutlayer.clinic.schedule import Fence, Schedule, compute_sample_ids, split_into_batches
 from cutlayer.clinic.scoring import Evaluation
@@ -187,7 +187,9 @@ class Trainer:
             require_label_counts(session, self._description, self._checkpoint)
             counts, distinct = session.label_counts, self._checkpoint.count_distinct_labels()
             return Classifier(self._description, self.head, tail, counts, tail.get_name, distinct)
-        heads, head = KeptHeads(self._client, session, self._description), copy.deepcopy(self.head)
+        with lock_head(self.head):
+            head = copy.deepcopy(self.head)
+        heads = KeptHeads(self._client, session, self._description)
         header = heads.require_head(find_release(session.releases, release), head)
         return heads.create_classifier(header, head)
 
@@ -324,7 +326,9 @@ class Trainer:
     ) -> None:
         """Train `loader`'s batches, up to a conflict. `summary` counts the acknowledged ones."""
         is_trainable = not self._description.clinic.freeze_head
-        self.head.train(is_trainable).zero_grad()
+        with lock_head(self.head):
+            self.head.train(is_trainable)
+            self.head.zero_grad()
         first_step_id, started_at = summary.last_step_id + 1, time.monotonic()
         # Entry n has the row count and the loss sum of the first n steps.
         totals = [(0, 0.0)]
@@ -337,9 +341,10 @@ class Trainer:
         ):
             for activations, labels, step in steps:
                 self._count_labels(labels, plan.sample_ids_by_batch[step.step_id - first_step_id])
-                if is_trainable:
-                    torch.autograd.backward(activations, step.gradient)
-                self._update_head(step.step_id)
+                with lock_head(self.head):
+                    if is_trainable:
+                        torch.autograd.backward(activations, step.gradient)
+                    self._update_head(step.step_id)
                 row_count = totals[-1][0] + len(activations)
                 loss_sum = totals[-1][1] + len(activations) * step.loss
                 totals.append((row_count, loss_sum))
@@ -390,7 +395,8 @@ class Trainer:
             self._save_checkpoint()
 
     def _load_checkpoint(self) -> None:
-        self._checkpoint = self._store.load_head(self.head) or self._checkpoint
+        with lock_head(self.head):
+            self._checkpoint = self._store.load_head(self.head) or self._checkpoint
 
     def _save_checkpoint(self) -> None:
         self._checkpoint = msgspec.structs.replace(

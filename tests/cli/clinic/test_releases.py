@@ -1,6 +1,7 @@
 """A clinic's predictions with a release: kept heads, fitted heads, offline models and ONNX."""
 
 import csv
+import errno
 import inspect
 import shutil
 from concurrent.futures import ThreadPoolExecutor, wait
@@ -293,6 +294,24 @@ def test_head_of_an_older_state_copy_matches_no_earlier_release(cluster, dataset
     assert run_json(*train, 2)["trained_steps"] == 0
     assert "no head for release" in run(*command, "before-restore", exit_code=1).stderr
     run(*command, "after-restore")
+
+
+def test_read_only_older_copy_predicts_and_matches_no_earlier_release(
+    cluster, dataset, tmp_path, monkeypatch
+):
+    directory, train = dataset[1] / "training", ["train", *dataset, "--no-validate", "--epochs"]
+    run(*train, 1)
+    shutil.copytree(directory, tmp_path / "copy")
+    run(*train, 2)
+    run_admin(cluster, "release", "before-read-only-copy")
+    shutil.rmtree(directory)
+    shutil.copytree(tmp_path / "copy", directory)
+    error = OSError(errno.EROFS, "Read-only file system")
+    monkeypatch.setattr("cutlayer.clinic.tensor_file.write_atomically", Mock(side_effect=error))
+    assert len(predict(dataset)) == 96
+    command = ["predict", *dataset[:4], "--output", tmp_path / "out.csv", "--release"]
+    assert "no head for release" in run(*command, "before-read-only-copy", exit_code=1).stderr
+    assert "trained patients are unknown" in run("evaluate", *dataset, exit_code=1).stderr
 
 
 def test_evaluate_that_overlaps_train_stores_nothing_of_the_earlier_head(

@@ -247,7 +247,10 @@ def _open_classifier(
         raise click.ClickException(f"--state {state} has no trained head; run `cutlayer train`")
     with clinic_input.connect(state, proxy=proxy) as (client, session):
         description = fetch_description(client, session)
-        unrecorded_count = store.compare_with_ledger(session)
+        unrecorded_count = store.count_unrecorded_samples(session)
+        # The directory may be read-only. Only later offline commands need the stored result.
+        with contextlib.suppress(OSError):
+            store.compare_with_ledger(session)
         if release is not None:
             opened = _open_release(KeptHeads(client, session, description), release, head, device)
             yield dataclasses.replace(opened, unrecorded_count=unrecorded_count)
