@@ -33,3 +33,29 @@ and the uncounted samples then advance the position.
 
 **Tests.** `test_older_copy_with_direct_steps_repeats_no_epoch`, `test_direct_steps_that_a_recovery_lost_skip_no_sample` (from a
 prepared file), `test_direct_steps_in_a_backup_survive_its_recovery`.
+
+## Counting the sent samples was not exact
+
+**Found by** an independent test of the client library, run by a model.
+
+**Symptom.** A `train_step` right after a killed `Trainer` made 16 images train twice. Direct steps after a `recover` made `train` skip
+the lost images.
+
+**Cause.** The killed run's pending steps committed after the start was stored, so they counted as direct, and each attempt of the direct step
+was counted. The schedule compared itself with the ledger's whole count, which direct steps had raised past the recovery's loss.
+
+**Fix.** One rule replaces the range: the schedule follows the ledger's count minus the direct samples. The file names the direct steps
+by their IDs, and the ledger gives their number of samples. The digest of the first step shows whether a late step took its ID. Every step
+that does not follow its own predecessor (a resend, a conflict, a restart, a recovery) reads the session and renews the record. The count of sent
+samples remains only for a restored copy, whose ledger has steps past those IDs. The recovery number is gone.
+
+**Rejected.** A log of every direct step grows without limit in a program that never uses `Trainer`. A sync of every direct step would slow
+those programs too. A directory without a schedule instead stores the boot time, and after a reboot counts every later step as direct.
+
+**Cost.** In a directory that `Trainer` has used, one synced write for each direct step. One session request for each resend. A copy that has direct steps
+and no head, and is restored after a reboot, trains its new head from epoch 1.
+
+**Tests.** `test_direct_step_after_late_steps_of_a_trainer_repeats_no_sample`, `test_resent_direct_step_is_counted_once`,
+`test_direct_steps_before_a_power_loss_skip_no_sample` (it restores the last synced file; no power was cut) and
+`test_direct_steps_do_not_hide_a_recovery_to_an_earlier_set`. `test_direct_steps_before_and_after_a_recovery_skip_no_sample` replaces
+`test_direct_steps_in_a_backup_survive_its_recovery`, which tested a removed method.

@@ -323,6 +323,44 @@ def test_direct_steps_within_an_epoch_skip_no_sample(ledger, backup_step_id):
     assert_each_epoch_has_each_sample_once(ledger)
 
 
+def send_direct_steps(ledger, step_count):
+    state = StateDirectory(ledger.state_directory)
+    steps = state.read_direct_steps() or DirectSteps(first_sample_count=0)
+    steps = steps.follow_ledger(ledger.get_session())
+    for _ in range(step_count):
+        ledger.batches.append(batch := [999] * 5)
+        steps = steps.add_step(len(ledger.batches), compute_digest(batch), len(batch))
+    state.write_direct_steps(steps)
+
+
+@pytest.mark.parametrize("backup_step_id", [0, 3, 8, 10, 12, 17, 19, 21, 22])
+@pytest.mark.parametrize("direct_step_count", [0, 1, 20, 70])
+def test_direct_steps_before_and_after_a_recovery_skip_no_sample(
+    ledger, backup_step_id, direct_step_count
+):
+    train(ledger, epochs=1)
+    send_direct_steps(ledger, 3)
+    train(ledger)
+    send_direct_steps(ledger, 3)
+    ledger.recover_from(backup_step_id)
+    if direct_step_count:
+        send_direct_steps(ledger, direct_step_count)
+    train(ledger)
+    ledger.batches = [batch for batch in ledger.batches if 999 not in batch]
+    assert_each_epoch_has_each_sample_once(ledger)
+
+
+def test_direct_steps_do_not_hide_a_recovery_to_an_earlier_set(ledger):
+    train(ledger, range(20), epochs=3)
+    train(ledger, epochs=4)
+    ledger.recover_from(5)
+    steps = DirectSteps(first_sample_count=20, sent_sample_count=100)
+    StateDirectory(ledger.state_directory).write_direct_steps(steps)
+    ledger.batches += [[999] * 5] * 20
+    train(ledger, epochs=4)
+    assert {ledger.list_samples().count(sample) for sample in range(20)} == {4}
+
+
 def test_steps_of_another_copy_after_a_recovery_are_unrecorded(ledger):
     train(ledger, epochs=3)
     ledger.recover_from(8)

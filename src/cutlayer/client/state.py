@@ -6,14 +6,18 @@ from pathlib import Path
 from typing import Annotated
 
 import msgspec
+import psutil
 import xxhash
+from msgspec.structs import replace
 
 from cutlayer.deployment.directories import FORMAT_VERSION, ConfigFile, read_config, write_config
-from cutlayer.protocol.records import ServerAddress
+from cutlayer.protocol.api import SessionReply
+from cutlayer.protocol.records import SHORT_DIGEST_SIZE, ServerAddress, find_short_digest
 from cutlayer.system.files import write_atomically
 
 # The file has a fixed size within one disk sector, so that it can be overwritten in place.
-_DIRECT_STEPS_FILE_SIZE = 256
+_DIRECT_STEPS_FILE_SIZE = 512
+_MAX_FIRST_DIGEST_COUNT = 16
 
 
 class ClientConfig(ConfigFile, frozen=True, kw_only=True):
@@ -35,22 +39,54 @@ class Observation(ConfigFile, frozen=True, kw_only=True):
 
 
 class DirectSteps(ConfigFile, frozen=True, kw_only=True):
-    """Steps without Trainer added at most `sent_sample_count` to `first_sample_count`.
+    """Steps without Trainer have the IDs from `first_step_id` to at most `last_step_id`.
 
-    Both counts refer to the ledger of `recovery_number`.
+    The ledger had `first_sample_count` samples before them. A stopped Trainer's pending step can
+    still take the first ID, so `first_digests` are those of the attempts under it.
+    `sent_sample_count` is needed only if the ledger has later steps, of another copy of the state
+    directory. `boot_time` is set if updates of the file are not synced.
     """
 
     first_sample_count: int
     sent_sample_count: int = 0
-    recovery_number: int = 0
+    first_step_id: int = 0
+    last_step_id: int = 0
+    first_digests: tuple[bytes, ...] = ()
+    boot_time: float | None = None
 
-    def rewind_to(self, sample_count: int, recovery_number: int) -> "DirectSteps":
-        """Drop the samples past `sample_count`, which the recovery has lost."""
-        first_count = min(self.first_sample_count, sample_count)
-        return DirectSteps(
-            first_sample_count=first_count,
-            sent_sample_count=min(self.sent_sample_count, sample_count - first_count),
-            recovery_number=recovery_number,
+    def count_samples(self, session: SessionReply) -> int:
+        """Return how many of the ledger's samples are of these steps."""
+        digests = bytes.fromhex(session.recent_digests)
+        digest = find_short_digest(digests, session.last_step_id, self.first_step_id)
+        if session.last_step_id < self.first_step_id or digest not in (None, *self.first_digests):
+            return 0
+        sample_count = max(0, session.sample_count - self.first_sample_count)
+        may_lack_steps = self.boot_time not in (None, psutil.boot_time())
+        if session.last_step_id <= self.last_step_id or may_lack_steps:
+            return sample_count
+        return min(sample_count, self.sent_sample_count)
+
+    def follow_ledger(self, session: SessionReply) -> "DirectSteps":
+        """Return the record to which the step after the ledger's last one is added."""
+        next_step_id = session.last_step_id + 1
+        if sample_count := self.count_samples(session):
+            first_count = session.sample_count - sample_count
+            return replace(self, first_sample_count=first_count, sent_sample_count=sample_count)
+        steps = DirectSteps(first_sample_count=session.sample_count, first_step_id=next_step_id)
+        if self.first_step_id != next_step_id:
+            return steps
+        # The earlier attempts can still commit.
+        return replace(steps, last_step_id=self.last_step_id, first_digests=self.first_digests)
+
+    def add_step(self, step_id: int, digest: bytes, row_count: int) -> "DirectSteps":
+        digests = self.first_digests
+        if step_id == self.first_step_id and digest[:SHORT_DIGEST_SIZE] not in digests:
+            digests = (*digests, digest[:SHORT_DIGEST_SIZE])[-_MAX_FIRST_DIGEST_COUNT:]
+        return replace(
+            self,
+            sent_sample_count=self.sent_sample_count + row_count,
+            last_step_id=max(self.last_step_id, step_id),
+            first_digests=digests,
         )
 
     def encode_padded(self) -> bytes:
@@ -69,6 +105,7 @@ class StateDirectory:
         self.steps_file = self.path / "steps"
         self.acknowledged_file = self.path / "acknowledged"
         self.direct_steps_file = self.path / "direct-steps.json"
+        self.training_directory = self.path / "training"
 
     def read_config(self) -> ClientConfig:
         hint = "run `cutlayer join INVITATION --state DIR` or Client.join first"

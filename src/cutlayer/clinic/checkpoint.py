@@ -141,7 +141,7 @@ class CheckpointStore:
     """The `training` subdirectory of a state directory. Every write is atomic."""
 
     def __init__(self, state_directory: Path) -> None:
-        self._directory = state_directory / "training"
+        self._directory = StateDirectory(state_directory).training_directory
         self._head_path = self._directory / "head.safetensors"
         self._schedule_path = self._directory / "schedule.safetensors"
         self._thresholds_path = self._directory / "thresholds.safetensors"

@@ -165,16 +165,21 @@ class Schedule(msgspec.Struct, frozen=True):
     def add_fence(self, fence: Fence, digest: bytes) -> "Schedule":
         return replace(self, fences=(*self.fences, replace(fence, digest=digest)))
 
-    def follow_ledger(self, session: SessionReply, sample_ids: frozenset[int]) -> "Schedule":
-        """Return the schedule that the ledger follows. Past a fence, that is for `sample_ids`."""
+    def follow_ledger(
+        self, session: SessionReply, sample_ids: frozenset[int], sample_count: int
+    ) -> "Schedule":
+        """Return the schedule that the ledger follows. Past a fence, that is for `sample_ids`.
+
+        `sample_count` is the ledger's, without the direct steps at its end.
+        """
         if fence := next((each for each in self.fences if each.is_committed(session)), None):
             return self.continue_with(sample_ids, fence.sample_count, fence)
         next_step_id = session.last_step_id + 1
-        if session.sample_count < self.first_sample_count or any(
-            each.step_id > next_step_id for each in self.fences
+        if sample_count < self.first_sample_count or any(
+            each.sample_count > sample_count for each in self.fences
         ):
             # The cluster was recovered from a backup, but the head keeps what it has trained on.
-            schedule = self._rewind_to(session.sample_count)
+            schedule = self._rewind_to(sample_count)
             return replace(schedule, retired_ids=self.known_ids - schedule.sample_ids)
         open_fences = tuple(each for each in self.fences if each.step_id == next_step_id)
         return replace(self, fences=open_fences)

@@ -239,6 +239,8 @@ class Trainer:
         summary: TrainingSummary,
     ) -> _Plan:
         """Read the ledger into `summary`, store the schedule, and return the next batches."""
+        if self._recovery_number != session.recovery_number:
+            self._trained_sample_count = 0
         self._label_counts, self._recovery_number = session.label_counts, session.recovery_number
         if self._checkpoint.has_lost_steps(session):
             # The head will reach the step ID of its thresholds a second time.
@@ -264,20 +266,16 @@ class Trainer:
         id_set = frozenset(sample_ids)
         recorded_count = session.sample_count - self._store.compare_with_ledger(session)
         previous = self._store.read_schedule() or Schedule(id_set)
-        stored = previous.follow_ledger(session, id_set)
-        scheduled_count = direct_end_count = session.sample_count
+        scheduled_count = session.sample_count
         if direct_steps:
+            scheduled_count -= direct_steps.count_samples(session)
             # This run's own steps can follow a program's call that sent nothing.
-            first_direct_count = max(direct_steps.first_sample_count, self._trained_sample_count)
-            scheduled_count = min(scheduled_count, first_direct_count)
-            max_count = scheduled_count + direct_steps.sent_sample_count
-            direct_end_count = min(direct_end_count, max_count)
+            own_count = min(self._trained_sample_count, session.sample_count)
+            scheduled_count = max(scheduled_count, own_count)
+        stored = previous.follow_ledger(session, id_set, scheduled_count)
         if recorded_count < scheduled_count:
             stored = stored.skip_unrecorded_steps(id_set, recorded_count)
-        stored = stored.skip_direct_steps(scheduled_count, direct_end_count)
-        if (known_count := max(recorded_count, direct_end_count)) < session.sample_count:
-            # A newer copy of the state directory has trained after the direct steps.
-            stored = stored.skip_unrecorded_steps(id_set, known_count)
+        stored = stored.skip_direct_steps(scheduled_count, session.sample_count)
         self._trained_sample_count = session.sample_count
         is_changed = stored.sample_ids != id_set
         schedule = stored.continue_with(id_set, session.sample_count) if is_changed else stored

@@ -6,7 +6,9 @@ import shutil
 import signal
 import subprocess
 import sys
+from unittest.mock import Mock
 
+import psutil
 import pytest
 import safetensors.torch
 import torch
@@ -200,7 +202,55 @@ def test_direct_steps_do_not_advance_the_epochs_of_a_trainer(counting_cluster, c
     assert read_counts(counting_cluster, samples) == [2] * len(samples)
 
 
-@pytest.mark.xfail(strict=True, reason="a resent step is counted again")
+@pytest.mark.parametrize("pending_count", [1, 2])
+def test_direct_step_after_late_steps_of_a_trainer_repeats_no_sample(
+    counting_cluster, client_name, pending_count
+):
+    samples = range(500 + 40 * pending_count, 540 + 40 * pending_count)
+    dataset = TensorDataset(torch.ones(len(samples), 1), torch.tensor(samples))
+    (state_directory,) = counting_cluster.join_clients([client_name])
+    head, pass_numbers = torch.nn.Linear(1, 2), itertools.count()
+
+    def stop_if_due(*_):
+        if next(pass_numbers) == pending_count:
+            raise InterruptedError
+
+    head.register_forward_pre_hook(stop_if_due)
+    with Client(state_directory) as client:
+        # Neither the session nor the receipt shows the steps, as if they were still pending.
+        client.get_session()
+        observation = StateDirectory(state_directory).read_observation()
+        with Client(state_directory) as training_client, pytest.raises(InterruptedError):
+            Trainer(training_client, head).train(dataset, 1, batch_size=8)
+        StateDirectory(state_directory).write_observation(observation)
+        result = client.train_step(torch.ones(8, 2), torch.full((8,), 500))
+        assert result.step_id == pending_count + 1
+        Trainer(client, head).train(dataset, 1, batch_size=8)
+    assert read_counts(counting_cluster, samples) == [1] * len(samples)
+
+
+@pytest.mark.parametrize("has_schedule", [False, True])
+def test_direct_steps_before_a_power_loss_skip_no_sample(
+    counting_cluster, client_name, has_schedule, monkeypatch
+):
+    samples = range(620 + 20 * has_schedule, 640 + 20 * has_schedule)
+    dataset = TensorDataset(torch.ones(len(samples), 1), torch.tensor(samples))
+    state = StateDirectory(*counting_cluster.join_clients([client_name]))
+    with Client(state.path) as client:
+        if has_schedule:
+            Trainer(client, torch.nn.Linear(1, 2)).train(dataset, 1, batch_size=8)
+        write_synced = Mock(wraps=state.write_direct_steps)
+        monkeypatch.setattr(StateDirectory, "write_direct_steps", write_synced)
+        for _ in range(3):
+            client.train_step(torch.ones(8, 2), torch.full((8,), 500))
+    # A power loss keeps only the last synced write.
+    write_synced(*write_synced.call_args.args)
+    monkeypatch.setattr(psutil, "boot_time", lambda: 1.0)
+    with Client(state.path) as client:
+        Trainer(client, torch.nn.Linear(1, 2)).train(dataset, 1 + has_schedule, batch_size=8)
+    assert read_counts(counting_cluster, samples) == [1 + has_schedule] * len(samples)
+
+
 def test_resent_direct_step_is_counted_once(counting_cluster, client_name):
     (state_directory,) = counting_cluster.join_clients([client_name])
     with Client(state_directory) as client:
@@ -229,19 +279,11 @@ def test_direct_steps_that_a_recovery_lost_skip_no_sample(counting_cluster, clie
     samples = range(SAMPLE_COUNT - 64, SAMPLE_COUNT - 44)
     dataset = TensorDataset(torch.ones(len(samples), 1), torch.tensor(samples))
     (state_directory,) = counting_cluster.join_clients([client_name])
-    # The record precedes the cluster's recovery number, and its samples are not in the ledger.
-    lost_steps = DirectSteps(first_sample_count=400, sent_sample_count=96, recovery_number=-1)
+    lost_steps = DirectSteps(
+        first_sample_count=400, sent_sample_count=96, first_step_id=51, last_step_id=62
+    )
     StateDirectory(state_directory).write_direct_steps(lost_steps)
     with Client(state_directory) as client:
         client.train_step(torch.ones(8, 2), torch.full((8,), samples.stop))
         Trainer(client, torch.nn.Linear(1, 2)).train(dataset, 1, batch_size=8)
     assert read_counts(counting_cluster, samples) == [1] * len(samples)
-
-
-@pytest.mark.parametrize(
-    ("sample_count", "expected_counts"), [(5, (5, 0)), (14, (10, 4)), (30, (10, 8))]
-)
-def test_direct_steps_in_a_backup_survive_its_recovery(sample_count, expected_counts):
-    steps = DirectSteps(first_sample_count=10, sent_sample_count=8).rewind_to(sample_count, 7)
-    assert (steps.first_sample_count, steps.sent_sample_count) == expected_counts
-    assert steps.recovery_number == 7

@@ -12,6 +12,7 @@ from collections.abc import AsyncIterator, Iterator
 from dataclasses import dataclass
 
 import msgspec
+import psutil
 import torch
 
 from cutlayer.client.session import Session
@@ -156,26 +157,35 @@ class BatchSender:
             self._records.record_return(key)
         return result
 
-    async def _record_direct_step(self, row_count: int, call: Call) -> None:
+    async def _record_direct_step(self, key: StepKey, row_count: int, call: Call) -> None:
         """Tell the next Trainer which samples are not its own. A full disk must not fail a step."""
         state, steps = self._session.state, None
-        session = self._session.reply or await self._session.get_reply(call)
         with self._disable_recording_on_error():
             steps = state.read_direct_steps()
         if not self._can_record_direct_steps:
             return
-        is_current = steps is not None and steps.recovery_number >= session.recovery_number
-        if steps is None or not is_current:
-            if session.version != state.read_observation().version:
-                # A Trainer of this state directory may have trained since that reply.
+        previous_id = key.step_id - 1
+        is_consecutive = (
+            steps is not None
+            and steps.first_step_id <= previous_id <= steps.last_step_id
+            and self._session.last_step_id <= previous_id == self._window.last_submitted_id
+        )
+        if steps is None or not is_consecutive:
+            session = await self._session.get_reply(call)
+            # Another client of this state directory may have trained since that reply.
+            is_outdated = session.version != state.read_observation().version
+            if is_outdated or session.last_step_id != previous_id:
                 session = await self._session.refresh(call)
-            steps = steps or DirectSteps(first_sample_count=session.sample_count)
-            steps = steps.rewind_to(session.sample_count, session.recovery_number)
-        sent_count = steps.sent_sample_count + row_count
-        steps = msgspec.structs.replace(steps, sent_sample_count=sent_count)
+            if key.step_id <= session.last_step_id:
+                return
+            steps = (steps or DirectSteps(first_sample_count=0)).follow_ledger(session)
+        steps = steps.add_step(key.step_id, key.digest, row_count)
+        # Without a schedule, no epoch is lost if every later step counts as direct after a reboot.
+        needs_sync = state.training_directory.exists()
+        steps = msgspec.structs.replace(steps, boot_time=None if needs_sync else psutil.boot_time())
         # If a Trainer has just deleted the file, the next step creates it again.
         with self._disable_recording_on_error(), contextlib.suppress(FileNotFoundError):
-            if is_current:
+            if is_consecutive and not needs_sync:
                 state.overwrite_direct_steps(steps)
             else:
                 await asyncio.to_thread(state.write_direct_steps, steps)
@@ -243,8 +253,6 @@ class BatchSender:
     async def _send_numbered_step(self, step: _StepSubmission, step_id: int) -> AsyncPendingStep:
         batch, call, key = step.batch, step.call, StepKey(step_id, step.digest)
         call.description = f"step {step_id}"
-        if self._can_record_direct_steps and not step.is_scheduled:
-            await self._record_direct_step(batch.shape[0], call)
         is_pipelined = step.mode is SendMode.PIPELINED
         is_old_id = step.mode is SendMode.PENDING and step_id < self._window.next_step_id
         waits_for_commit = step.mode.waits_for_commit or is_old_id
@@ -254,6 +262,8 @@ class BatchSender:
             await self._window.wait_for_capacity(step_id, len(batch.body), call)
         self._window.raise_unreported_error()
         await self._check_size(batch, call)
+        if self._can_record_direct_steps and not step.is_scheduled:
+            await self._record_direct_step(key, batch.shape[0], call)
         if is_pipelined:
             await step.held_lock.aclose()
         window_step = WindowStep(

@@ -76,6 +76,11 @@ class StepWindow:
         return tuple(step.key.step_id for step in self._steps.copy() if step.is_returned)
 
     @property
+    def last_submitted_id(self) -> int | None:
+        """It is None after any step has failed."""
+        return self._last_submitted_id
+
+    @property
     def next_step_id(self) -> int:
         return (self._steps[-1].key.step_id if self._steps else self._session.last_step_id) + 1
 
