@@ -41,6 +41,6 @@ it too, so it was removed.
 **Cost.** If only one server has work and its own link is at fault, the role moves between the others for no gain, and `status` names the
 coordinator along with the sender. If a majority's outgoing links are at fault, the role goes to one of them, whose proposals are lost. A
 contribution that takes over seven resend intervals to arrive counts as lost. These handovers share the backoff of slow servers, so one
-that directly follows another waits 8 s or more instead of 2.
+that directly follows another waits 8 s or more instead of 2. [A later fix](bug-one-followers-link-moves-the-role.md) removed the first and the last of these costs.
 
 **Test.** `test_step_that_does_not_reach_the_coordinator_is_reported_and_commits_once` and `test_role_moves_once_in_a_partial_partition`.

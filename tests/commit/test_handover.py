@@ -190,12 +190,14 @@ def test_one_long_write_does_not_make_a_disk_slow():
         assert not cluster.get_status(0).slow_servers
 
 
-@pytest.mark.xfail(strict=True, reason="15 s without slowness reset the handover's backoff")
 def test_role_that_slows_every_server_intermittently_moves_ever_more_rarely():
     cluster, change_count = ScriptedCluster(), 0
-    for _ in range(4):
+    for _ in range(10):
         slow_down_cpu(cluster, cluster.coordinator)
         change_count += len(commit_for(cluster, 3))
         slow_down_cpu(cluster, None)
         commit_for(cluster, 20)
-    assert change_count < 4
+    assert change_count == 2
+    cluster.run_for(240)
+    slow_down_cpu(cluster, cluster.coordinator)
+    assert len(commit_for(cluster, 3)) == 1

@@ -188,6 +188,40 @@ def test_follower_whose_contributions_are_lost_never_takes_the_role(is_other_pau
     assert cluster.record.epoch - epoch <= (0 if is_other_paused else 3)
 
 
+def test_follower_that_reaches_neither_of_two_coordinators_releases_its_clients():
+    cluster = ScriptedCluster()
+    follower, epoch = cluster.followers[0], cluster.record.epoch
+    hold_large_messages(cluster, follower)
+    for client in "abc":
+        request_id = cluster.train_step(follower, client, 1)
+        cluster.run_until(lambda awaited=request_id: awaited in cluster.answers, timeout=14)
+        assert cluster.get_status(follower).contribution_problem
+        cluster.run_for(31)
+        assert not cluster.get_status(follower).slow_servers
+    assert cluster.record.epoch == epoch + 1
+
+
+def test_earlier_handovers_of_slow_coordinators_do_not_delay_that_of_an_unreachable_one():
+    cluster = ScriptedCluster()
+    cluster.get_delay = lambda sender, _: 0.05 * (sender == cluster.coordinator)
+    cluster.run_for(14)
+    assert cluster.machines[0].election.handover.slow_servers
+    hold_large_incoming_messages(cluster, cluster.coordinator)
+    request_id = cluster.train_step(cluster.followers[0], "a", 1)
+    cluster.run_until(lambda: request_id in cluster.answers, timeout=9)
+    assert isinstance(cluster.answers[request_id], Publish)
+
+
+def test_successor_of_an_unreachable_coordinator_is_not_slow():
+    cluster = ScriptedCluster(5)
+    slow_index, *_, sender = cluster.followers
+    cluster.get_delay = lambda index, _: 0.05 * (index == slow_index)
+    hold_large_incoming_messages(cluster, coordinator := cluster.coordinator)
+    cluster.train_step(sender, "a", 1)
+    cluster.run_until(lambda: cluster.coordinator != coordinator, timeout=9)
+    assert cluster.coordinator != slow_index
+
+
 def test_contribution_that_waits_for_the_write_limit_moves_no_role():
     cluster = ScriptedCluster()
     epoch, follower = cluster.record.epoch, cluster.followers[0]
@@ -216,13 +250,17 @@ def test_role_moves_once_in_a_partial_partition(server_count, bridge_count):
     assert cluster.record.epoch == epoch + 1
 
 
-@pytest.mark.xfail(strict=True, reason="a slow server applies its whole backlog before it votes")
-def test_commits_resume_quickly_when_a_slow_server_is_needed_for_the_majority():
-    cluster = ScriptedCluster()
-    slow_index, other = cluster.followers
-    cluster.apply_seconds[slow_index] = 0.2
-    for _ in range(80):
-        commit_command(cluster, other)
+@pytest.mark.parametrize(("server_count", "apply_seconds"), [(3, 0.2), (3, 0.1), (5, 0.2)])
+def test_commits_resume_quickly_when_a_slow_server_is_needed_for_the_majority(
+    server_count, apply_seconds
+):
+    cluster = ScriptedCluster(server_count)
+    slow_index, *others = cluster.followers
+    cluster.apply_seconds[slow_index] = apply_seconds
+    for _ in range(400):
+        commit_command(cluster, others[0])
         cluster.run_for(0.05)
-    cluster.paused = {other}
+    assert cluster.record.number - cluster.machines[slow_index].chain.version.number > 30
+    cluster.paused, paused_at = set(others[: server_count // 2]), cluster.now
     commit_command(cluster, cluster.coordinator)
+    assert cluster.now - paused_at < 2

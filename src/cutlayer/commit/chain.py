@@ -14,6 +14,9 @@ MAX_CANDIDATES = 32
 MAX_HISTORY_BYTES = 16 << 20
 MAX_HISTORY_LENGTH = 64
 DELTAS_PER_SNAPSHOT = 100
+_MAX_APPLIED_BACKLOG = 2
+_NO_VERSION_NUMBER = -1
+"""No history of deltas follows it, so a Fetch with this number gets a snapshot."""
 
 
 class Chain:
@@ -46,6 +49,7 @@ class Chain:
         self._fetch_at: float | None = None
         self._fetch_count = 0
         self._lag_target = (0, 0.0)
+        self._snapshot_fetch_at = 0.0
         for candidate in stored:
             # Nothing else runs yet, so the parent that this proves committed is applied in place.
             parent = self._candidates.get(candidate.delta.parent)
@@ -71,6 +75,8 @@ class Chain:
     def learn_record(self, record: CommitRecord) -> None:
         if (record.epoch, record.number) <= (self.record.epoch, self.record.number):
             return
+        if record.number > self.record.number:
+            self._snapshot_fetch_at = self._context.now + self._context.timeouts.resend
         self.record = record
         self._learn_commit(record.number, record.digest)
         self._advance_version()
@@ -147,21 +153,34 @@ class Chain:
         now = self._context.now
         if not self._committed_digests or not peer_numbers:
             self._fetch_at = None
+        elif self._is_snapshot_due():
+            self._send_fetch(_NO_VERSION_NUMBER, peer_numbers)
+            self._snapshot_fetch_at = now + self._context.timeouts.lag
         elif self._fetch_at is None:
             self._fetch_at = now + self._context.timeouts.fetch_delay
         elif now >= self._fetch_at:
-            # The coordinator's link is the busiest, so it is asked last. After a restart of the
-            # whole cluster no peer is ahead, and the version is a candidate on some of them.
-            ahead = [peer for peer, number in peer_numbers.items() if number > self.version.number]
-            sources = sorted(
-                ahead or peer_numbers, key=lambda peer: peer == self.record.coordinator
-            )
-            fetch = Fetch(
-                self.version.number, self._committed_digests[max(self._committed_digests)]
-            )
-            self._context.send(fetch, sources[self._fetch_count % len(sources)])
-            self._fetch_count += 1
-            self._fetch_at = now + self._context.timeouts.resend / 2
+            self._send_fetch(self.version.number, peer_numbers)
+
+    def _is_snapshot_due(self) -> bool:
+        """Commits that stop while this node applies a backlog may be waiting for its vote.
+
+        While they continue, a snapshot would only hide that this node is too slow.
+        """
+        return (
+            bool(self._applying)
+            and self.record.number - self.version.number > _MAX_APPLIED_BACKLOG
+            and self._context.now >= self._snapshot_fetch_at
+        )
+
+    def _send_fetch(self, number: int, peer_numbers: Mapping[int, int]) -> None:
+        # The coordinator's link is the busiest, so it is asked last. After a restart of the
+        # whole cluster no peer is ahead, and the version is a candidate on some of them.
+        ahead = [peer for peer, latest in peer_numbers.items() if latest > self.version.number]
+        sources = sorted(ahead or peer_numbers, key=lambda peer: peer == self.record.coordinator)
+        fetch = Fetch(number, self._committed_digests[max(self._committed_digests)])
+        self._context.send(fetch, sources[self._fetch_count % len(sources)])
+        self._fetch_count += 1
+        self._fetch_at = self._context.now + self._context.timeouts.resend / 2
 
     def _learn_commit(self, number: int, digest: bytes) -> None:
         if number > self.version.number:

@@ -78,6 +78,7 @@ class CommitMachine:
         self._max_proposal_count = MAX_PROPOSAL_COUNT
         self._may_lead_at = self._may_contribute_at = self._published_at = -math.inf
         self._ignored_epoch = 0
+        self._unreached_coordinators: set[int] = set()
         self._version_found_at = context.now
 
     def set_time(self, now: float) -> None:
@@ -267,7 +268,14 @@ class CommitMachine:
             # Every round may be this slow, and one of them must end.
             self._max_proposal_count *= 2
             self._may_lead_at = now + is_replaceable * 2 * timeouts.failover
-        if self._contributor.ignored_resend_count >= MAX_IGNORED_RESEND_COUNT:
+        # If a handover did not help, the fault is this node's.
+        is_own_fault = False
+        if self._contributor.resend_count >= MAX_IGNORED_RESEND_COUNT:
+            for index, heartbeat in self.election.connected.items():
+                if connectivity.IDLE_GAUGE in heartbeat.gauges:
+                    self._unreached_coordinators.add(index)
+                    is_own_fault = len(self._unreached_coordinators) > 1
+        if is_own_fault or self._contributor.ignored_resend_count >= MAX_IGNORED_RESEND_COUNT:
             self._may_contribute_at = now + 2 * timeouts.commit
             self._ignored_epoch = self.chain.record.epoch
             self._reset_incarnation(f"this server timed out, because {_CONTRIBUTION_PROBLEM}")
@@ -334,7 +342,8 @@ class CommitMachine:
         if self.context.now < self._published_at + self.context.timeouts.resend:
             self._max_proposal_count = MAX_PROPOSAL_COUNT  # Rounds are no longer slow.
         self._version_found_at = self._published_at = self.context.now
-        request_ids = self._contributor.take_merged(version)
+        if request_ids := self._contributor.take_merged(version):
+            self._unreached_coordinators.clear()
         self.context.actions.append(Publish(version, tuple(request_ids)))
         for request_id in request_ids:
             self._admission.finish_step(request_id)
