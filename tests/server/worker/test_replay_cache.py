@@ -8,6 +8,7 @@ import numpy as np
 import pytest
 import torch
 
+from cutlayer.protocol.errors import UnavailableError
 from cutlayer.protocol.records import LedgerEntry
 from cutlayer.protocol.task import ReplaySettings, Task, TaskSettings
 from cutlayer.protocol.tensors import Batch
@@ -17,6 +18,7 @@ from cutlayer.replay.quota import Quota, get_quota
 from cutlayer.replay.sampling import ReadableBlock, ReplayRows, ReplaySampler
 from cutlayer.replay.shares import MAX_WEIGHT, ReplayPlan
 from cutlayer.server.ipc.cache_messages import CacheUpdate, ClientCache, PlanUpdate
+from cutlayer.server.worker import replay_cache
 from cutlayer.server.worker.replay_cache import WorkerCache
 
 VALUES = np.zeros((32, 2), np.float32)
@@ -156,3 +158,23 @@ def test_rows_of_a_custom_loss_get_the_targets_that_fit_them(tmp_path, targets, 
     batch = Batch(torch.rand(4, 16), torch.zeros(4, 7, 7), "float32", b"")
     selection = cache.select_rows("a", batch, LedgerEntry(sample_count=4), targets)
     assert np.concatenate(selection.rows)["targets"].tolist() == [[expected] * 2] * 4
+
+
+@pytest.mark.parametrize("has_left", [False, True])
+async def test_block_waits_for_a_worker_whose_loads_fail(tmp_path, monkeypatch, has_left):
+    monkeypatch.setattr(replay_cache, "_SEAL_RETRY_SECONDS", 0, raising=False)
+    cache, failures = create_cache(tmp_path), [UnavailableError("the loads failed")] * 3
+
+    async def run_committed(row_count, compute):
+        if has_left:
+            update_clients(cache, {"a": None})
+        if failures:
+            raise failures.pop()
+        return None, Mock(number=7)
+
+    cache._queue.run_committed, cache._send_report = run_committed, Mock()
+    cache._codec = Mock(serialize_rows=Mock(return_value=b"rows"))
+    await cache._seal_block("a", 1, VALUES)
+    blocks = [call.args[0] for call in cache._send_report.call_args_list]
+    assert [(each.client, each.teacher_version) for each in blocks] == [("a", 7)] * (not has_left)
+    assert len(failures) == 2 * has_left

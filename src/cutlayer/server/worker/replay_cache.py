@@ -42,6 +42,7 @@ from cutlayer.tail.replay_loss import ReplayBatch
 from cutlayer.tail.replica import Replica
 
 _POLL_SECONDS = 0.1
+_SEAL_RETRY_SECONDS = 1.0
 _ROW_COUNT_MULTIPLE = 8
 """oneDNN generates code for each new row count of a pass, so replay must add few of them."""
 _PASS_WEIGHT = 256
@@ -300,10 +301,8 @@ class WorkerCache:
         self, client: str, step_id: int, rows: Rows, replaced_block_id: str = ""
     ) -> None:
         """Add the committed tail's outputs, and hand the block to the cache process."""
-        try:
-            _, version = await self._queue.run_committed(len(rows), partial(self._add_views, rows))
-        except (InvalidBatchError, UnavailableError) as error:
-            logger.warning("skipped a cache block of %r: %s", client, error)
+        version_number = await self._add_committed_views(client, rows)
+        if version_number is None:
             return
         if cache := self._clients.get(client, ClientCache()):
             queued_row_count = cache.queued_row_count + len(rows)
@@ -318,10 +317,24 @@ class WorkerCache:
                     len(rows),
                     offset,
                     len(content),
-                    version.number,
+                    version_number,
                     replaced_block_id,
                 )
             )
+
+    async def _add_committed_views(self, client: str, rows: Rows) -> int | None:
+        """Return the version's number. An overloaded worker retries: no other has these rows."""
+        while self._clients.get(client, ClientCache()):
+            try:
+                add_views = partial(self._add_views, rows)
+                return (await self._queue.run_committed(len(rows), add_views))[1].number
+            except UnavailableError as error:
+                logger.warning("postponed a cache block of %r: %s", client, error)
+                await asyncio.sleep(_SEAL_RETRY_SECONDS)
+            except InvalidBatchError as error:
+                logger.warning("skipped a cache block of %r: %s", client, error)
+                break
+        return None
 
     def _add_views(self, rows: Rows, replica: Replica) -> None:
         def predict(activations: Array) -> Floats:
