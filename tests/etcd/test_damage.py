@@ -11,7 +11,7 @@ from cutlayer.etcd import disk_identity
 from cutlayer.etcd import member as etcd_member
 from cutlayer.etcd import process as etcd_process
 from cutlayer.etcd.cluster import EtcdCluster
-from cutlayer.etcd.contents import RECORD_KEY, encode_record
+from cutlayer.etcd.contents import BARRIER_KEY, RECORD_KEY, encode_record
 from cutlayer.etcd.gateway import EtcdError, EtcdGateway
 from cutlayer.protocol.errors import OutcomeUnknownError
 from tests.etcd_harness import INITIAL, EtcdHarness, make_record, swap_until_known, wait_until
@@ -330,3 +330,58 @@ async def test_offline_check_ignores_a_swap_that_an_alarm_refused(
         monkeypatch.undo()
         await harness.start_all()
         await harness.commit()
+
+
+@pytest.mark.parametrize(
+    ("cause", "is_marker_current"),
+    [
+        ("snapshot", True),
+        ("alarm", True),
+        pytest.param(
+            "snapshot", False, marks=pytest.mark.xfail(strict=True, reason="the marker lags by 1 s")
+        ),
+    ],
+)
+async def test_offline_check_finds_a_lost_swap_that_the_wal_cannot_prove(
+    tmp_path, monkeypatch, cause, is_marker_current
+):
+    flags = (*etcd_process._FIXED_FLAGS, "--snapshot-count=5")
+    monkeypatch.setattr(etcd_process, "_FIXED_FLAGS", flags)
+    async with EtcdHarness(tmp_path, 3) as harness:
+        await harness.start_all()
+        if cause == "snapshot":
+            await harness.kill(0)
+            await harness.commit(LATEST.number)
+            for _ in range(20):
+                await harness.gateway.call(1, "kv/put", {"key": BARRIER_KEY}, timeout=30)
+            await harness.kill(1, 2)  # A restarted member has no entries before its last snapshot.
+            await harness.start_all()
+        else:
+            await harness.commit(LATEST.number)
+            call = functools.partial(harness.gateway.call, 0, timeout=30)
+            member_id = (await call("maintenance/status", {}))["header"]["member_id"]
+            for action in ("ACTIVATE", "DEACTIVATE"):
+                alarm = {"memberID": member_id, "alarm": "NOSPACE", "action": action}
+                await call("maintenance/alarm", alarm)
+        reply = await harness.gateway.call(0, "kv/range", {"key": RECORD_KEY}, timeout=30)
+        tracker, revision = harness.members[0].disk, int(reply["kvs"][0]["mod_revision"])
+        await wait_until(lambda: tracker.marker.record_watermark.revision == revision)
+        await harness.wait_until_stored(0)
+        await harness.kill(0)
+        data_directory, database = harness.data_directories[0], harness.get_database_file(0)
+        assert not disk_identity.find_etcd_fault(data_directory, tracker.marker)
+        database.write_bytes(drop_latest_revisions(database.read_bytes()))
+        wal_directory = disk_identity.get_wal_directory(data_directory)
+        assert not disk_identity.has_lost_swap(database, wal_directory)
+        marker = tracker.marker
+        if not is_marker_current:
+            marker = replace(marker, record_watermark=disk_identity.RecordWatermark())
+        assert "lost a commit" in disk_identity.find_etcd_fault(data_directory, marker)
+        harness.start(0)
+        await wait_until(lambda: harness.get_disk_id(0) != tracker.marker.disk_id)
+        await harness.wait_until_healthy()
+        await harness.kill(0)
+        harness.start(0)
+        disk_id = harness.get_disk_id(0)
+        await harness.wait_until_healthy()
+        assert harness.get_disk_id(0) == disk_id

@@ -14,7 +14,8 @@ from urllib.parse import urlsplit
 import msgspec
 
 from cutlayer.etcd import process as etcd_process
-from cutlayer.etcd.contents import BARRIER_KEY, read_contents, run_confirmed_transaction
+from cutlayer.etcd.contents import BARRIER_KEY, RECORD_KEY, read_contents, run_confirmed_transaction
+from cutlayer.etcd.database import RecordWatermark
 from cutlayer.etcd.gateway import (
     EtcdError,
     EtcdGateway,
@@ -208,6 +209,13 @@ class EtcdCluster:
                 return True
             return contents != expected
         return False
+
+    async def read_record_watermark(self) -> RecordWatermark:
+        """Needs no quorum. The index is read last, so that it covers the revision's entry."""
+        request = {"key": RECORD_KEY, "serializable": True}
+        reply = await self._gateway.call(self._own_index, "kv/range", request)
+        revision = max((int(each["mod_revision"]) for each in reply.get("kvs", ())), default=0)
+        return RecordWatermark(int((await self._get_own_status())["raftIndex"]), revision)
 
     async def reclaim_space(self) -> None:
         """Compact, defragment and disarm if etcd has reached its quota, and so refuses writes."""

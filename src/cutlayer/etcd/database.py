@@ -13,8 +13,10 @@ from collections.abc import Iterable, Iterator
 from pathlib import Path
 from typing import NamedTuple
 
+import msgspec
+
 from cutlayer.etcd.contents import FORMAT_VERSION, RECORD_KEY
-from cutlayer.etcd.wal import read_log_suffix, read_protobuf_field
+from cutlayer.etcd.wal import read_log_suffix, read_protobuf_field, read_protobuf_integer
 from cutlayer.protocol.checked_format import decode_checked
 
 _PAGE_HEADER = struct.Struct("=8xHH4x")  # flags, element count
@@ -27,7 +29,7 @@ _FILE_HEADER = struct.Struct("=16xII")  # magic number, format version
 _BBOLT_FORMAT = (0xED0CDAED, 2)
 
 # Paths of protobuf field numbers, from etcd's kv.proto, raft_internal.proto and rpc.proto.
-_STORED_KEY, _STORED_VALUE = (1,), (5,)
+_STORED_KEY, _STORED_REVISION, _STORED_VALUE = (1,), (3,), (5,)
 _SWAP = (6, 2, 4)  # txn.success[0].request_txn
 _EXPECTED_VALUE = (*_SWAP, 1, 7)  # compare[0].value
 _NEW_VALUE = (*_SWAP, 2, 2, 2)  # success[0].request_put.value
@@ -37,22 +39,33 @@ _ALARM_ACTION, _DEACTIVATE = (10, 1), b"\x02"
 logger = logging.getLogger(__name__)
 
 
+class RecordWatermark(msgspec.Struct, frozen=True):
+    """The Raft entries up to `raft_index` wrote the commit record at etcd's `revision` or later."""
+
+    raft_index: int = 0
+    revision: int = 0
+
+
 class _Database(NamedTuple):
     """`applied_term` is 0 under etcd 3.4. `record` is the encoded commit record."""
 
     applied_index: int
     applied_term: int
     record: bytes | None
+    record_revision: int
     has_alarm: bool
 
 
-def has_lost_swap(database_file: Path, wal_directory: Path) -> bool:
-    """Return whether the applied WAL entries cannot have resulted in the database's record.
+def has_lost_swap(
+    database_file: Path, wal_directory: Path, watermark: RecordWatermark | None = None
+) -> bool:
+    """Return whether the applied entries cannot have resulted in the database's record.
 
+    `watermark` covers the swaps that the WAL cannot prove, such as those of a received snapshot.
     Missing evidence and unknown formats give False.
     """
     try:
-        applied_index, applied_term, record, has_alarm = _read_database(database_file)
+        applied_index, applied_term, record, revision, has_alarm = _read_database(database_file)
     except (
         FileNotFoundError,
         LookupError,
@@ -64,6 +77,8 @@ def has_lost_swap(database_file: Path, wal_directory: Path) -> bool:
         logger.info("cannot compare %s with etcd's write-ahead log: %r", database_file, error)
         return False  # etcd reads such a file, rebuilds it from the WAL, or crashes on it.
 
+    if watermark and applied_index >= watermark.raft_index and revision < watermark.revision:
+        return True
     entries = read_log_suffix(wal_directory, record or RECORD_KEY)
     # During an alarm etcd logs swaps but refuses them. etcd 3.4 can store the end of an alarm
     # before it stores that entry's index.
@@ -117,14 +132,16 @@ def _read_database(database_file: Path) -> _Database:
         tree = _Tree(content)
         metadata = dict(tree.read_bucket(b"meta"))
         records = (
-            read_protobuf_field(revision, _STORED_VALUE)
+            revision
             for _, revision in tree.read_bucket(b"key")
             if read_protobuf_field(revision, _STORED_KEY) == RECORD_KEY
         )
+        latest = next(records, b"")
         return _Database(
             applied_index=int.from_bytes(metadata[b"consistent_index"]),
             applied_term=int.from_bytes(metadata.get(b"term", b"")),
-            record=next(records, None),
+            record=read_protobuf_field(latest, _STORED_VALUE),
+            record_revision=read_protobuf_integer(latest, _STORED_REVISION),
             has_alarm=any(tree.read_bucket(b"alarm")),
         )
 

@@ -7,6 +7,7 @@ time, and old content written over the current file names an earlier one. A rena
 
 import contextlib
 import ctypes
+import glob
 import os
 import secrets
 import struct
@@ -17,7 +18,7 @@ from typing import Literal
 import filelock
 import msgspec
 
-from cutlayer.etcd.database import has_lost_swap
+from cutlayer.etcd.database import RecordWatermark, has_lost_swap
 from cutlayer.etcd.wal import WalWatermark, find_last_segment, verify_watermark
 from cutlayer.protocol.checked_format import decode_checked, encode_checked
 from cutlayer.protocol.errors import ConfigurationError
@@ -49,6 +50,7 @@ class DiskMarker(msgspec.Struct, frozen=True):
     `fault` says why the etcd data must never be started again, and is empty for an intact disk.
     `skipped_counts` are open intervals of write counts that this disk's history does not contain.
     `peer_rollback` says why the other servers may lack commits that this disk has, or is empty.
+    `mount_identity` is that under which etcd last started. An empty one matches the next start.
     """
 
     server_name: str
@@ -62,6 +64,8 @@ class DiskMarker(msgspec.Struct, frozen=True):
     file_identity: str = ""
     skipped_counts: tuple[tuple[int, int], ...] = ()
     peer_rollback: str = ""
+    record_watermark: RecordWatermark = RecordWatermark()
+    mount_identity: str = ""
 
 
 @contextlib.contextmanager
@@ -120,8 +124,10 @@ def find_etcd_fault(data_directory: Path, marker: DiskMarker) -> str:
         return "etcd's write-ahead log is missing"
     if not verify_watermark(wal_directory, marker.watermark):
         return "etcd's write-ahead log has lost synced records"
-    if has_lost_swap(wal_directory.with_name("snap") / "db", wal_directory):
-        return "etcd's database has lost a commit that its write-ahead log holds"
+    if has_lost_swap(
+        wal_directory.with_name("snap") / "db", wal_directory, marker.record_watermark
+    ):
+        return "etcd's database has lost a commit that it had applied"
     return ""
 
 
@@ -149,7 +155,10 @@ def trust_disk(data_directory: Path) -> None:
     if fault := find_etcd_fault(data_directory, marker):
         raise ConfigurationError(f"{data_directory} cannot be trusted: {fault}")
     sync_copied_directory(data_directory)
-    write_marker(data_directory, msgspec.structs.replace(marker, fault="", peer_rollback=""))
+    write_marker(
+        data_directory,
+        msgspec.structs.replace(marker, fault="", peer_rollback="", mount_identity=""),
+    )
 
 
 def sync_copied_directory(data_directory: Path) -> None:
@@ -169,6 +178,18 @@ def read_marker(path: Path) -> DiskMarker | None:
     """Return None if the file is missing or fails its checksum."""
     content = decode_checked(path.read_bytes(), FORMAT_VERSION, path) if path.exists() else None
     return None if content is None else msgspec.json.decode(content, type=DiskMarker)
+
+
+def get_mount_identity(data_directory: Path) -> str:
+    """Return a value that a reboot or a new mount of the volume changes, as its revert needs one.
+
+    ext4 and XFS register each mount of a device in sysfs, under a new inode number. Unlike a mount
+    ID, it is the same in every mount namespace, so it outlasts a container's restart.
+    """
+    device = data_directory.stat().st_dev
+    name = Path(f"/sys/dev/block/{os.major(device)}:{os.minor(device)}").resolve().name
+    inodes = [str(Path(path).stat().st_ino) for path in sorted(glob.glob(f"/sys/fs/*/{name}"))]
+    return " ".join([Path("/proc/sys/kernel/random/boot_id").read_text().strip(), *inodes])
 
 
 def _get_file_identity(path: Path) -> str:

@@ -98,18 +98,18 @@ def read_log_suffix(wal_directory: Path, substring: bytes) -> list[WalEntry]:
         if first_offset < 0:
             continue
         for record in _read_records(content, first_offset):
-            record_type = _read_integer(record, _RECORD_TYPE)
+            record_type = read_protobuf_integer(record, _RECORD_TYPE)
             if record_type == _ENTRY_RECORD_TYPE:
-                index = _read_integer(record, _ENTRY_INDEX)
+                index = read_protobuf_integer(record, _ENTRY_INDEX)
                 if not index:  # The last record can be torn.
                     break
                 while entries and entries[-1].index != index - 1:
                     entries.pop()
                 request = read_protobuf_field(record, _ENTRY_REQUEST) or b""
-                entries.append(WalEntry(index, _read_integer(record, _ENTRY_TERM), request))
+                entries.append(WalEntry(index, read_protobuf_integer(record, _ENTRY_TERM), request))
             elif record_type == _SNAPSHOT_RECORD_TYPE:
-                index = _read_integer(record, _SNAPSHOT_INDEX)
-                term = _read_integer(record, _SNAPSHOT_TERM)
+                index = read_protobuf_integer(record, _SNAPSHOT_INDEX)
+                term = read_protobuf_integer(record, _SNAPSHOT_TERM)
                 if not any(entry.index == index and entry.term == term for entry in entries):
                     entries = [entry for entry in entries if entry.index > index]
     return entries
@@ -130,7 +130,7 @@ def read_protobuf_field(message: bytes, path: Sequence[int]) -> bytes | None:
     return None
 
 
-def _read_integer(message: bytes, path: Sequence[int]) -> int:
+def read_protobuf_integer(message: bytes, path: Sequence[int]) -> int:
     return _read_varint(read_protobuf_field(message, path) or b"", 0)[0]
 
 
