@@ -14,8 +14,10 @@ export: with a year that the name of `--images` lacks, or like `--images` with a
 
 **Cost.** A flat, dated directory of numbered films that was copied under another name needs a link of the old name.
 
-**Still open.** Two exports still match if they have equal subdirectories, or unrelated names without a year. Such a table cannot be told from that of a copied and renamed archive,
-and refusing both would stop most published data sets.
+**Second fix.** The rule covered only flat directories, and a PACS export has `DICOM/ST01/IM1`. It now applies whenever every shared part of the path
+has at most a short serial number. It also compares the directories above `--images`, where only two different years count: `user1` and `user2` are no exports.
 
-**Tests.** `test_serial_number_of_another_export_is_no_match`, whose last case is an expected failure, and the one after it in
-`tests/clinic/scans/test_pacs_exports.py`.
+**Still open.** Two exports match if no year or number tells their names apart. The product then gets the same table and the same file names as from a copied and renamed archive,
+and the table holds nothing of the pixels. Refusing both would stop most published data sets.
+
+**Tests.** `test_serial_number_of_another_export_is_no_match` and the two after it in `tests/clinic/scans/test_pacs_exports.py`, of which the last is an expected failure.

@@ -1,4 +1,4 @@
-# A new decoder with an empty image cache trains images twice (open)
+# A new decoder with an empty image cache trains images twice
 
 **Found by** reading the limits in [resuming](resume.md), and reproduced by a model with a replaced decoder.
 
@@ -6,7 +6,14 @@
 
 **Cause.** A sample's ID hashes its name and pixels, and only the image cache maps the new pixels to the old digest.
 
-**Not fixed.** The name alone cannot decide, since an export can put another film under it. A fix needs a hash of each file's bytes in the
-training record, which would help only with records written after it.
+**Fix.** `image-digests.safetensors`, outside the cache, maps the hash of each file's bytes to the digest of its pixels as first decoded. A file without
+a cache entry takes its digest from there, so IDs, the holdout and thresholds need no change. Each cache row has the file's hash too, so a map that a crash
+left incomplete is completed by the next command. `--head-weights` imports the map with the training record.
 
-**Test.** `test_image_keeps_its_id_with_a_new_decoder_and_an_empty_cache`, an expected failure.
+**Rejected.** The name alone cannot decide, since an export can put another film under it. IDs from the bytes alone would change every stored ID, and
+a re-anonymized film would be a new sample.
+
+**Cost.** Each decoded file is read once more, and the map takes about 40 bytes an image. It starts with the first command of 0.6.0: earlier
+releases stored nothing but the cache from which the old digest could be found.
+
+**Test.** `test_image_keeps_its_id_with_a_new_decoder_and_an_empty_cache`.

@@ -150,10 +150,9 @@ def test_foreign_path_matches_unless_it_names_other_images(images, collect, cell
         ("film-0003.png", "film-0003.png", False),
         ("PT000001/IM1.png", "PT000001", False),
         ("20260312-4711.png", "20260312-4711.png", True),
-        pytest.param(
-            *("DICOM/IM1.png", "DICOM/IM1.png", False),
-            marks=pytest.mark.xfail(reason="two exports can have equal directories", strict=True),
-        ),
+        ("DICOM/IM1.png", "DICOM/IM1.png", False),
+        ("PT000001/ST000001/IM1.png", "PT000001/ST000001", False),
+        ("20260312-4711/IM1.png", "20260312-4711/IM1.png", True),
     ],
 )
 def test_serial_number_of_another_export_is_no_match(images, collect, name, cell, is_used):
@@ -175,6 +174,10 @@ def test_serial_number_of_another_export_is_no_match(images, collect, name, cell
         ("E:/export-2025", "export-2025", True),
         ("E:/20250312", "scans", False),
         ("E:/batch1", "batch2", False),
+        ("E:/export-2025/DICOM", "export-2026/DICOM", False),
+        ("E:/export-2025/DICOM", "export-2025/DICOM", True),
+        ("E:/study-2025/images", "data/images", True),
+        ("/home/user1/images", "user2/images", True),
     ],
 )
 def test_serial_number_matches_unless_the_prefix_names_another_export(
@@ -185,6 +188,12 @@ def test_serial_number_matches_unless_the_prefix_names_another_export(
     matches = {cell: RowError("missing_image", "no such file")}
     match = relocate_paths(matches, targets, ImageDirectory(tmp_path / root_name))[cell]
     assert match == ["00001.png"] if is_used else match.reason == "ambiguous_image"
+
+
+@pytest.mark.xfail(strict=True, reason="it cannot be told from a copied and renamed archive")
+def test_serial_number_of_an_undated_export_is_no_match(images, collect):
+    write_png(images / "DICOM/IM1.png")
+    assert not collect("path,label", "E:/old-export/DICOM/IM1.png,Edema").samples
 
 
 def test_later_studies_may_lie_in_the_directory_of_a_year(images, collect):

@@ -41,18 +41,31 @@ def create_anonymous_samples(count):
     return [Sample(f"{i}.png", Path(f"{i}.png"), 0, f"digest-{i}", "") for i in range(count)]
 
 
-@pytest.mark.xfail(strict=True, reason="only the image cache knows the pixels of an older decoder")
+@pytest.mark.parametrize("change", ["deleted cache", "moved file", "imported head", "other film"])
 def test_image_keeps_its_id_with_a_new_decoder_and_an_empty_cache(
-    tmp_path, collect_rows, monkeypatch
+    tmp_path, collect_rows, monkeypatch, change
 ):
-    write_png(tmp_path / "a.png")
+    path, state_directory = write_png(tmp_path / "a.png"), tmp_path
     samples, record = collect_rows(["a.png"]), TrainingRecord(tmp_path)
     record.split_samples(samples, 0, set(), save=True)
-    new_image = decode_image(write_png(tmp_path / "b.png", seed=1), 8)
-    monkeypatch.setattr(image_cache, "decode_images", lambda paths, _: [new_image] * len(paths))
-    with contextlib.closing(image_cache.ImageCache(tmp_path / "new-cache", 8)) as new_cache:
-        new_samples = collect(tmp_path, new_cache, ["a.png,x"]).samples
-    assert not record.select_untrained(new_samples, get_ids(samples))
+
+    def decode_as_negatives(paths, image_size):
+        images = (decode_image(each, image_size) for each in paths)
+        return [replace(image, pixels=~image.pixels) for image in images]
+
+    monkeypatch.setattr(image_cache, "decode_images", decode_as_negatives)
+    if change == "moved file":
+        (tmp_path / "moved").mkdir()
+        path = path.rename(tmp_path / "moved/a.png")
+    elif change == "imported head":
+        (state_directory := tmp_path / "new-state").mkdir()
+        (record := TrainingRecord(state_directory)).import_record(tmp_path)
+    elif change == "other film":
+        write_png(path, seed=1)
+    with contextlib.closing(image_cache.ImageCache(state_directory / "new-cache", 8)) as new_cache:
+        new_samples = collect(tmp_path, new_cache, [f"{path.relative_to(tmp_path)},x"]).samples
+    assert (get_ids(new_samples) == get_ids(samples)) == (change != "other film")
+    assert len(record.select_untrained(new_samples, get_ids(samples))) == (change == "other film")
 
 
 @pytest.mark.parametrize("has_earlier_split", [False, True])

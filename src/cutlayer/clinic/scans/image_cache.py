@@ -15,6 +15,7 @@ from numpy.typing import NDArray
 
 from cutlayer.clinic.scans.decoder_pool import decode_images, read_headers
 from cutlayer.clinic.scans.headers import HEADER_REVISION, FileHeader
+from cutlayer.clinic.scans.image_digests import ImageDigests
 from cutlayer.clinic.scans.images import DECODER_REVISION, DecodedImage, DecodeFailure
 from cutlayer.protocol.errors import ConfigurationError, FormatVersionError
 
@@ -40,12 +41,13 @@ class CachedImage:
 
 
 class _ImageRow(NamedTuple):
-    """`pixel_checksum` is empty in a row of release 0.5.0."""
+    """`pixel_checksum` and `file_digest` are empty in a row of release 0.5.0."""
 
     signature: str
     pixel_checksum: str
     digest: str
     patient: str
+    file_digest: str = ""
 
 
 def _append_checksum(signature: str, path: Path, *values: str | bytes) -> str:
@@ -61,12 +63,14 @@ def _encode_pixels(image: DecodedImage) -> bytes:
 class ImageCache:
     """Decoded images by absolute path. Several processes may share one `directory`.
 
-    What fails its checksum is read from the image's file again.
+    What fails its checksum is read from the image's file again. The parent of `directory` keeps
+    the digests, which survive a deletion of the cache.
     """
 
     def __init__(self, directory: Path, image_size: int) -> None:
         directory.mkdir(mode=0o700, exist_ok=True)
         self._directory = directory
+        self._digests = ImageDigests(directory.parent)
         self._image_size = image_size
         path = directory / "images.sqlite"
         path.touch(mode=0o600)  # SQLite gives its journal files the same mode.
@@ -85,7 +89,7 @@ class ImageCache:
     def update(self, paths: Sequence[Path]) -> dict[Path, CachedImage | DecodeFailure]:
         """Decode the files that are new or have changed. Failures are not cached."""
         results: dict[Path, CachedImage | DecodeFailure] = {}
-        stale_signatures = {}
+        stale_signatures, digests = {}, self._digests.read_digests()
         with self._translate_errors():
             for path in paths:
                 try:
@@ -95,7 +99,8 @@ class ImageCache:
                     continue
                 signature = f"{file_signature}/{DECODER_REVISION}"
                 row = self._read_row(path)
-                if row and row.signature == signature and row.pixel_checksum:
+                if row and row.signature == signature and row.file_digest:
+                    digests.setdefault(row.file_digest, row.digest)
                     results[path] = CachedImage(row.digest, row.patient)
                 else:
                     stale_signatures[path] = signature
@@ -107,15 +112,18 @@ class ImageCache:
                     continue
                 pixels = _encode_pixels(image)
                 pixel_checksum = xxhash.xxh3_64_hexdigest(pixels)
-                digest = self._choose_digest(path, signature, pixel_checksum)
+                digest = self._find_earlier_digest(path, signature, pixel_checksum)
+                first_digest = digests.setdefault(image.file_digest, digest or pixel_checksum)
+                digest = digest or first_digest
                 column = _append_checksum(
-                    f"{signature}/{pixel_checksum}", path, digest, image.patient
+                    f"{signature}/{pixel_checksum}/{image.file_digest}", path, digest, image.patient
                 )
                 self._database.execute(
                     "REPLACE INTO images VALUES (?, ?, ?, ?, ?)",
                     (os.fsencode(path), column, digest, image.patient, pixels),
                 )
                 results[path] = CachedImage(digest, image.patient)
+        self._digests.add_digests(digests)
         return results
 
     def read_headers(self, paths: Mapping[str, Path]) -> dict[str, FileHeader]:
@@ -190,10 +198,11 @@ class ImageCache:
         checked_part = column.rpartition("/")[0]
         if column != _append_checksum(checked_part, path, digest, patient):
             return None
-        signature, _, pixel_checksum = checked_part.rpartition("/")
-        return _ImageRow(signature, pixel_checksum, digest, patient)
+        file_signature, revision, pixel_checksum, *file_digest = checked_part.split("/")
+        signature = f"{file_signature}/{revision}"
+        return _ImageRow(signature, pixel_checksum, digest, patient, *file_digest)
 
-    def _choose_digest(self, path: Path, signature: str, pixel_checksum: str) -> str:
+    def _find_earlier_digest(self, path: Path, signature: str, pixel_checksum: str) -> str | None:
         """The digest identifies a sample, so a new decoder or an equal copy must not change it."""
         if row := self._read_row(path):
             query = "SELECT pixels FROM images WHERE path = ?"
@@ -207,7 +216,7 @@ class ImageCache:
             is_same_file = old_file in (new_file, new_file.rpartition(" ")[0])
             if pixel_checksum in old_checksums or (is_same_file and old_revision != new_revision):
                 return row.digest
-        return pixel_checksum
+        return None
 
     def _read_signature(self, path: Path) -> str:
         # The change time reveals a replacement that preserved the size and modification time.

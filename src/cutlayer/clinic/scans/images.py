@@ -1,5 +1,6 @@
 """Decoding of one DICOM, PNG or JPEG file, recognized by its content, to a grayscale square."""
 
+import hashlib
 import warnings
 from dataclasses import dataclass
 from pathlib import Path
@@ -7,6 +8,7 @@ from typing import Literal
 
 import numpy as np
 import pydicom
+import xxhash
 from numpy.typing import NDArray
 from PIL import Image, ImageOps, UnidentifiedImageError
 from pydicom import uid
@@ -50,10 +52,14 @@ FailureReason = Literal["not_an_image", "damaged", "unsupported", "unreadable", 
 
 @dataclass(frozen=True)
 class DecodedImage:
-    """Pixels from 0 to WHITE, as a viewer shows them, and the DICOM PatientID or ""."""
+    """Pixels from 0 to WHITE, as a viewer shows them, and the DICOM PatientID or "".
+
+    `file_digest` is that of the file's bytes.
+    """
 
     pixels: NDArray[np.uint16]
     patient: str
+    file_digest: str
 
 
 @dataclass(frozen=True)
@@ -77,6 +83,8 @@ def decode_image(path: Path, image_size: int) -> DecodedImage | DecodeFailure:
             except UnidentifiedImageError:
                 brightness, patient = _read_dicom(path)
         pixels = resize_image(brightness, image_size)
+        with path.open("rb") as file:
+            file_digest = hashlib.file_digest(file, xxhash.xxh3_64).hexdigest()
     except (_SkippedFileError, DisplayError) as error:
         return DecodeFailure(*error.args)
     except Exception as error:  # The decoders raise many unrelated types on damaged input.
@@ -85,7 +93,7 @@ def decode_image(path: Path, image_size: int) -> DecodedImage | DecodeFailure:
         return DecodeFailure("unreadable" if is_system_error else "damaged", detail)
     if pixels.min() == pixels.max():
         return DecodeFailure("blank", "it is uniformly gray, or its DICOM window hides every pixel")
-    return DecodedImage(pixels, patient)
+    return DecodedImage(pixels, patient, file_digest)
 
 
 def resize_image(brightness: Brightness, image_size: int) -> NDArray[np.uint16]:

@@ -1,8 +1,9 @@
 """Paths that were written on another machine, or under another top directory."""
 
+import itertools
 import re
 from collections import Counter
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 
 from cutlayer.clinic.scans.image_directory import ImageDirectory, fold_case, split_path
 from cutlayer.clinic.scans.problems import RowError
@@ -47,27 +48,43 @@ def relocate_paths(
     claim_counts = Counter(name for name, _ in claims)
     shared_names = {prefix: name for name, prefix in sorted(claims) if claim_counts[name] > 1}
     results = matches | relocated
-    root_names = {fold_case(root.name) for root in (directory.root, directory.given_root)}
+    roots = [split_path(fold_case(str(root))) for root in (directory.root, directory.given_root)]
     for cell, prefix in prefixes.items():
-        parts = unmatched[cell]
+        prefix_parts = prefix.split("/")
+        has_serial_name = all(
+            _SERIAL_NAME.fullmatch(part) or not _NUMBER.search(part)
+            for part in unmatched[cell][len(prefix_parts) :]
+        ) and _NUMBER.search(relocated[cell][0])
         if name := shared_names.get(prefix):
             results[cell] = RowError(
                 "missing_image",
                 f"image {cell!r} is not in {directory.root}, which cannot stand for {prefix!r} "
                 f"because rows name {name!r} under two directories",
             )
-        elif (
-            prefix == "/".join(parts[:-1])
-            and _SERIAL_NAME.fullmatch(parts[-1])
-            and _is_other_export(parts[-2], root_names)
-        ):
+        elif has_serial_name and (export_name := _find_other_export(prefix_parts, roots)):
             results[cell] = RowError(
                 "ambiguous_image",
                 f"image {cell!r} shares only a serial number with one in {directory.root}, which "
-                f"may be another export; if it is the same, rename it to {parts[-2]!r}, or delete "
-                "the prefix from the cells",
+                f"may be another export; if it is the same, rename it to {export_name!r}, or "
+                "delete the prefix from the cells",
             )
     return results
+
+
+def _find_other_export(prefix_parts: Sequence[str], roots: Sequence[Sequence[str]]) -> str | None:
+    """Return the part of the prefix that names another export than the paths `roots` do.
+
+    Above the root only two different years count, since `user1` and `disk2` are no exports.
+    """
+    if _is_other_export(prefix_parts[-1], {name for root in roots for name in root[-1:]}):
+        return prefix_parts[-1]
+    root_years = _find_years(" ".join(itertools.chain(*roots)))
+    for root in roots:
+        pairs = zip(reversed(prefix_parts), reversed(root), strict=False)
+        name, root_name = next((pair for pair in pairs if pair[0] != pair[1]), ("", ""))
+        if _find_years(root_name) and _find_years(name) - root_years:
+            return name
+    return None
 
 
 def _is_other_export(name: str, root_names: set[str]) -> bool:

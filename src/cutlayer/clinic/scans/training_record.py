@@ -13,6 +13,7 @@ import filelock
 import msgspec
 
 from cutlayer.clinic.checkpoint import CheckpointStore
+from cutlayer.clinic.scans.image_digests import ImageDigests
 from cutlayer.clinic.scans.patients import normalize_patient_id
 from cutlayer.clinic.scans.samples import Sample, split_by_patient
 from cutlayer.clinic.schedule import compute_sample_id, compute_sample_ids
@@ -201,6 +202,7 @@ class TrainingRecord:
 
     def import_record(self, state_directory: Path) -> None:
         """Add the record of another state directory, whose head this one continues."""
+        ImageDigests(self._path.parent).add_digests(ImageDigests(state_directory).read_digests())
         imported = TrainingRecord(state_directory)._read_related_ids()
         with self._lock:
             self._add_related_ids(self._read_related_ids(), imported)
