@@ -18,6 +18,7 @@ from cutlayer.storage.history import (
     HistoryPoint,
     HistoryStore,
     compute_mean_scores,
+    mark_history_damaged,
 )
 
 DAY = 86400
@@ -137,6 +138,28 @@ def test_newer_format_is_refused(tmp_path):
         database.execute("PRAGMA user_version = 99")
     with pytest.raises(FormatVersionError, match="format version 99"):
         HistoryStore(tmp_path)
+
+
+@pytest.mark.parametrize(
+    ("damage", "min_count"), [("page", 2850), ("truncation", 2700), ("header", 0)]
+)
+def test_intact_points_of_a_damaged_file_are_kept(tmp_path, damage, min_count):
+    points = [create_score(f"client-{index}", 100.0, index) for index in range(3000)]
+    with contextlib.closing(HistoryStore(tmp_path)) as store:
+        store.add_points(points)
+    path = tmp_path / FILE_NAME
+    content = bytearray(path.read_bytes())
+    if damage == "truncation":
+        del content[-2 * 4096 :]
+    else:
+        start = content.index(b": 1000}") // 4096 * 4096 if damage == "page" else 0
+        content[start : start + 4096] = bytes(4096)
+    path.write_bytes(content)
+    mark_history_damaged(tmp_path)
+    with contextlib.closing(HistoryStore(tmp_path)) as store:
+        _, kept_points = store.list_changes(0, len(points))
+    assert min_count <= len(kept_points) < len(points) and set(kept_points) <= set(points)
+    assert list(tmp_path.iterdir()) == [path]
 
 
 def test_damaged_score_does_not_enter_the_mean(tmp_path):

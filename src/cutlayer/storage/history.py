@@ -11,7 +11,7 @@ import math
 import operator
 import sqlite3
 import zlib
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import Literal, NamedTuple
 
@@ -24,6 +24,7 @@ from cutlayer.protocol.quality import SCORE_METRICS, Series
 
 FORMAT_VERSION = 2
 FILE_NAME = "history.sqlite"
+_DAMAGED_FILE_NAME = f"{FILE_NAME}.damaged"
 NETWORK = ""
 """The `client` of the network's points. No client has this name."""
 _HOUR, _DAY = 3600, 86400
@@ -68,6 +69,7 @@ WHERE NOT EXISTS (
     SELECT 1 FROM points WHERE kind = ?1 AND client = ?2 AND bucket = ?5
     AND CASE kind WHEN 'first_scores' THEN time <= ?3 ELSE time >= ?3 END
 )"""
+_SELECT = "SELECT id, checksum, kind, client, time, content FROM points"
 _HAS_CLIENT = "client IN (SELECT value FROM json_each(:clients))"
 _EXPIRE = f"DELETE FROM points WHERE kind = :kind AND {_HAS_CLIENT} AND time < :start"
 _DOWNSAMPLE = f"""
@@ -114,6 +116,9 @@ class HistoryPoint(msgspec.Struct, frozen=True, array_like=True, gc=False):
     def compute_checksum(self) -> int:
         return zlib.crc32(f"{self.kind} {self.client} {self.time:.6f} {self.content}".encode())
 
+    def has_checksum(self, checksum: object) -> bool:
+        return isinstance(self.time, float) and self.compute_checksum() == checksum
+
 
 class DamagedPointError(sqlite3.DatabaseError):
     """SQLite has no checksums, and a damaged point must not reach the other servers."""
@@ -129,12 +134,16 @@ class HistoryStore:
         path = data_directory / FILE_NAME
         path.touch(mode=0o600)
         with contextlib.ExitStack() as stack:
-            self._database = database = sqlite3.connect(path, check_same_thread=False)
+            self._database = database = _open_database(path)
             stack.callback(database.close)
-            database.text_factory = lambda text: text.decode(errors="replace")
             [(format_version,)] = database.execute("PRAGMA user_version")
             check_format_version(path, format_version or FORMAT_VERSION, 1, FORMAT_VERSION)
             database.executescript(_SCHEMA)
+            if (damaged_path := data_directory / _DAMAGED_FILE_NAME).exists():
+                self.add_points(_read_intact_points(damaged_path))
+                self.sync_file()
+            for damaged_path in data_directory.glob(f"{_DAMAGED_FILE_NAME}*"):
+                damaged_path.unlink()
             stack.pop_all()
 
     def close(self) -> None:
@@ -214,13 +223,46 @@ class HistoryStore:
         self, condition: str, parameters: tuple[object, ...] | Mapping[str, object] = ()
     ) -> dict[int, HistoryPoint]:
         """Return the points by their IDs."""
-        query = f"SELECT id, checksum, kind, client, time, content FROM points WHERE {condition}"
+        query = f"{_SELECT} WHERE {condition}"
         points = {}
         for point_id, checksum, *fields in self._database.execute(query, parameters).fetchall():
             point = points[point_id] = HistoryPoint(*fields)
-            if not isinstance(point.time, float) or point.compute_checksum() != checksum:
+            if not point.has_checksum(checksum):
                 raise DamagedPointError(f"point {point_id} does not match its checksum")
         return points
+
+
+def mark_history_damaged(data_directory: Path) -> None:
+    """Rename the closed store's files. The next HistoryStore copies their intact points."""
+    for suffix in ("-wal", ""):
+        with contextlib.suppress(FileNotFoundError):
+            path = data_directory / f"{FILE_NAME}{suffix}"
+            path.replace(data_directory / f"{_DAMAGED_FILE_NAME}{suffix}")
+
+
+def _open_database(path: Path) -> sqlite3.Connection:
+    database = sqlite3.connect(path, check_same_thread=False)
+    database.text_factory = lambda text: text.decode(errors="replace")
+    return database
+
+
+def _read_intact_points(path: Path) -> Iterator[HistoryPoint]:
+    """After an unreadable page, skip a range of IDs that grows until a row can be read."""
+    last_id, skipped_count = 0, 1
+    with contextlib.closing(_open_database(path)) as database:
+        while last_id + skipped_count < 1 << 63:
+            try:
+                # Without this, SQLite reads no page of a truncated file.
+                database.execute("PRAGMA writable_schema = ON")
+                query, first_id = f"{_SELECT} WHERE id >= ? ORDER BY id", last_id + skipped_count
+                for point_id, checksum, *fields in database.execute(query, [first_id]):
+                    if (point := HistoryPoint(*fields)).has_checksum(checksum):
+                        yield point
+                        if point_id > last_id:
+                            last_id, skipped_count = point_id, 1
+                return
+            except (sqlite3.DatabaseError, UnicodeDecodeError):
+                skipped_count += 1 + skipped_count // 4
 
 
 def _get_tier_ends(tiers: Sequence[_Tier], now: float) -> dict[int, float]:

@@ -50,6 +50,21 @@ def test_damaged_points_are_replaced_and_not_copied(cluster, client):
         assert [value for _, value in series["accuracy"]] == [0.625]
 
 
+def test_single_server_loses_only_its_damaged_point(tmp_path):
+    with LocalCluster(tmp_path) as cluster:
+        for directory in cluster.join_clients(["intact", "damaged"]):
+            with Client(directory) as client:
+                report_accuracy(client, 0.625)
+        with edit_history_file(cluster, 0) as file:
+            file.execute(
+                "UPDATE points SET content = '{\"accuracy\":0.125}' WHERE client = 'damaged'"
+            )
+        clients = cluster.admin.get_history(["intact", "damaged"], metrics="accuracy").clients
+        assert [value for _, value in clients["intact"]["accuracy"]] == [0.625]
+        assert not clients["damaged"]
+        assert b"0.125" not in read_history_files(cluster, 0)
+
+
 def test_unusable_file_is_a_warning(cluster, client, make_batch):
     def list_warnings():
         return [each for each in cluster.admin.get_status().warnings if FILE_NAME in each]

@@ -18,7 +18,13 @@ import msgspec
 from cutlayer.protocol.errors import CutlayerError, UnavailableError
 from cutlayer.protocol.quality import ClientQuality
 from cutlayer.server.node.node import Node
-from cutlayer.storage.history import FILE_NAME, NETWORK, HistoryPoint, HistoryStore
+from cutlayer.storage.history import (
+    FILE_NAME,
+    NETWORK,
+    HistoryPoint,
+    HistoryStore,
+    mark_history_damaged,
+)
 
 POLL_SECONDS = 2.0
 SYNC_SECONDS = 10.0
@@ -191,17 +197,16 @@ class HistoryReplica:
                 logger.error("%s", problem)
             self.problem = problem
             if getattr(error, "sqlite_errorcode", 0) & 0xFF in _DAMAGE_CODES:
-                self._delete_store()
+                self._discard_store()
             raise UnavailableError(f"not applied: {problem}") from None
 
-    def _delete_store(self) -> None:
-        logger.warning("deleting the damaged %s; the peers' copies replace it", FILE_NAME)
+    def _discard_store(self) -> None:
+        logger.warning("rebuilding the damaged %s from its intact points and the peers", FILE_NAME)
         store, self._store = self._store, None
         with contextlib.suppress(sqlite3.Error, OSError):
             if store:
                 store.close()
-            for path in self._node.data_directory.glob(f"{FILE_NAME}*"):
-                path.unlink()
+            mark_history_damaged(self._node.data_directory)
 
 
 def _decode_reports(points: Sequence[HistoryPoint]) -> dict[str, ClientQuality]:
