@@ -44,7 +44,7 @@ class Alive(_WorkerMessage, frozen=True):
 
     `clients` have begun a request with batches since the last message. `tail_problem` says how the
     worker's tail differs from its export, if it does. It `has_unsent_rows` while it holds rows that
-    a client's quota lacks.
+    a client's quota lacks. An overdue computation has used no CPU time for `blocked_seconds`.
     """
 
     request_count: int
@@ -54,6 +54,7 @@ class Alive(_WorkerMessage, frozen=True):
     load: Load
     tail_problem: str = ""
     has_unsent_rows: bool = False
+    blocked_seconds: float = 0.0
 
 
 class AdmissionRequest(_WorkerMessage, frozen=True):

@@ -71,6 +71,7 @@ class Worker:
         if replica.problem:
             logger.error("%s", replica.problem)
         _warm_up(replica, task.task, options.device)
+        self._runner = runner
         self._link = NodeLink(channel, options.first_request_id)
         self._queue = ComputeQueue(
             replica,
@@ -139,7 +140,11 @@ class Worker:
     async def _report_alive(self) -> None:
         gradient_bytes = 4 * self._replica.layout.parameter_count
         heap_trimmer = HeapTrimmer(self._replica.group_limits.max_size * gradient_bytes)
+        cpu_seconds = blocked_seconds = 0.0
         while True:
+            previous_cpu_seconds, cpu_seconds = cpu_seconds, self._runner.get_cpu_seconds()
+            is_blocked = self._queue.is_overdue and cpu_seconds == previous_cpu_seconds
+            blocked_seconds = blocked_seconds + ALIVE_SECONDS if is_blocked else 0.0
             busy_since = self._queue.busy_since
             if busy_since is not None and time.monotonic() - busy_since > MAX_COMPUTE_SECONDS:
                 logger.error("one batch took more than %d s; exiting", MAX_COMPUTE_SECONDS)
@@ -157,6 +162,7 @@ class Worker:
                     self._batches.take_report(),
                     tail_problem=self._replica.problem,
                     has_unsent_rows=self._cache.has_unsent_rows(),
+                    blocked_seconds=blocked_seconds,
                 )
             )
             await asyncio.sleep(ALIVE_SECONDS)

@@ -455,6 +455,28 @@ async def test_overdue_computation_completes_and_other_requests_fail_over(runner
     await start_step(queue)
 
 
+@use_runner
+async def test_computation_that_is_short_of_cpu_is_overdue_only_by_its_cpu_time(
+    runner, monkeypatch
+):
+    queue, may_finish, cpu_seconds = await create_queue(runner), threading.Event(), []
+    queue.seconds_per_row = 1e-6
+
+    def get_cpu_seconds():
+        cpu_seconds.append(0.001 * len(cpu_seconds))
+        return cpu_seconds[-1]
+
+    monkeypatch.setattr(compute_queue, "MIN_OVERDUE_SECONDS", 0.01)
+    monkeypatch.setattr(compute_queue, "OVERDUE_RECHECK_SECONDS", 0.01, raising=False)
+    runner.get_cpu_seconds = get_cpu_seconds
+    slow_step = start_step(queue, lambda slot: may_finish.wait(10))
+    with pytest.raises(UnavailableError, match="slow batch"):
+        await start_step(queue)
+    may_finish.set()
+    await slow_step
+    assert max(cpu_seconds, default=0) >= 0.01
+
+
 @pytest.mark.parametrize(("row_count", "expected_seconds"), [(1, 10), (64, 64)])
 @use_runner
 async def test_first_computation_has_a_timeout_in_proportion_to_its_rows(
@@ -464,7 +486,7 @@ async def test_first_computation_has_a_timeout_in_proportion_to_its_rows(
     queue.seconds_per_row = None
     monkeypatch.setattr(loop, "call_later", call_later := Mock(wraps=loop.call_later))
     await queue.run_committed(row_count, lambda replica: None)
-    call_later.assert_any_call(expected_seconds, queue._refuse_waiters)
+    assert {call.args[0] for call in call_later.call_args_list} == {expected_seconds}
 
 
 @pytest.mark.parametrize("iteration_count", range(IO_ITERATIONS_PER_COMPUTATION + 3))

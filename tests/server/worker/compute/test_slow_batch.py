@@ -1,3 +1,5 @@
+import contextlib
+
 import pytest
 import torch
 
@@ -49,20 +51,45 @@ def test_slow_batch_is_computed_once_while_other_clients_train(tmp_path):
         assert cluster.get_log_file(0).read_text().count("SLOW_PASS") == 1
 
 
-@pytest.mark.xfail(raises=OutcomeUnknownError, reason="a hung pass holds its client for 300 s")
-def test_client_of_a_hung_pass_moves_to_another_worker(tmp_path):
-    """Only the first pass of the batch hangs."""
+@contextlib.contextmanager
+def connect_to_slow_tail(tmp_path, slow_statement, worker_count):
     (tmp_path / "task").mkdir()
     (tmp_path / "task/task.toml").write_text(TASK_SOURCE)
-    release_file = tmp_path / "release"
-    source = TAIL_SOURCE.format(release_file=str(release_file)).replace(
-        'print("SLOW_PASS", flush=True)',
-        f"if not os.path.exists({str(release_file)!r}): "
-        f"open({str(release_file)!r}, 'w').close(); time.sleep(3600)",
-    )
+    source = TAIL_SOURCE.format(release_file=str(tmp_path / "release"))
+    source = source.replace('print("SLOW_PASS", flush=True)', slow_statement)
     (tmp_path / "task/slow_tail.py").write_text(source)
-    with LocalCluster(tmp_path, task_file=tmp_path / "task/task.toml", worker_count=2) as cluster:
-        client = Client(*cluster.join_clients(["clinic"]))
-        with client:
-            client.train_step(*create_batch(1.0))
-            client.train_step(*create_batch(7.0), timeout=10)
+    task_file = tmp_path / "task/task.toml"
+    with (
+        LocalCluster(tmp_path, task_file=task_file, worker_count=worker_count) as cluster,
+        Client(*cluster.join_clients(["clinic"])) as client,
+    ):
+        client.train_step(*create_batch(1.0))
+        yield client
+
+
+@pytest.mark.parametrize(
+    "hang",
+    [
+        "time.sleep(3600)",
+        pytest.param(
+            "[0 for _ in iter(int, 1) if False]",
+            id="infinite-loop",
+            marks=pytest.mark.xfail(
+                raises=OutcomeUnknownError, reason="a loop cannot be told from a slow pass"
+            ),
+        ),
+    ],
+)
+def test_client_of_a_hung_pass_moves_to_another_worker(tmp_path, hang):
+    """Only the first pass of the batch hangs."""
+    release_file = repr(str(tmp_path / "release"))
+    statement = f"if not os.path.exists({release_file}): open({release_file}, 'w').close(); {hang}"
+    with connect_to_slow_tail(tmp_path, statement, 2) as client:
+        client.train_step(*create_batch(7.0), timeout=10)
+
+
+def test_pass_that_always_blocks_for_long_is_applied_once(tmp_path):
+    (tmp_path / "release").touch()
+    with connect_to_slow_tail(tmp_path, "time.sleep(7)", 1) as client:
+        result = client.train_step(*create_batch(7.0), timeout=180)
+    assert (result.step_id, result.duplicate) == (2, False)

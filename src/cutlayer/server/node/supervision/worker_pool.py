@@ -24,6 +24,9 @@ from cutlayer.system.processes import stop_child
 
 STALL_SECONDS = 1.0
 KILL_SECONDS = 20.0
+BLOCKED_TIMEOUT_SECONDS = 4.0
+BLOCKED_BACKOFF_SECONDS = 3600.0
+"""Each worker that was killed as blocked within this period doubles BLOCKED_TIMEOUT_SECONDS."""
 START_TIMEOUT_SECONDS = 60.0
 RESTART_SECONDS = 0.2
 REPLACEMENT_INTERVAL_SECONDS = 3.0
@@ -105,6 +108,7 @@ class WorkerPool:
         self._task = task
         self._slot_size = layout.slot_size
         self._serials = itertools.count(1)
+        self._blocked_kill_times: dict[int, float] = {}
         self._has_started = False
         self._has_obsolete_workers = asyncio.Event()
         self._weights_descriptor = shared_memory.create_ring(layout.size)
@@ -245,6 +249,8 @@ class WorkerPool:
             worker.has_unsent_rows = message.has_unsent_rows
             worker.unchecked_clients |= message.clients
             self.tail_problem = self.tail_problem or message.tail_problem
+            if message.blocked_seconds:
+                self._kill_if_blocked(worker, message.blocked_seconds)
             # Until the successor is ready, this worker may hold the device memory that it needs.
             if worker.is_retiring and message.request_count:
                 worker.retirement_deadline = worker.last_message_at + RETIREMENT_TIMEOUT_SECONDS
@@ -262,6 +268,22 @@ class WorkerPool:
             self._send_task(worker)
             self._callbacks.on_start(worker)
         self._callbacks.on_message(worker, message)
+
+    def _kill_if_blocked(self, worker: WorkerHandle, blocked_seconds: float) -> None:
+        """A computation that always waits long, as for a compiler, must complete in the end."""
+        now = time.monotonic()
+        kill_times = self._blocked_kill_times = {
+            serial: killed_at
+            for serial, killed_at in self._blocked_kill_times.items()
+            if killed_at > now - BLOCKED_BACKOFF_SECONDS
+        }
+        if blocked_seconds > BLOCKED_TIMEOUT_SECONDS * 2 ** len(kill_times):
+            logger.error(
+                "a computation of worker %d used no CPU time for %.1f s; restarting the worker",
+                *(worker.index, blocked_seconds),
+            )
+            kill_times[worker.serial] = now
+            worker.channel.close()
 
     async def _detect_stalls(self) -> None:
         interval = STALL_SECONDS / 10

@@ -39,6 +39,9 @@ MIN_OVERDUE_SECONDS = 1.0
 FIRST_OVERDUE_SECONDS = 10.0
 FIRST_OVERDUE_SECONDS_PER_ROW = 1.0
 OVERDUE_FACTOR = 4
+OVERDUE_RECHECK_SECONDS = 0.25
+MIN_CPU_SHARE = 0.02
+"""A late computation that gets this share of a core counts as waiting for a busy CPU."""
 MAX_GROUP_ROW_COUNT = 256
 MAX_GROUP_SECONDS = 0.5
 """The expected duration of a shared pass, for which its first batch waits as well."""
@@ -81,8 +84,8 @@ class ComputeQueue:
     `max_live_row_count` bounds how far it trails. `max_fair_row_count` keeps passes so short that
     clients with small batches get their share.
 
-    A computation `is_overdue` after OVERDUE_FACTOR times its expected duration. It continues, and
-    other requests are refused, so that they fail over.
+    A computation `is_overdue` after OVERDUE_FACTOR times its expected duration, unless it is only
+    short of CPU time. It continues, and other requests are refused, so that they fail over.
 
     After a device-side assertion every CUDA call of a process fails. A batch that met the error
     alone is rejected, others are sent elsewhere, and `device_error` tells the worker to exit.
@@ -370,7 +373,20 @@ class ComputeQueue:
             expected_seconds = self.seconds_per_row * row_count
             overdue_seconds = max(MIN_OVERDUE_SECONDS, OVERDUE_FACTOR * expected_seconds)
             is_short = expected_seconds < MAX_BLOCKING_SECONDS
-        timer = asyncio.get_running_loop().call_later(overdue_seconds, self._refuse_waiters)
+        loop, start_cpu_seconds = asyncio.get_running_loop(), self._runner.get_cpu_seconds()
+        timer: asyncio.TimerHandle
+
+        def check_progress(previous_cpu_seconds: float, interval: float) -> None:
+            nonlocal timer
+            cpu_seconds = self._runner.get_cpu_seconds()
+            is_running = cpu_seconds - previous_cpu_seconds >= MIN_CPU_SHARE * interval
+            if is_running and cpu_seconds - start_cpu_seconds < overdue_seconds:
+                interval = OVERDUE_RECHECK_SECONDS
+                timer = loop.call_later(interval, check_progress, cpu_seconds, interval)
+            else:
+                self._refuse_waiters()
+
+        timer = loop.call_later(overdue_seconds, check_progress, start_cpu_seconds, overdue_seconds)
         try:
             return await defer_cancellation(self._runner.submit(compute, is_short=is_short))
         finally:

@@ -90,7 +90,12 @@ class ComputeRunner:
         self._jobs.append(_Job(compute, is_short, future))
         return future
 
+    def get_cpu_seconds(self) -> float:
+        """Return the CPU time of the thread that computes. Call this on the event loop."""
+        return time.clock_gettime(self._cpu_clock_id)
+
     def _run_task(self, task: asyncio.Task[ResultT]) -> ResultT:
+        self._cpu_clock_id = time.pthread_getcpuclockid(threading.get_ident())
         task.add_done_callback(lambda _: self.loop.stop())
         try:
             while not task.done():
