@@ -7,7 +7,6 @@ time, and old content written over the current file names an earlier one. A rena
 
 import contextlib
 import ctypes
-import glob
 import os
 import secrets
 import struct
@@ -50,7 +49,6 @@ class DiskMarker(msgspec.Struct, frozen=True):
     `fault` says why the etcd data must never be started again, and is empty for an intact disk.
     `skipped_counts` are open intervals of write counts that this disk's history does not contain.
     `peer_rollback` says why the other servers may lack commits that this disk has, or is empty.
-    `mount_identity` is that under which etcd last started. An empty one matches the next start.
     """
 
     server_name: str
@@ -65,7 +63,6 @@ class DiskMarker(msgspec.Struct, frozen=True):
     skipped_counts: tuple[tuple[int, int], ...] = ()
     peer_rollback: str = ""
     record_watermark: RecordWatermark = RecordWatermark()
-    mount_identity: str = ""
 
 
 @contextlib.contextmanager
@@ -178,18 +175,6 @@ def read_marker(path: Path) -> DiskMarker | None:
     """Return None if the file is missing or fails its checksum."""
     content = decode_checked(path.read_bytes(), FORMAT_VERSION, path) if path.exists() else None
     return None if content is None else msgspec.json.decode(content, type=DiskMarker)
-
-
-def get_mount_identity(data_directory: Path) -> str:
-    """Return a value that a reboot or a new mount of the volume changes, as its revert needs one.
-
-    ext4 and XFS register each mount of a device in sysfs, under a new inode number. Unlike a mount
-    ID, it is the same in every mount namespace, so it outlasts a container's restart.
-    """
-    device = data_directory.stat().st_dev
-    name = Path(f"/sys/dev/block/{os.major(device)}:{os.minor(device)}").resolve().name
-    inodes = [str(Path(path).stat().st_ino) for path in sorted(glob.glob(f"/sys/fs/*/{name}"))]
-    return " ".join([Path("/proc/sys/kernel/random/boot_id").read_text().strip(), *inodes])
 
 
 def _get_file_identity(path: Path) -> str:

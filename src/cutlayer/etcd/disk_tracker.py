@@ -2,7 +2,6 @@
 
 import asyncio
 import time
-from collections.abc import Mapping
 from pathlib import Path
 
 import msgspec
@@ -19,19 +18,13 @@ _MAX_SKIPPED_INTERVALS = 64
 
 
 class DiskReport(msgspec.Struct, frozen=True):
-    """A server's durable state, and the latest stamp that it remembers of the asking server.
-
-    `absent_indexes` are the servers that were already silent when this process last saw the asking
-    server before its remount.
-    """
+    """A server's durable state, and the latest stamp that it remembers of the asking server."""
 
     stamp: DiskStamp
     state: DiskState
     initial_member_ids: tuple[str, ...]
     remembered_stamp: DiskStamp | None
     skipped_counts: tuple[tuple[int, int], ...] = ()
-    is_remounted: bool = False
-    absent_indexes: frozenset[int] = frozenset()
 
 
 class DiskTracker:
@@ -39,12 +32,7 @@ class DiskTracker:
 
     def __init__(self, data_directory: Path, server_name: str) -> None:
         data_directory.mkdir(parents=True, exist_ok=True)
-        marker = disk_identity.inspect_disk(data_directory, server_name)
-        self._mount_identity = disk_identity.get_mount_identity(data_directory)
-        self.marker = msgspec.structs.replace(
-            marker, mount_identity=marker.mount_identity or self._mount_identity
-        )
-        self._absent_indexes: dict[int, frozenset[int]] = {}
+        self.marker = disk_identity.inspect_disk(data_directory, server_name)
         self._data_directory = data_directory
         self._wal_directory = disk_identity.get_wal_directory(data_directory)
         self._peer_stamps = dict(self.marker.peer_stamps)
@@ -58,11 +46,6 @@ class DiskTracker:
         """A member with a slow disk should not lead etcd: every swap waits for the leader."""
         return self._slow_write_count >= _SLOW_WRITE_COUNT
 
-    @property
-    def is_remounted(self) -> bool:
-        """Whether the volume can have been reverted since etcd last started on it."""
-        return self.marker.mount_identity != self._mount_identity
-
     def get_report(self, asking_index: int) -> DiskReport:
         marker, remembered_stamp = self.marker, self._peer_stamps.get(asking_index)
         return DiskReport(
@@ -71,17 +54,7 @@ class DiskTracker:
             marker.initial_member_ids,
             remembered_stamp,
             marker.skipped_counts,
-            self.is_remounted,
-            self._absent_indexes.get(asking_index, frozenset()),
         )
-
-    def remember_absent_servers(
-        self, reports: Mapping[int, DiskReport], absent_indexes: frozenset[int]
-    ) -> None:
-        """Pass the result of one query of all peers."""
-        for index, report in reports.items():
-            if not report.is_remounted:
-                self._absent_indexes[index] = absent_indexes
 
     def remember_stamp(self, index: int, stamp: DiskStamp) -> None:
         """Keep the latest stamp of server `index`. The next write of the marker stores it."""
@@ -108,14 +81,12 @@ class DiskTracker:
         cannot put a count of the disk's real history into it.
         """
         if not self._may_be_reverted:
-            return await self.update_marker(mount_identity=self._mount_identity)
+            return await self.update_marker()
         self._may_be_reverted = False
         start = self.marker.write_count
         end = max(time.time_ns(), start + _MIN_SKIPPED_COUNT)
         skipped_counts = (*self.marker.skipped_counts, (start, end))[-_MAX_SKIPPED_INTERVALS:]
-        await self.update_marker(
-            write_count=end, skipped_counts=skipped_counts, mount_identity=self._mount_identity
-        )
+        await self.update_marker(write_count=end, skipped_counts=skipped_counts)
 
     async def track_wal(self) -> None:
         """Make every copy of the marker out of date as soon as etcd has written after it."""

@@ -170,8 +170,7 @@ class EtcdMember:
 
     async def _has_enough_reports(self) -> bool:
         """A majority suffices only after a timeout: its members may all be behind this disk."""
-        reports = await self._collect_reports()
-        server_count = len(reports) + 1
+        server_count = len(await self._collect_reports()) + 1
         if server_count < self._gateway.majority:
             self._set_unavailable("waiting for a majority of the servers")
             return False
@@ -181,28 +180,7 @@ class EtcdMember:
         if now > self._majority_reached_at + timeout:
             self._report_deadline = now + timeout
         self._majority_reached_at = now
-        if server_count < len(self._gateway.servers) and now <= self._report_deadline:
-            return False
-        return not self.disk.is_remounted or self._can_exclude_revert(reports)
-
-    def _can_exclude_revert(self, reports: Mapping[int, DiskReport]) -> bool:
-        """No majority that may have committed with this disk must lack a reporting peer."""
-        silent_indexes = self._list_silent_peers(reports).difference(
-            *(report.absent_indexes for report in reports.values())
-        )
-        if not silent_indexes or len(silent_indexes) + 1 < self._gateway.majority:
-            return True
-        names = " or ".join(str(self._gateway.servers[index]) for index in sorted(silent_indexes))
-        self._set_unavailable(
-            f"after a reboot or a new mount, this server waits for {names} to confirm that its "
-            "volume was not reverted to a snapshot; if that server is lost and the volume was not "
-            f"reverted, stop this server, run `cutlayer trust-disk {self._server_directory.path} "
-            f"--data-dir {self._data_directory}` and start it again"
-        )
-        return False
-
-    def _list_silent_peers(self, reports: Mapping[int, DiskReport]) -> frozenset[int]:
-        return frozenset(range(len(self._gateway.servers))) - {self._index, *reports}
+        return server_count == len(self._gateway.servers) or now > self._report_deadline
 
     async def _discard_member(self) -> None:
         """Remove this server's member and its data, if the others can commit without it."""
@@ -373,7 +351,6 @@ class EtcdMember:
 
     async def _collect_reports(self) -> Mapping[int, DiskReport]:
         reports = await self._query_peers()
-        self.disk.remember_absent_servers(reports, self._list_silent_peers(reports))
         for index, report in reports.items():
             if self.disk.has_voted_after_rollback(index, report):
                 await self.disk.update_marker(

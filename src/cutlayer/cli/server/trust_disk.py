@@ -19,8 +19,6 @@ def trust_disk_command(directory: Path, data_directory: Path | None) -> None:
     This is needed only when a majority of the servers was copied. The copy must have been made
     while its server was stopped, and the original must not have run since: trusting an older copy
     can lose acknowledged batches.
-
-    It also lets a rebooted server start without a lost peer, if its volume was not reverted.
     """
     data_directory = data_directory or ServerDirectory(directory).default_data_directory
     with lock_data_directory(data_directory):
