@@ -16,6 +16,30 @@ because a majority restarts by itself. So they commit in run 1. Only state outsi
 volume is reverted with a virtual machine, and is absent in the default layout. A hardware counter was not tried.
 A record of a clean stop does not help: run 2 can end with one too.
 
+**An attempt that gives up run 2.** Commit 4b71372, "Keep a reverted volume and a damaged etcd database from voting", made both runs wait for A, and
+95c2298 removed that again. The work was to keep the runs that wait few.
+
+| Condition for waiting | Verdict |
+|---|---|
+| Every start | A crash of two processes would need an operator while the third server is down. |
+| A new mount ID | systemd's `ProtectSystem`, containers and `ip netns exec` give each start a new one. |
+| A new boot ID | Misses a volume that is detached, reverted and attached again. |
+| **A new boot ID, or a new inode of the mount's directory in `/sys/fs`** | Built. It is the same in all namespaces. |
+
+Such a server started etcd only once the silent servers could not have formed a majority with it: 3 of 3, or 4 of 5. A server did not count as silent
+if a peer that had kept running saw it fail first. Real servers on loop devices, one run each:
+
+| Schedule | Without the wait | With it |
+|---|---|---|
+| Run 1 | The clinic and its 45 steps are lost. | B waits. When A returns, B rejoins, and the clinic is there. |
+| One server is known to be down, and another loses power | Not run; it restarts by design. | Commits again after 7 s. |
+| Run 2: two of three return from a power loss | Not run; it restarts by design. | No commit until `trust-disk` is run on both. |
+
+**Why it was undone.** The last row is worse than the bug. A power loss that one machine does not survive is an ordinary fault, and the documents promise
+that a majority then restarts by itself. The loss needs a revert, which they forbid, and a second failed server. No narrower condition exists: a reverted
+volume and a rebooted one have the same bytes, and both have a new boot ID or mount. So no fix keeps that promise. The wait was not complete either:
+a virtual machine that is reverted with its memory keeps its boot ID.
+
 **Why the loss was silent.** A remembers B's write count. B's count went on from the reverted value, and soon passed it.
 The alarm for a commit log that went back compares version numbers, which the new history had passed as well.
 
@@ -36,8 +60,5 @@ if only an absent server remembered it. A report that arrives just after the tim
 - A's node still fetches the new history's versions over its own.
 - A receipt holds only a version number. It raises the alarm until the new history has reached that number. Afterwards, a clinic that lost
   steps gets `StepGapError`, and no alarm follows. Checking more needs the digests of old versions in the replicated state.
-- A damaged database that the write-ahead log cannot expose leaves the marker intact, so this evidence does not apply to it. Letting a
-  member with a later record accuse the majority was considered and not built: a damaged minority can hold a record that the others refused.
-  Random damage to etcd's database did not make a member lose a commit.
 
 **Tests.** `tests/etcd/test_reverted_volume.py`. The test of the vote itself is expected to fail.

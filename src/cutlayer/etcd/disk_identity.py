@@ -152,10 +152,7 @@ def trust_disk(data_directory: Path) -> None:
     if fault := find_etcd_fault(data_directory, marker):
         raise ConfigurationError(f"{data_directory} cannot be trusted: {fault}")
     sync_copied_directory(data_directory)
-    write_marker(
-        data_directory,
-        msgspec.structs.replace(marker, fault="", peer_rollback="", mount_identity=""),
-    )
+    write_marker(data_directory, msgspec.structs.replace(marker, fault="", peer_rollback=""))
 
 
 def sync_copied_directory(data_directory: Path) -> None:
