@@ -1,5 +1,6 @@
 """`evaluate` scores no trained patient after files, heads or state directories have moved."""
 
+import multiprocessing
 import shutil
 
 import pytest
@@ -7,7 +8,9 @@ from safetensors.torch import save_file
 
 from cutlayer.bench.cluster.local import wait_until
 from cutlayer.clinic import trainer
+from cutlayer.clinic.classifier import Classifier
 from cutlayer.clinic.tensor_file import read_tensor_file, write_tensor_file
+from cutlayer.protocol.errors import ConfigurationError
 from cutlayer.reference.model import build_tail
 from tests.cli.clinic.test_training import read_predictions, run, run_json
 from tests.scan_files import write_scans
@@ -143,3 +146,40 @@ def test_crash_of_release_0_5_0_leaves_the_record_complete(clinic, client):
     remove_max_sample_count(clinic.state)
     clinic.write_labels()
     assert clinic.list_scored_names() >= {name for name, _ in clinic.rows[40:]}
+
+
+def test_model_with_a_new_state_directory_needs_the_rows_of_its_training(clinic, tmp_path):
+    clinic.write_labels(has_patients=True)
+    clinic.train(1)
+    save_file(build_tail().state_dict(), tail := tmp_path / "tail")
+    model = tmp_path / "model"
+    run("finetune", *clinic.options, "--tail-weights", tail, "--epochs", 1, "--output", model)
+
+    def count_scored_images(*options):
+        return run_json("evaluate", *clinic.options, "--model", model, *options)["sample_count"]
+
+    old_state, held_out_count = clinic.state, count_scored_images()
+    (new_state := tmp_path / "new-state").mkdir()
+    clinic.state = new_state
+    assert count_scored_images() == held_out_count < 40
+    for row in clinic.rows:
+        row[0] = (clinic.images / row[0]).rename(clinic.images / f"new-{row[0]}").name
+    clinic.write_labels(has_patients=True)
+    result = run("evaluate", *clinic.options, "--model", model, exit_code=1)
+    assert "the trained patients are unknown" in result.stderr
+    assert count_scored_images("--all") == 80
+    clinic.state = old_state
+    assert count_scored_images() == held_out_count
+
+
+def test_failed_prediction_stops_its_decoder_processes(clinic, tmp_path, monkeypatch):
+    def fail_prediction(*arguments):
+        raise ConfigurationError("the prediction failed")
+
+    clinic.train(1)
+    earlier_children = set(multiprocessing.active_children())
+    monkeypatch.setattr(Classifier, "predict", fail_prediction)
+    options = ["--state", clinic.state, "--images", clinic.images, "--output", tmp_path / "out"]
+    result = run("predict", *options, exit_code=1)
+    assert "the prediction failed" in result.stderr
+    assert set(multiprocessing.active_children()) <= earlier_children

@@ -5,7 +5,7 @@ import dataclasses
 import functools
 import itertools
 from collections import Counter
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Generator, Iterator
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -168,7 +168,7 @@ def predict_command(
     for name in directory.unreadable_directories:
         report_skipped(name, "unreadable", "there is no permission to read this directory")
 
-    def generate_inputs(description: TaskDescription) -> Iterator[torch.Tensor]:
+    def generate_inputs(description: TaskDescription) -> Generator[torch.Tensor]:
         headers = zip(directory.paths, read_headers(list(directory.paths.values())), strict=True)
         views = ViewSelection(description.clinic.views, view_aliases)
         excluded, notes = views.find_excluded({name: [h.view] for name, h in headers if h})
@@ -185,10 +185,11 @@ def predict_command(
                 names.append(name)
                 yield preprocess_pixels(result.pixels, description.clinic)
 
-    with _open_classifier(state, model, release, head, tail, device, proxy) as opened:
-        classifier = opened.classifier
-        inputs = generate_inputs(classifier.description)
-        probabilities = []
+    with (
+        _open_classifier(state, model, release, head, tail, device, proxy) as opened,
+        contextlib.closing(generate_inputs(opened.classifier.description)) as inputs,
+    ):
+        classifier, probabilities = opened.classifier, []
         while batch := list(itertools.islice(inputs, classifier.description.default_batch_size)):
             probabilities.append(classifier.predict(torch.stack(batch)))
     if not names:

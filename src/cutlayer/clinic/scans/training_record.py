@@ -190,6 +190,8 @@ class TrainingRecord:
                 "test set to `cutlayer evaluate --all`"
             )
         stored = self._read_related_ids()
+        if unknown_ids := trained_ids - stored.by_sample_id.keys() - self._store.read_trained_ids():
+            _require_samples(samples, unknown_ids, self._path.parent)
         untrained = stored.select_untrained(samples, trained_ids)
         if not self._store.is_record_incomplete():
             return untrained
@@ -215,6 +217,17 @@ class TrainingRecord:
         if not self._path.exists():
             return RelatedIds({})
         return read_tensor_file(self._path, RelatedIds)[0]
+
+
+def _require_samples(samples: Sequence[Sample], sample_ids: Set[int], state: Path) -> None:
+    """Without an entry in `by_sample_id`, only a sample's own row reveals its patient."""
+    listed_ids = {compute_sample_id(key) for each in samples for key in _list_lookup_keys(each)}
+    if missing_ids := sample_ids - listed_ids:
+        raise UnknownTrainingSetError(
+            f"the trained patients are unknown: the head has trained on {len(missing_ids)} images "
+            f"that neither --state {state} records nor --labels names; pass the state directory "
+            "of that training, or pass a separate test set to `cutlayer evaluate --all`"
+        )
 
 
 def _find_holdout_of_files(samples: Sequence[Sample], fraction: float) -> set[int]:
