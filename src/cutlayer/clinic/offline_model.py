@@ -2,10 +2,10 @@
 
 import logging
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Sized
 from dataclasses import dataclass
 from pathlib import Path
-from typing import Any
+from typing import Any, cast
 
 import msgspec
 import torch
@@ -184,7 +184,8 @@ def finetune_head(
     tail.eval()
 
     def backpropagate(activations: torch.Tensor, labels: torch.Tensor) -> float:
-        batch_loss = loss.compute(tail(activations), labels, counts)
+        logits = tail(activations).reshape(len(labels), -1)  # `squeeze()` drops an axis of size 1.
+        batch_loss = loss.compute(logits, labels, counts)
         correct_batch_norm_gradients([batch_loss])
         torch.autograd.backward(batch_loss)
         return batch_loss.item()
@@ -211,7 +212,9 @@ def fit_head(
     update_count: int,
 ) -> None:
     """`backpropagate` takes the activations and the labels, and returns their loss."""
-    loader = _create_loader(description, dataset)
+    size, batch_size = len(cast(Sized, dataset)), description.default_batch_size
+    # Batch normalization can fail on one image. The shuffle omits another one in each epoch.
+    loader = _create_loader(description, dataset, size > batch_size and size % batch_size == 1)
     optimizer = create_head_optimizer(head.train(), "adam")
     frozen_update_count = update_count if description.clinic.freeze_head else 0
     for epoch in range(1, epochs + 1):
@@ -230,5 +233,7 @@ def fit_head(
         _logger.info("epoch %d/%d: loss %.4f", epoch, epochs, loss_sum / len(loader))
 
 
-def _create_loader(description: TaskDescription, dataset: Dataset[Any]) -> DataLoader[Any]:
-    return DataLoader(dataset, batch_size=description.default_batch_size, shuffle=True)
+def _create_loader(
+    description: TaskDescription, dataset: Dataset[Any], drop_last: bool = False
+) -> DataLoader[Any]:
+    return DataLoader(dataset, description.default_batch_size, shuffle=True, drop_last=drop_last)

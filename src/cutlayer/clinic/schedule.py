@@ -5,6 +5,7 @@ crash of the clinic and any change of the batch size.
 """
 
 import math
+import random
 from collections import Counter
 from collections.abc import Iterable, Sequence
 
@@ -224,3 +225,14 @@ def compute_sample_ids(sample_keys: Iterable[str]) -> list[int]:
 def split_into_batches(indices: Sequence[int], batch_size: int) -> list[list[int]]:
     """Cut `indices` into batches, of which only the last may be smaller."""
     return [list(indices[i : i + batch_size]) for i in range(0, len(indices), batch_size)]
+
+
+def pad_single_index(batch: list[int], dataset_size: int, batch_size: int) -> list[int]:
+    """Fill a batch of one index to `batch_size` with other rows, for the head's forward pass only.
+
+    Batch normalization of one value per channel fails, and so does a head that calls `squeeze()`.
+    """
+    if len(batch) > 1:
+        return batch
+    others = random.Random(batch[0]).sample(range(dataset_size), min(batch_size, dataset_size))
+    return [*batch, *(index for index in others if index != batch[0])][:batch_size]

@@ -97,7 +97,8 @@ class StepPipeline:
         It ends early if another process has used a step ID, or if the operator has lowered
         `max_batch_size`. After the end, every yielded step before `first_failed_id` is
         acknowledged. `record_digest` precedes each upload. If it raises or is closed, the head's
-        buffers are as before the first batch without an answer.
+        buffers are as before the first batch without an answer. Images beyond a batch's labels
+        pass through the head, and are not sent.
         """
         self.wait_seconds, self.first_failed_id = 0.0, sys.maxsize
         self._next_step_id, self._max_row_count = first_step_id, 0
@@ -115,6 +116,8 @@ class StepPipeline:
                     self._snapshots.append(snapshot := BufferSnapshot(self._head))
                     activations = run_head(self._head, images, weights)
                     snapshot.undo_nonfinite_pass(activations)
+                if len(labels) < len(images):
+                    activations = activations[: len(labels)]
                 mode = SendMode.PENDING if step_id == first_step_id else SendMode.PIPELINED
                 future = self._client.start_submission(
                     activations, labels, step_id, mode, record_digest

@@ -6,7 +6,7 @@ import functools
 import logging
 import math
 import time
-from collections.abc import Callable, Iterator, Sequence, Sized
+from collections.abc import Callable, Iterable, Iterator, Sequence, Sized
 from typing import Any, cast, get_args
 
 import msgspec
@@ -28,7 +28,13 @@ from cutlayer.clinic.head_rules import (
 from cutlayer.clinic.kept_heads import KeptHeads
 from cutlayer.clinic.models import list_layer_types, lock_head
 from cutlayer.clinic.running_statistics import discard_initial_statistics
-from cutlayer.clinic.schedule import Fence, Schedule, compute_sample_ids, split_into_batches
+from cutlayer.clinic.schedule import (
+    Fence,
+    Schedule,
+    compute_sample_ids,
+    pad_single_index,
+    split_into_batches,
+)
 from cutlayer.clinic.scoring import Evaluation
 from cutlayer.clinic.step_pipeline import StepPipeline
 from cutlayer.clinic.task_download import fetch_description, load_public_weights
@@ -56,12 +62,21 @@ class TrainingSummary(msgspec.Struct):
 
 
 class _Plan(msgspec.Struct, frozen=True):
-    """`batches` has the rest of an epoch, or one step for a changed set: usually `fence`."""
+    """`batches` has the rest of an epoch, or one step for a changed set: usually `fence`.
+
+    The rows of a batch beyond its `sample_ids_by_batch` are padding, which is not sent.
+    """
 
     schedule: Schedule
     batches: list[list[int]]
     sample_ids_by_batch: list[list[int]]
     fence: Fence | None
+
+    def drop_padding_labels(
+        self, batches: Iterable[tuple[Tensor, Tensor]]
+    ) -> Iterator[tuple[Tensor, Tensor]]:
+        for (images, labels), sample_ids in zip(batches, self.sample_ids_by_batch, strict=True):
+            yield images, labels[: len(sample_ids)]
 
 
 class Trainer:
@@ -308,6 +323,7 @@ class Trainer:
         batches, ids_by_batch = (
             split_into_batches(each, batch_size) for each in (indices, next_ids)
         )
+        batches = [pad_single_index(each, len(sample_ids), batch_size) for each in batches]
         return _Plan(stored, batches, ids_by_batch, fence)
 
     def _save_fence(self, plan: _Plan, digest: bytes) -> None:
@@ -335,7 +351,9 @@ class Trainer:
             torch.set_grad_enabled(is_trainable),
             discard_initial_statistics(self.head, self._checkpoint.update_count),
             tqdm(loader, f"epoch {title}", unit="batch", disable=None) as progress,
-            contextlib.closing(pipeline.run_steps(progress, first_step_id, record_digest)) as steps,
+            contextlib.closing(
+                pipeline.run_steps(plan.drop_padding_labels(progress), first_step_id, record_digest)
+            ) as steps,
         ):
             for activations, labels, step in steps:
                 self._count_labels(labels, plan.sample_ids_by_batch[step.step_id - first_step_id])
