@@ -1,3 +1,6 @@
+import io
+import zipfile
+
 import openpyxl
 import pytest
 
@@ -350,3 +353,66 @@ def test_findings_in_an_unused_column_are_refused(read):
     with pytest.raises(ConfigurationError, match="row 4 has 'Épanchement' in column 'secondary'"):
         read(content, True)
     assert list_labels(read(content, True, label_column="label")) == expected
+
+
+@pytest.mark.parametrize("header", ["", "Unnamed: 2", "Edema.1", "Edema (right)", "Left edema"])
+def test_positive_in_a_second_column_of_a_finding_is_refused(read, header):
+    content = f"image,Edema,{header},Épanchement\n,left,right,\na,1,1,0\nb,0,0,1\n"
+    assert list_labels(read(content, True)) == [(1, -1, 0), (0, -1, 1)]
+    content += "c,0,1,0\n"
+    with pytest.raises(ConfigurationError, match=r"row 5 is positive in column 3 .* 'Edema'"):
+        read(content, True)
+    assert len(read(content, True, ignored_columns=[header]).rows) == 3
+
+
+@pytest.mark.parametrize(
+    "content",
+    [
+        ",image,Edema\n0,a,1\n1,b,0\n",
+        "image,Edema,\na,1,see the report\nb,0,1\n",
+        "image,Edema,Prior edema,Left\na,1,0,0\nb,0,1,1\n",
+        "image,Edema,Smoker,\na,1,0,0\nb,0,1,1\n",
+    ],
+)
+def test_unrelated_column_beside_a_finding_is_ignored(read, content):
+    assert list_labels(read(content, True)) == [(1, -1, -1), (0, -1, -1)]
+
+
+@pytest.mark.parametrize("mark", ['""""', "''", "〃", "\u201d", "Same", "same as above", "idem"])
+@pytest.mark.parametrize(
+    ("header", "first", "further"),
+    [("label", "Edema", "Épanchement"), ("Edema,Épanchement", "1,0", "0,1")],
+)
+def test_finding_with_a_ditto_mark_belongs_to_the_image_above(read, mark, header, first, further):
+    content = (
+        f"image,patient,site,{header}\na,P1,north,{first}\n{mark},{mark},{mark},{further}\n"
+        f"b,{mark},north,{first}\n"
+    )
+    for conditions in ([], ["site=north"]):
+        label_file = read(content, True, conditions=conditions)
+        assert [(row.image, row.patient) for row in label_file.rows] == [("a", "P1"), ("b", "P1")]
+        assert [(row.image, row.class_indices) for row in label_file.rejected_rows] == [("a", {2})]
+
+
+def test_formula_without_a_stored_result_is_not_a_blank(read):
+    workbook = openpyxl.Workbook()
+    workbook.active.append(["=1+1"])
+    sheet = workbook.create_sheet("Q1 & Q2")
+    for row in [[], [None, "image", "sum", "Edema"], [None, "a", "=D3+0", 1], [None, "b", 0, 0]]:
+        sheet.append(row)
+    assert list_labels(read(workbook, True)) == [(1, -1, -1), (0, -1, -1)]
+    sheet["D4"] = "=1+0"
+    with pytest.raises(ConfigurationError, match=r"row 4 has a formula .* column 'Edema'"):
+        read(workbook, True)
+    # A spreadsheet program stores the result, which can be an empty string.
+    workbook.save(saved := io.BytesIO())
+    with zipfile.ZipFile(saved) as source, zipfile.ZipFile(output := io.BytesIO(), "w") as copy:
+        for name in source.namelist():
+            copy.writestr(name, source.read(name).replace(b'<c r="D4"', b'<c r="D4" t="str"'))
+    label_file = read(output.getvalue(), True, blank_rows="healthy")
+    assert list_labels(label_file) == [(1, -1, -1), (0, -1, -1)]
+
+
+def test_ditto_mark_as_label_is_no_other_finding(read):
+    label_file = read("image,label\na,Edema\nb,ditto\n", True, ignores_other_findings=True)
+    assert list_problems(label_file) == [(3, "unknown_label")]

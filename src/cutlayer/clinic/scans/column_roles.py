@@ -17,7 +17,7 @@ from cutlayer.clinic.scans.label_values import (
     compile_wildcards,
     normalize_text,
 )
-from cutlayer.clinic.scans.table import Cells, Table
+from cutlayer.clinic.scans.table import UNCALCULATED_CELL, Cells, Table
 from cutlayer.protocol.errors import ConfigurationError
 from cutlayer.protocol.views import normalize_view
 
@@ -122,16 +122,29 @@ class ColumnRoles:
                     "save the label file as CSV UTF-8 or XLSX, or pass --encoding (such as cp1252)"
                 )
 
+    def refuse_uncalculated_cells(self, table: Table) -> None:
+        for column in sorted(self._find_used_columns()):
+            if UNCALCULATED_CELL in (cells := table.get_column(column)):
+                raise ConfigurationError(
+                    f"row {list(table.rows)[cells.index(UNCALCULATED_CELL)]} has a formula without "
+                    f"a stored result in column {self.header[column]!r}; open the workbook in a "
+                    "spreadsheet program and save it, or write values instead of formulas"
+                )
+
     def list_unused_columns(self) -> list[int]:
-        finding_columns = self._find_finding_columns(self.header)
-        used_columns = {*finding_columns, *self.no_finding_columns, *self._role_columns.values()}
+        used_columns = self._find_used_columns()
         ignored = [compile_wildcards(name) for name in self._options.ignored_columns]
         return [
             column
             for column, cell in enumerate(self.header)
-            if column not in used_columns.union(self._view_columns)
+            if column not in used_columns
             and not any(pattern.fullmatch(normalize_text(cell)) for pattern in ignored)
         ]
+
+    def _find_used_columns(self) -> set[int]:
+        columns = {column for column in self._role_columns.values() if column is not None}
+        finding_columns = self._find_finding_columns(self.header)
+        return columns.union(finding_columns, self.no_finding_columns, self._view_columns)
 
     def _get_column_option(self, role: str) -> str | None:
         name: str | None = getattr(self._options, f"{role}_column")

@@ -58,6 +58,10 @@ _PATIENT_HEADER = re.compile(r"pa[tcz]ien|subj|person|^(pa?t|case)(\b|n|id)|^(na
 _IDENTIFIER = re.compile(
     r"(?!\d{4}-\d\d-\d\d$|\d\d-\d\d-\d{4}$)([^\W\d]+[ -]?\d+|\d[\d -]{4,}|[\da-f-]{8,})"
 )
+_MISSING_HEADER = re.compile(
+    r"(unnamed:\d+|column\d+|\.\.\.\d+)?"
+)  # pandas, Excel and R name them.
+_HEADER_QUALIFIER = re.compile(r"\W*(left|right|bilateral|both|lt?|rt?|\d+)\W*")
 _MIN_HEALTHY_ROW_COUNT = 5
 _MAX_GRADE_COUNT = 5
 _MAX_MEAN_IMAGES_PER_PATIENT = 20
@@ -234,3 +238,41 @@ def refuse_further_findings(
                 "in its label; join all findings in the label column with |, or name that column "
                 "with --label-column to ignore the others"
             )
+
+
+def refuse_second_finding_column(
+    table: Table, rows: Sequence[LabelRow], column: int, classes: ClassNames
+) -> None:
+    """A positive in a finding's second, unused `column` would be lost, as under a merged header."""
+    first_column = _find_first_finding_column(table.header, column, classes)
+    if first_column is None or (index := classes.find_index(table.header[first_column])) is None:
+        return
+    keys = dict(zip(table.rows, map(normalize_text, table.get_column(column)), strict=True))
+    if not _has_mostly([keys[row.number] for row in rows], _PRESENCE_KEYS.__contains__):
+        return
+    for row in rows:
+        is_positive = isinstance(row.label, tuple) and row.label[index] == POSITIVE
+        if keys[row.number] in _POSITIVE_KEYS and not is_positive:
+            header = table.header[column]
+            raise ConfigurationError(
+                f"row {row.number} is positive in column {column + 1} ({header or 'no header'}), "
+                f"which may belong to the finding {table.header[first_column]!r}, and not in that "
+                "finding's own column; combine them into one column. If it means something else, "
+                f"pass --ignore-column {header!r}"
+            )
+
+
+def _find_first_finding_column(header: Cells, column: int, classes: ClassNames) -> int | None:
+    """Return the column whose header `column` shares, or repeats with a side or a number."""
+    keys = list(map(normalize_text, header))
+    if _MISSING_HEADER.fullmatch(keys[column]):
+        return max(
+            (i for i in range(column) if not _MISSING_HEADER.fullmatch(keys[i])), default=None
+        )
+    for other, key in enumerate(keys):
+        has_qualifier = key in keys[column] and _HEADER_QUALIFIER.fullmatch(
+            keys[column].replace(key, "", 1)
+        )
+        if has_qualifier and classes.find_index(header[other]) is not None:
+            return other
+    return None

@@ -27,6 +27,9 @@ CERTAIN_VALUES = {
 PLACEHOLDER_KEYS = ("na", "n/a", "nan", "null", "unk", "unknown", "todo", "pending", "unread")
 
 _QUOTED_NAME = re.compile(r"""(['"])(.*?)\1""")
+_DITTO_MARK = re.compile(
+    r"-?[\"'\u2018-\u201f\u2032\u3003\u2191^]+-?|same|(same)?asabove|ditto|idem|dto\.?"
+)
 _MIN_SIMILARITY = 0.75
 _MAX_LISTED_NAME_COUNT = 30
 _NO_FINDING_NAMES = ("nofinding", "nofindings", "normal")
@@ -40,6 +43,10 @@ def normalize_text(text: str, converts_numbers: bool = True) -> str:
     if converts_numbers and (number := _WHOLE_NUMBER.fullmatch(text)):
         return str(int(number[1]))
     return re.sub(r"[\s_\u200b\ufeff]|(?<=[^\W\d])-(?=\w)", "", text).casefold()
+
+
+def is_ditto_mark(text: str) -> bool:
+    return bool(_DITTO_MARK.fullmatch(normalize_text(text)))
 
 
 def compile_wildcards(*patterns: str) -> re.Pattern[str]:
@@ -117,7 +124,7 @@ class ClassNames:
             is_known = key in self._indices or key in self._other_indices
             is_healthy = self._is_multilabel and key in _NO_FINDING_NAMES
             # A number, `?` or `#REF!` is no finding, and would make its image healthy.
-            is_name = key not in PLACEHOLDER_KEYS and key[0].isalpha()
+            is_name = key not in PLACEHOLDER_KEYS and key[0].isalpha() and not is_ditto_mark(key)
             if is_known or is_healthy or not is_name:
                 continue
             matches = [index for pattern, index in self._patterns if pattern.fullmatch(key)]

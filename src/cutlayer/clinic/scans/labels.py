@@ -8,6 +8,7 @@ from collections.abc import Iterator, Sequence
 from pathlib import Path
 
 from cutlayer.clinic.scans.column_roles import ColumnRoles
+from cutlayer.clinic.scans.ditto_marks import resolve_ditto_marks
 from cutlayer.clinic.scans.label_rows import LabelFile, LabelOptions, RejectedRow
 from cutlayer.clinic.scans.problems import Problem, RowError
 from cutlayer.clinic.scans.row_filter import compile_condition
@@ -55,8 +56,10 @@ def _parse_table(
     roles, previous_image = parser.roles, ""
     truncated_number = max(table.rows, default=0) if table.may_be_truncated else 0
     roles.select_columns(table)
+    roles.refuse_uncalculated_cells(table)
+    ditto_numbers = resolve_ditto_marks(table, roles)
     excluded_views = _list_excluded_views(roles, table, views)
-    table, notes = _select_rows(parser, table, options.conditions, views)
+    table, notes = _select_rows(parser, table, options.conditions, views, ditto_numbers)
     notes += parser.inspect_labels(table)
     image_header = roles.get_cell(table.header, "image")
     patient_headers = roles.list_possible_patient_headers(table)
@@ -71,11 +74,12 @@ def _parse_table(
         except RowError as error:
             roles.refuse_other_header(number, cells)
             class_indices = parser.find_possible_classes(cells)
-            if class_indices and parser.has_named_findings:
+            if class_indices and (parser.has_named_findings or number in ditto_numbers):
                 image = previous_image  # A further finding may leave the image cell empty.
             problem = Problem(number, error.reason, str(error))
             label_file.rejected_rows.append(RejectedRow(problem, image, class_indices))
     parser.check_named_findings(table, label_file.rows)
+    parser.check_finding_columns(table, label_file.rows)
     return label_file
 
 
@@ -90,10 +94,16 @@ def _list_excluded_views(
 
 
 def _select_rows(
-    parser: RowParser, table: Table, conditions: Sequence[str], views: ViewSelection
+    parser: RowParser,
+    table: Table,
+    conditions: Sequence[str],
+    views: ViewSelection,
+    ditto_numbers: set[int],
 ) -> tuple[Table, list[str]]:
     roles = parser.roles
-    image_rows = _find_continued_rows(roles, table) if parser.has_named_findings else {}
+    image_rows = _find_continued_rows(roles, table)
+    if not parser.has_named_findings:
+        image_rows = {number: image_rows[number] for number in image_rows.keys() & ditto_numbers}
     tests = {
         f"--where {text!r}": compile_condition(text, table.header, roles.check_encoding)
         for text in conditions

@@ -11,6 +11,7 @@ from cutlayer.clinic.scans.columns import (
     HEADER_GROUPS,
     refuse_further_findings,
     refuse_presence_columns,
+    refuse_second_finding_column,
 )
 from cutlayer.clinic.scans.label_rows import LabelOptions, LabelRow
 from cutlayer.clinic.scans.label_values import (
@@ -81,6 +82,12 @@ class RowParser:
             for column in columns:
                 refuse_further_findings(table, rows, column, self._classes)
 
+    def check_finding_columns(self, table: Table, rows: Sequence[LabelRow]) -> None:
+        """All positives of a finding must be in the finding's own column."""
+        if self._is_multilabel and self.roles.label_column is None:
+            for column in self.roles.list_unused_columns():
+                refuse_second_finding_column(table, rows, column, self._classes)
+
     def find_possible_classes(self, cells: Cells) -> set[int]:
         """Return the classes that a skipped row names, or whose cell is positive or unreadable."""
         if self.roles.is_further_header(cells):
@@ -113,7 +120,7 @@ class RowParser:
                 "away; export the table again, with that column formatted as text"
             )
         if not image:
-            raise RowError("missing_image", "the image cell is empty")
+            raise RowError("missing_image", "the image cell is empty or a ditto mark")
         label: Label
         finding_count = 0
         if self.roles.label_column is None:

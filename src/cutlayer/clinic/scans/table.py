@@ -12,13 +12,16 @@ from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from pathlib import Path
 from typing import IO
+from xml.etree.ElementTree import ParseError
 
 from python_calamine import CalamineError, CalamineWorkbook, CellError, SheetVisibleEnum
 
+from cutlayer.clinic.scans.formulas import find_uncalculated_cells
 from cutlayer.protocol.errors import ConfigurationError
 
 MAX_FILE_MIB = 256
 MAX_CELL_COUNT = 20_000_000
+UNCALCULATED_CELL = "#UNCALCULATED!"
 _MAX_HEADER_ROW = 100
 _MIN_ROUNDED_NUMBER = 1e15  # Spreadsheets keep 15 significant digits.
 _DELIMITERS = ",;\t|"
@@ -119,17 +122,17 @@ def _read_sheets(content: bytes, sheet_name: str | None) -> list[tuple[str, Iter
             if sheet.visible == SheetVisibleEnum.Visible
         ]
         return [
-            (name, _read_sheet(workbook, name))
+            (name, _read_sheet(workbook, content, name))
             for name in ([sheet_name] if sheet_name else visible_names)
         ]
-    except CalamineError as error:
+    except (CalamineError, KeyError, ParseError, ValueError, zipfile.BadZipFile) as error:
         raise ConfigurationError(
             f"the workbook is unreadable ({error}); copy the table alone into a new XLSX file "
             "without a password"
         ) from error
 
 
-def _read_sheet(workbook: CalamineWorkbook, name: str) -> Iterator[Cells]:
+def _read_sheet(workbook: CalamineWorkbook, content: bytes, name: str) -> Iterator[Cells]:
     """Return the cells. A cell that is merged over several rows has its value in each."""
     sheet = workbook.get_sheet_by_name(name, load_merged_cells=True)
     last_row, last_column = sheet.end or (0, 0)
@@ -140,6 +143,9 @@ def _read_sheet(workbook: CalamineWorkbook, name: str) -> Iterator[Cells]:
         )
     cells = sheet.to_python(skip_empty_area=False, preserve_errors=True)
     rows: list[list[object]] = [list(row) for row in cells]
+    for row_index, column in find_uncalculated_cells(content, name):
+        if row_index < len(rows) and rows[row_index][column : column + 1] == [""]:
+            rows[row_index][column] = UNCALCULATED_CELL
     for (top, column), (bottom, _) in sheet.merged_cell_ranges:
         for row in rows[top + 1 : bottom + 1]:
             row[column : column + 1] = rows[top][column : column + 1]
