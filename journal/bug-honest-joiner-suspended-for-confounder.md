@@ -1,11 +1,35 @@
 # A joiner with correct labels was suspended for contradicting a confounder
 
-**Found by** an independent test of forgetting on public films, run by a model, with one server and frozen heads. It is open, and no fix has been tried.
+**Found by** an independent test of forgetting on public films, run by a model, with one server and frozen heads.
 
 **Symptom.** The only children of the earlier clinics had pneumonia. A joiner with healthy children was suspended for inverted labels after 384 to 960
-samples, in 4 of 4 runs. The others had lost at most 0.4 points of AUROC.
+samples, in 4 of 4 runs. The others had lost at most 0.4 points of AUROC. A joiner with children's pneumonia, beside clinics with adults' pneumonia, was suspended too.
 
-**Likely cause, by reading.** The tail had learned age, so the joiner's labels look inverted. `MarginTracker.find_harm` then takes a margin that is
-10% smaller for harm, even if the classes separate as well as before.
+**Cause.** The tail had learned age, so the joiner's labels looked inverted. A margin that was 10% smaller counted as harm, although the others' decisions were as good as before.
+An inversion also counted as a permutation, which needed no harm at all.
 
-**Test.** `test_correcting_a_confounder_is_no_harm_while_the_classes_separate_as_well` is expected to fail.
+**Fix.** [Harm is a loss of the others' AUROC, sensitivity or specificity](../docs/monitoring.md#automatic-suspension), of the kind that the conflict explains, while the conflict lasts.
+Only a cycle of two or more classes is a permutation.
+
+## Choosing the measure
+
+A scratch copy of the server suspended nobody. It recorded each joiner's outputs and the others' held-out outputs, for 6,144 samples, while an absent clinic was scored on 600 or more unseen films.
+The runs had frozen heads, three tails (ResNet-18's last stage, a small convolutional one and a perceptron), both losses, and one seed. Rules were then replayed on the records.
+
+| Measure on the held-out rows | Result |
+|---|---|
+| The margin | It fell by 30 to 40% for correct joiners that cost 3 points of sensitivity or none. It did not fall for a swap that cost a young tail 20 points of AUROC. |
+| The margin over the deviation within the classes | It fell by 18% where nothing was lost, and not at all where 37 points of sensitivity were. |
+| The mean probability of the correct label | It overstated a confounder's cost: 15 points against 3. |
+| Rates at the midpoint of the two classes' means | They moved by 25 points without a loss, and by none at a loss of 50. |
+| Rates at the owners' thresholds, and AUROC | They followed the unseen films best, although late for a tail that has memorized the rows. Chosen. |
+
+**Wrong guess:** that harm would separate correct from wrong labels. The healthy children's outputs equal those of an inverted column at every stage, and with ResNet-18 they do cost the others
+20 to 36 points of sensitivity for some thousand samples, while the tail unlearns age. No rule on outputs can tell the two apart.
+
+**Cost.** Wrong labels other than a full swap are stopped later than before, at [a larger loss](bug-one-class-clinic-disables-suspension.md).
+
+**What remains.** A correct joiner that really costs the others that much is suspended: 2 of 68 in the records, at losses of 21 and 29 points. With `cross_entropy`, a confounder can also form a cycle of two classes.
+One joiner with 240 films did so now and then, so the count of such evaluations now decays. Demanding consecutive ones delayed real swaps on a weak tail by up to 2,800 samples.
+
+**Tests.** `tests/replay/test_label_harm.py`. `test_correct_labels_that_contradict_a_confounder_are_no_permutation` is expected to fail.

@@ -1,13 +1,21 @@
 # A clinic with swapped columns was not suspended beside a clinic with one class
 
-**Found by** an independent test of forgetting on public films, run by a model, with one server and frozen heads. It is open, and no fix has been tried.
+**Found by** an independent test of forgetting on public films, run by a model, with one server and frozen heads.
 
 **Symptom.** Beside a clinic that had only normal films and most of the samples, a joiner with swapped columns took the sensitivity to COVID-19
-from 85 to 11 with a small tail, and stayed active in 4 of 4 runs. It also stayed active when that clinic had 10,000 of 23,600 samples, and in one run
-without such a clinic (75 to 0).
+from 85 to 11 with a small tail, and stayed active in 4 of 4 runs. Swaps were also missed without such a clinic, on a young tail, and at a clinic without COVID-19 cases.
+An established clinic whose labels turned to zero cost the others 17 points.
 
-**Likely causes, by reading.** In `are_labels_predictable`, the baseline loss of a clinic with one class is about 0, so its samples vote that the
-labels are random, and every report is dropped without a log line. That does not explain the other two misses. One bad last batch may tip
-the vote, and `MIN_DEVIATION` may hide a conflict.
+| Cause | Fix |
+|---|---|
+| The node dropped every report, silently, unless most samples were of clinics whose last loss beat guessing. No loss beats guessing at a clinic with one class, and a last batch is noisy. | The vote applies only to labels that look random, since a match shows by itself that the tail predicts unseen rows. A clinic weighs as much as its loss by guessing. A veto is logged. |
+| An output needed a standard deviation of 0.75. A young tail had 0.05 to 0.13 at an AUROC of 0.9. | A match needs only 70% of the deviation on the others' rows. |
+| The rule asked which labels an output matched, and needed positives of that output's class. | It asks which output a class's labels match. |
+| Labels without a positive have no effect, so nothing examined them. | A class that the clinic used to label, and that the tail still finds, is a conflict. |
+| Sorting by one of many findings was diluted by the others' variance. | Each class is tested by itself. |
+| The reference had an owner's first 32 held-out rows, with too few positives of a rare class. | The classes take turns in choosing the owners and their rows. |
 
-**Test.** `test_large_client_with_one_class_does_not_disable_suspension` is expected to fail. It shows only the vote.
+[The other journal entry](bug-honest-joiner-suspended-for-confounder.md) has the method and the measure of harm.
+
+**Tests.** `test_swapped_labels_are_refused_beside_a_large_client_with_one_class`, `test_a_client_whose_labels_turn_to_zero_is_examined`,
+`test_small_outputs_conflict_only_if_they_match_other_labels` and `test_a_swap_conflicts_although_the_client_has_cases_of_only_one_of_the_classes`.

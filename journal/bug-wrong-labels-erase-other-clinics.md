@@ -8,7 +8,7 @@ points of AUROC and 43.5 of sensitivity in three epochs. `labels_suspect` was ne
 **Cause.** Nothing limited what one clinic does in many batches. `labels_suspect` only warned. It also judged after 4,096 samples, on cached rows
 that the tail had already fitted.
 
-**Fix.** [Automatic suspension](../docs/monitoring.md#automatic-suspension). `labels_suspect` stays for a clinic whose share is too small to be examined.
+**Fix.** [Automatic suspension](../docs/monitoring.md#automatic-suspension). The measure of harm below was [later replaced](bug-honest-joiner-suspended-for-confounder.md). `labels_suspect` stays for a clinic whose share is too small to be examined.
 
 ## Choosing the statistic
 

@@ -23,17 +23,21 @@ class LabeledRows:
         counts = torch.tensor(label_counts, dtype=torch.float32)
         if self._is_multilabel:
             positive_counts, negative_counts = counts.chunk(2)
-            self._frequencies = positive_counts / (positive_counts + negative_counts).clamp(min=1)
+            self.frequencies = positive_counts / (positive_counts + negative_counts).clamp(min=1)
         else:
-            self._frequencies = counts / counts.sum()
+            self.frequencies = counts / counts.sum()
         self._labels = self._decide_labels(targets)
         if self._is_multilabel:
             negatives = self._is_known & ~self._labels
             self._masks = {"sensitivity": self._labels, "specificity": negatives}
         else:
             # Accuracy would hide the loss of the findings at a clinic with mostly normal scans.
-            minority = self._labels & ~self._decide_labels(self._frequencies)
+            minority = self._labels & ~self._decide_labels(self.frequencies)
             self._masks = {"accuracy": self._labels, "sensitivity": minority}
+
+    def predict_labels(self, outputs: Tensor) -> Tensor:
+        """Return a mask of the classes that the client predicts from the tail's `outputs`."""
+        return self._decide_labels(self._compute_probabilities(outputs))
 
     def count_changes(self, baseline_outputs: Tensor, outputs: Tensor) -> dict[str, PairedCounts]:
         """Return the counts of each metric for which the rows have a label."""
@@ -59,10 +63,10 @@ class LabeledRows:
 
     def compute_skill(self, *outputs: Tensor) -> tuple[float | None, float]:
         """Return the best Brier skill score of any of `outputs`, and its standard error."""
-        is_minority = self._labels != self._decide_labels(self._frequencies)
+        is_minority = self._labels != self._decide_labels(self.frequencies)
         if (is_minority & self._is_known).any(dim=1).sum() < MIN_MINORITY_LABEL_COUNT:
             return None, 0.0
-        reference = self._compute_squared_errors(self._frequencies)
+        reference = self._compute_squared_errors(self.frequencies)
         errors = [self._compute_squared_errors(self._compute_probabilities(o)) for o in outputs]
         skills = (reference - min(errors, key=lambda each: float(each.sum()))) / reference.mean()
         return float(skills.mean()), float(skills.std()) / math.sqrt(len(skills))
@@ -70,8 +74,7 @@ class LabeledRows:
     def _find_events(self, baseline_outputs: Tensor, outputs: Tensor) -> Tensor:
         """Return masks of the labels that were predicted correctly, were lost, and were gained."""
         was_correct, is_correct = (
-            self._decide_labels(self._compute_probabilities(each)) == self._labels
-            for each in (baseline_outputs, outputs)
+            self.predict_labels(each) == self._labels for each in (baseline_outputs, outputs)
         )
         return torch.stack([was_correct, was_correct & ~is_correct, is_correct & ~was_correct])
 

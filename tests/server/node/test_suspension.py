@@ -49,6 +49,13 @@ SETTINGS = TaskSettings("linear:build_tail", (4,), class_count=2)
 LEARNED_ENTRY = LedgerEntry(label_counts=(500, 500), sample_count=1000, loss=0.2)
 
 
+def write_task(directory, loss):
+    (directory / "task.toml").write_text(TASK.format(loss=loss))
+    (directory / "linear.py").write_text(MODELS)
+    save_file({"1.weight": torch.eye(4)}, directory / "head.safetensors")
+    return directory / "task.toml"
+
+
 def draw_rows(generator, row_count, class_count=3):
     classes = torch.randint(class_count, (row_count,), generator=generator)
     return 3 * torch.eye(4)[classes] + 0.5 * torch.randn(row_count, 4, generator=generator), classes
@@ -68,12 +75,9 @@ def train_client(client, generator, step_count, label_map=CORRECT, class_count=3
 def test_swapped_labels_are_refused_before_absent_clients_lose_accuracy(
     tmp_path, loss, server_count, worker_count
 ):
-    (tmp_path / "task.toml").write_text(TASK.format(loss=loss))
-    (tmp_path / "linear.py").write_text(MODELS)
-    save_file({"1.weight": torch.eye(4)}, tmp_path / "head.safetensors")
     generator = torch.Generator().manual_seed(0)
     test_activations, test_classes = draw_rows(generator, 512)
-    with LocalCluster(tmp_path, server_count, tmp_path / "task.toml", worker_count) as cluster:
+    with LocalCluster(tmp_path, server_count, write_task(tmp_path, loss), worker_count) as cluster:
 
         def get_clients():
             return {client.name: client for client in cluster.admin.get_status().clients}
@@ -104,6 +108,19 @@ def test_swapped_labels_are_refused_before_absent_clients_lose_accuracy(
         assert (resumed.state, resumed.suspension_reason) == ("active", "")
 
 
+def test_swapped_labels_are_refused_beside_a_large_client_with_one_class(tmp_path):
+    generator = torch.Generator().manual_seed(0)
+    with LocalCluster(tmp_path, 1, write_task(tmp_path, "multilabel"), 1) as cluster:
+        teacher, screening, joiner = cluster.join_clients(["teacher", "screening", "joiner"])
+        with Client(teacher) as client:
+            train_client(client, generator, 60)
+        with Client(screening) as client:
+            train_client(client, generator, 90, class_count=1)
+        wait_until(lambda: sum(bool(c.scored_at) for c in cluster.admin.get_status().clients) == 2)
+        with Client(joiner) as client, pytest.raises(AuthenticationError, match="'effusion'"):
+            train_client(client, generator, 300, SWAPPED)
+
+
 @pytest.mark.parametrize(
     ("seen_version", "expected"), [(4, ("active", msgspec.UNSET)), (5, ("suspended", "swap"))]
 )
@@ -118,14 +135,10 @@ def test_evidence_from_before_a_resume_suspends_no_client(seen_version, expected
 @pytest.mark.parametrize(("feature_level", "expected_reason"), [(2, msgspec.UNSET), (3, "swap")])
 async def test_a_suspension_is_submitted_until_it_commits(feature_level, expected_reason):
     node = Mock(task=Mock(task=SETTINGS))
-    node.driver.version = Mock(
-        feature_level=feature_level,
-        ledger={"other": LEARNED_ENTRY},
-        clients={"other": Mock(state="active")},
-    )
+    node.driver.version = Mock(feature_level=feature_level, ledger={})
     node.driver.submit = AsyncMock(side_effect=[UnavailableError(), asyncio.CancelledError()])
     suspension = AutomaticSuspension(node)
-    node.on_harm(HarmDetected("a", 7, "swap"))
+    node.on_harm(HarmDetected("a", 7, "swap", has_random_labels=False))
     with pytest.raises(asyncio.CancelledError):
         await suspension.run()
     (command,) = node.driver.submit.call_args.args
@@ -143,11 +156,45 @@ async def test_sorted_batches_are_no_evidence(run_length):
     for client, labels in (("sorted", classes), ("swapped", classes.view(8, 32).T.flatten())):
         for index, batch_labels in enumerate(labels.split(32)):
             batch = Mock(labels=batch_labels, digest=bytes([index]))
-            monitor.add_batch(client, batch, 4 * torch.eye(2)[1 - batch_labels])
+            output = Mock(outputs=4 * torch.eye(2)[1 - batch_labels], label_counts=(128, 128))
+            monitor.add_batch(client, batch, output)
     with pytest.raises(asyncio.CancelledError):
         await asyncio.wait_for(monitor.run(), timeout=60)
     _, measure_harm = queue.run_committed.call_args.args
     assert measure_harm.args[0] == "swapped"
+
+
+async def test_a_client_whose_labels_turn_to_zero_is_examined():
+    link = Mock(version=Mock(number=1, sample_count=0, restores=()), inactive_clients=())
+    queue = Mock(run_committed=AsyncMock(side_effect=asyncio.CancelledError))
+    monitor = LabelMonitor(Mock(task=SETTINGS, replay=Mock(ratio="auto")), link, queue, Mock())
+    outputs, labels = 4 * torch.eye(2).repeat(16, 1), torch.zeros(32, dtype=torch.int64)
+    for client, label_counts in (("screening", (512, 0)), ("established", (1512, 1000))):
+        for index in range(16):
+            batch = Mock(labels=labels, digest=bytes([index]))
+            monitor.add_batch(client, batch, Mock(outputs=outputs, label_counts=label_counts))
+    with pytest.raises(asyncio.CancelledError):
+        await asyncio.wait_for(monitor.run(), timeout=60)
+    _, measure_harm = queue.run_committed.call_args.args
+    client, _, (conflict,) = measure_harm.args
+    assert (client, conflict.class_index, conflict.is_ambiguous) == ("established", 1, False)
+
+
+async def test_only_random_labels_are_excused_by_the_other_clients_losses(caplog):
+    node = Mock(task=Mock(task=SETTINGS))
+    node.driver.version = Mock(
+        feature_level=3,
+        ledger={"other": msgspec.structs.replace(LEARNED_ENTRY, loss=0.9)},
+        clients={"other": Mock(state="active")},
+    )
+    node.driver.submit = AsyncMock(side_effect=asyncio.CancelledError)
+    suspension = AutomaticSuspension(node)
+    node.on_harm(HarmDetected("shuffled", 7, "random", has_random_labels=True))
+    node.on_harm(HarmDetected("swapped", 7, "swap", has_random_labels=False))
+    with pytest.raises(asyncio.CancelledError):
+        await asyncio.wait_for(suspension.run(), timeout=60)
+    assert node.driver.submit.call_args.args[0].name == "swapped"
+    assert "did not suspend client 'shuffled'" in caplog.text
 
 
 def test_random_labels_are_not_predictable():
@@ -160,7 +207,6 @@ def test_random_labels_are_not_predictable():
     assert are_labels_predictable([msgspec.structs.replace(rare, loss=0.03)], multilabel)
 
 
-@pytest.mark.xfail(reason="no loss is below the baseline of a client with one class", strict=True)
 def test_large_client_with_one_class_does_not_disable_suspension():
     screening = LedgerEntry(label_counts=(2000, 0), sample_count=2000, loss=0.001)
     assert are_labels_predictable([LEARNED_ENTRY, screening], SETTINGS)

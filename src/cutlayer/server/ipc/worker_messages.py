@@ -90,6 +90,7 @@ class HarmDetected(_WorkerMessage, frozen=True):
     client: str
     seen_version: int
     reason: str
+    has_random_labels: bool
 
 
 class ControlRequest(_WorkerMessage, frozen=True):

@@ -14,6 +14,7 @@ import torch
 from torch import Tensor
 
 from cutlayer.model.batch_size import REFERENCE_BATCH_SIZE
+from cutlayer.model.losses import LabelCounts, create_builtin_loss
 from cutlayer.protocol.bfloat16 import view_as_tensor
 from cutlayer.protocol.errors import InvalidBatchError, UnavailableError
 from cutlayer.protocol.task import Task
@@ -22,15 +23,18 @@ from cutlayer.replay.label_conflicts import (
     WINDOW_ROW_COUNTS,
     Conflict,
     Floats,
-    MarginTracker,
-    are_batches_sorted,
     find_conflicts,
+    find_missing_classes,
+    find_sorted_classes,
 )
+from cutlayer.replay.label_harm import Harm, HarmTracker, select_reference_rows
 from cutlayer.server.ipc.worker_messages import HarmDetected
 from cutlayer.server.worker.compute.queue import ComputeQueue
 from cutlayer.server.worker.node_link import NodeLink
 from cutlayer.server.worker.replay_cache import WorkerCache
-from cutlayer.tail.replica import Replica
+from cutlayer.server.worker.scoring import MAX_ROW_COUNT as MAX_SCORED_ROW_COUNT
+from cutlayer.tail.evaluation import LabeledRows
+from cutlayer.tail.replica import Replica, StepOutput
 
 CHECK_ROW_COUNT = WINDOW_ROW_COUNTS[0]
 """A client is checked after each this many of its rows."""
@@ -38,8 +42,7 @@ MIN_CONFLICT_ROW_COUNT = 256
 """The tail has this many rows of a client, after their first conflict, to adapt to them."""
 MAX_EVALUATION_GAP_ROW_COUNT = 512
 MAX_CONFLICT_GAP_ROW_COUNT = 2048
-MAX_MATCH_GAP_ROW_COUNT = 16384
-"""An episode ends after this many rows without a conflict, if it has a repeated match."""
+"""An episode ends after this many rows without a conflict."""
 MAX_AGE_SAMPLE_COUNT = 8192
 """Rows expire after this many samples of all clients. A client with a tiny share is not checked."""
 REFERENCE_ROW_COUNT = 256
@@ -57,6 +60,13 @@ class _LiveBatch(NamedTuple):
     merged_sample_count: int
 
 
+class _ReferenceRows(NamedTuple):
+    """Held-out rows of the other clients: each client's activations and labels."""
+
+    clients: list[tuple[Tensor, LabeledRows]]
+    tracker: HarmTracker
+
+
 @dataclass
 class _Episode:
     """A client's conflicts since `first_row_count`. Row counts are values of its window's total."""
@@ -64,11 +74,7 @@ class _Episode:
     first_row_count: int
     last_row_count: int = 0
     next_evaluation_row_count: int = 0
-    reference: tuple[list[Tensor], MarginTracker] | None = None
-
-    @property
-    def has_repeated_match(self) -> bool:
-        return bool(self.reference and self.reference[1].repeated_matches)
+    reference: _ReferenceRows | None = None
 
 
 @dataclass
@@ -77,6 +83,7 @@ class _ClientWindow:
 
     first_version: int
     batches: dict[bytes, _LiveBatch] = field(default_factory=dict)
+    label_counts: LabelCounts = ()
     total_row_count: int = 0
     checked_row_count: int = 0
     episode: _Episode | None = None
@@ -94,9 +101,9 @@ class LabelMonitor:
         self._cache = cache
         self._windows: dict[str, _ClientWindow] = {}
 
-    def add_batch(self, client: str, batch: Batch, outputs: Tensor | None) -> None:
-        """Record the tail's `outputs` from the pass that trained `batch`."""
-        if not self._is_enabled or outputs is None or batch.labels is None:
+    def add_batch(self, client: str, batch: Batch, output: StepOutput) -> None:
+        """Record the tail's outputs from the pass that trained `batch`."""
+        if not self._is_enabled or output.outputs is None or batch.labels is None:
             return
         version, labels = self._link.version, batch.labels.numpy()
         window = self._windows.setdefault(client, _ClientWindow(version.number))
@@ -104,9 +111,10 @@ class LabelMonitor:
             if not self._settings.is_multilabel:
                 labels = labels[:, None] == np.arange(self._settings.class_count)
             live_batch = _LiveBatch(
-                outputs.numpy(), labels.astype(np.float32), version.sample_count
+                output.outputs.numpy(), labels.astype(np.float32), version.sample_count
             )
             window.batches[batch.digest] = live_batch
+            window.label_counts = output.label_counts
             window.total_row_count += len(labels)
 
     async def run(self) -> None:
@@ -136,23 +144,33 @@ class LabelMonitor:
 
     async def _check_client(self, client: str, window: _ClientWindow) -> None:
         row_count = window.checked_row_count = window.total_row_count
-        outputs, labels, _ = zip(*window.batches.values(), strict=True)
-        if sum(map(len, labels)) < CHECK_ROW_COUNT:
-            return
-        if are_batches_sorted(np.concatenate(labels), list(map(len, labels))):
-            return
-        is_multilabel = self._settings.is_multilabel
-        conflicts = find_conflicts(np.concatenate(outputs), np.concatenate(labels), is_multilabel)
-        if episode := window.episode:
-            has_match = episode.has_repeated_match
-            max_gap = MAX_MATCH_GAP_ROW_COUNT if has_match else MAX_CONFLICT_GAP_ROW_COUNT
-            if row_count > episode.last_row_count + max_gap:
-                episode = window.episode = None
-        if conflicts:
-            episode = window.episode = episode or _Episode(row_count)
+        if (
+            window.episode
+            and row_count > window.episode.last_row_count + MAX_CONFLICT_GAP_ROW_COUNT
+        ):
+            window.episode = None
+        if conflicts := self._find_conflicts(window):
+            episode = window.episode = window.episode or _Episode(row_count)
             episode.last_row_count = row_count
-        if episode and (conflicts or episode.has_repeated_match):
             await self._evaluate_episode(client, window, episode, conflicts)
+
+    def _find_conflicts(self, window: _ClientWindow) -> list[Conflict]:
+        batch_outputs, batch_labels, _ = zip(*window.batches.values(), strict=True)
+        outputs, labels = np.concatenate(batch_outputs), np.concatenate(batch_labels)
+        if len(labels) < CHECK_ROW_COUNT:
+            return []
+        rows = self._create_labeled_rows(labels, window.label_counts)
+        decisions = rows.predict_labels(torch.from_numpy(outputs)).numpy()
+        conflicts = find_missing_classes(outputs, decisions, labels, rows.frequencies.numpy())
+        is_sorted = find_sorted_classes(labels, list(map(len, batch_labels)))
+        is_multilabel = self._settings.is_multilabel
+        if is_multilabel or not is_sorted.any():  # In a softmax, one output moves all the others.
+            conflicts += find_conflicts(outputs, np.where(is_sorted, -1, labels), is_multilabel)
+        return conflicts
+
+    def _create_labeled_rows(self, labels: Floats, label_counts: LabelCounts) -> LabeledRows:
+        loss = create_builtin_loss(self._settings)
+        return LabeledRows(loss, torch.from_numpy(labels), label_counts)
 
     async def _evaluate_episode(
         self, client: str, window: _ClientWindow, episode: _Episode, conflicts: list[Conflict]
@@ -178,69 +196,86 @@ class LabelMonitor:
             episode.reference = None
             return
         if harm and not self._is_obsolete(client, window):
-            reason = _describe_harm(*harm, self._settings.class_names)
-            self._link.send(HarmDetected(client, window.first_version, reason))
+            reason = _describe_harm(harm, self._settings.class_names)
+            self._link.send(
+                HarmDetected(client, window.first_version, reason, harm.conflict.is_random)
+            )
             del self._windows[client]
 
     def _measure_harm(
         self, client: str, episode: _Episode, conflicts: list[Conflict], replica: Replica
-    ) -> tuple[Conflict, float] | None:
+    ) -> Harm | None:
         episode.reference = episode.reference or self._read_reference(client, conflicts)
         if not episode.reference:
             return None
-        batches, tracker = episode.reference
-        outputs = torch.cat([replica.predict(batch, is_teacher=True) for batch in batches])
-        harm = tracker.find_harm(outputs.numpy(), conflicts)
-        is_learned = any(tracker.is_learned(each.class_index) for each in conflicts)
-        if not (is_learned or episode.has_repeated_match):
+        clients, tracker = episode.reference
+        outputs, decisions = [], []
+        for activations, rows in clients:
+            for batch in torch.split(activations, REFERENCE_BATCH_SIZE):
+                outputs.append(replica.predict(batch, is_teacher=True))
+                decisions.append(rows.predict_labels(outputs[-1]))
+        harm = tracker.find_harm(
+            torch.cat(outputs).numpy(), torch.cat(decisions).numpy(), conflicts
+        )
+        if not any(tracker.is_learned(each.class_index) for each in conflicts):
             episode.reference = None  # By the next evaluation, other rows may be cached.
         return harm
 
-    def _read_reference(
-        self, client: str, conflicts: list[Conflict]
-    ) -> tuple[list[Tensor], MarginTracker] | None:
+    def _read_reference(self, client: str, conflicts: list[Conflict]) -> _ReferenceRows | None:
         """Return held-out rows of the other clients with the most positives in `conflicts`.
 
         They stay in memory, because the cache replaces the rows of a client that trains. A leave
         replaces this worker.
         """
-        positive_counts = {
-            owner: sum(cache.label_counts[each.class_index] for each in conflicts)
+        caches = {
+            owner: cache
             for owner, cache in self._cache.get_readable_caches().items()
             if cache.label_counts and owner != client and owner not in self._link.inactive_clients
         }
-        batches: list[Tensor] = []
+        indices = sorted({i for each in conflicts for i in (each.class_index, each.output_index)})
+        # Each class takes its turn, so that a rare class's only teacher is among the first owners.
+        rankings = [
+            sorted(caches, key=lambda owner: caches[owner].label_counts[index], reverse=True)
+            for index in indices
+        ]
+        clients: list[tuple[Tensor, LabeledRows]] = []
         targets: list[Floats] = []
-        max_count = max(REFERENCE_BATCH_SIZE, REFERENCE_ROW_COUNT // max(1, len(positive_counts)))
-        for owner in sorted(positive_counts, key=positive_counts.__getitem__, reverse=True):
-            byte_count = sum(each.nbytes for each in batches)
+        max_count = max(REFERENCE_BATCH_SIZE, REFERENCE_ROW_COUNT // max(1, len(caches)))
+        for owner in dict.fromkeys(itertools.chain(*zip(*rankings, strict=True))):
+            byte_count = sum(activations.nbytes for activations, _ in clients)
             if sum(map(len, targets)) >= REFERENCE_ROW_COUNT or byte_count > MAX_REFERENCE_BYTES:
                 break
-            if rows := self._cache.sampler.read_held_out_rows(owner, max_count):
-                batches += torch.split(view_as_tensor(rows.activations), REFERENCE_BATCH_SIZE)
-                targets.append(rows.targets)
+            row_count = max(max_count, MAX_SCORED_ROW_COUNT)
+            if rows := self._cache.sampler.read_held_out_rows(owner, row_count):
+                selected = select_reference_rows(rows.targets[:, indices], max_count)
+                targets.append(rows.targets[selected])
+                labeled = self._create_labeled_rows(targets[-1], caches[owner].label_counts)
+                clients.append((view_as_tensor(rows.activations[selected]), labeled))
         if not targets:
             return None
-        return batches, MarginTracker(
-            np.concatenate(targets), self._settings.is_multilabel, self._has_public_head
-        )
+        is_multilabel = self._settings.is_multilabel
+        tracker = HarmTracker(np.concatenate(targets), is_multilabel, self._has_public_head)
+        return _ReferenceRows(clients, tracker)
 
 
-def _describe_harm(conflict: Conflict, margin_loss: float, class_names: Sequence[str]) -> str:
+def _describe_harm(harm: Harm, class_names: Sequence[str]) -> str:
     def format_class(index: int) -> str:
         return repr(class_names[index]) if class_names else f"class {index}"
 
-    name = format_class(conflict.class_index)
-    if conflict.matching_index is None:
+    conflict = harm.conflict
+    name, other_name = format_class(conflict.class_index), format_class(conflict.output_index)
+    if conflict.is_missing:
+        finding = f"it has stopped labelling {name}, which the tail still finds in its rows"
+    elif conflict.matching_index is None:
         finding = f"the tail predicts none of its labels, including those of {name}"
     elif conflict.matching_index == conflict.class_index:
         finding = f"its labels of {name} are the opposite of the tail's predictions"
     else:
-        other_name = format_class(conflict.matching_index)
-        finding = f"the tail's predictions of {name} match its labels of {other_name} instead"
-    if not margin_loss:
-        return finding
+        finding = f"its labels of {name} match the tail's predictions of {other_name} instead"
+    if not harm.metric:
+        return f"{finding}, as if the classes were swapped"
+    contrast = "" if other_name == name else f" against {other_name}"
     return (
-        f"{finding}, and the other clients' margin for {name} fell by {margin_loss:.0%} "
-        "while it trained"
+        f"{finding}, and the other clients' {harm.metric} for {name}{contrast} fell by "
+        f"{100 * harm.score_loss:.0f} points while it trained"
     )

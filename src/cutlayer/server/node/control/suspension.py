@@ -49,7 +49,14 @@ class AutomaticSuspension:
             for name, entry in version.ledger.items()
             if name != report.client and version.clients[name].state == "active"
         ]
-        if not are_labels_predictable(others, self._node.task.task):
+        # Any other conflict shows by itself that the tail predicts rows that it has not fitted.
+        if report.has_random_labels and not are_labels_predictable(others, self._node.task.task):
+            logger.warning(
+                "did not suspend client %r, since the tail does not predict the other clients' "
+                "labels either: %s",
+                report.client,
+                report.reason,
+            )
             return
         has_reasons = version.feature_level >= REASON_FEATURE_LEVEL
         reason = report.reason if has_reasons else msgspec.UNSET
@@ -61,12 +68,15 @@ class AutomaticSuspension:
 
 
 def are_labels_predictable(entries: Sequence[LedgerEntry], settings: TaskSettings) -> bool:
-    """Return whether most samples are of clients whose last loss beat that of zero outputs.
+    """Return whether most clients' last loss beat that of zero outputs.
+
+    Each client weighs as much as that baseline loss over all its samples, so one whose labels are
+    all equal, and which leaves nothing to predict, has no weight.
 
     A tail fits recent rows with random labels too, and any client's steps undo that. A step's loss
     precedes its training, so it tells such a tail from one that has learned.
     """
-    loss, sample_count_difference = create_builtin_loss(settings), 0
+    loss, weight_difference = create_builtin_loss(settings), 0.0
     for entry in entries:
         counts = torch.tensor([entry.label_counts], dtype=torch.float32)
         if not counts.any():
@@ -74,9 +84,9 @@ def are_labels_predictable(entries: Sequence[LedgerEntry], settings: TaskSetting
         totals = counts.view(2, -1).sum(dim=0) if settings.is_multilabel else counts.sum()
         frequencies = counts[:, : settings.class_count] / totals.clamp(min=1)
         terms = loss.compute_soft_label_loss(torch.zeros_like(frequencies), frequencies, counts)
-        is_predicted = entry.loss < MAX_LOSS_RATIO * float(terms)
-        sample_count_difference += entry.sample_count if is_predicted else -entry.sample_count
-    return sample_count_difference > 0
+        weight = entry.sample_count * float(terms)
+        weight_difference += weight if entry.loss < MAX_LOSS_RATIO * float(terms) else -weight
+    return weight_difference > 0
 
 
 def list_suspension_warnings(clients: Sequence[ClientStatus]) -> Iterator[str]:

@@ -305,7 +305,7 @@ class BatchService:
             raise
         job.has_trained, job.loss, job.computed_at = True, output.loss, time.monotonic()
         job.entry = record_step(job.entry, step, self._link.version.batch_count)
-        self._label_monitor.add_batch(job.caller.identity.name, batch, output.outputs)
+        self._label_monitor.add_batch(job.caller.identity.name, batch, output)
         self._cache.schedule_replay(job.caller.identity.name, len(batch.activations))
         job.cache_rows = self._cache.select_rows(
             job.caller.identity.name, batch, job.entry, output.replay_targets

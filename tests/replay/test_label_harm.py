@@ -1,0 +1,151 @@
+"""When a conflict counts as harm, on simulated outputs of a tail."""
+
+import numpy as np
+import pytest
+
+from cutlayer.replay.label_conflicts import Conflict, find_conflicts, find_missing_classes
+from cutlayer.replay.label_harm import (
+    MIN_PERMUTATION_COUNT,
+    Harm,
+    HarmTracker,
+    select_reference_rows,
+)
+from tests.replay.test_label_conflicts import CLASS_COUNT, draw_rows, list_matches
+
+OUTPUTS, LABELS = draw_rows(256)
+THRESHOLD = 2.0
+INVERSION, MATCH = Conflict(1, 1, 2.0), Conflict(1, 2, 2.0)
+PERMUTATION, RANDOM = MATCH._replace(is_permutation=True), Conflict(1, None, 2.0)
+MISSING = RANDOM._replace(is_missing=True)
+LOWER_SENSITIVITY = OUTPUTS - 1.5 * LABELS
+LOWER_SPECIFICITY = OUTPUTS + 1.5 * (1 - LABELS)
+
+
+def list_harms(conflict, reference_outputs, has_public_head=True, threshold=THRESHOLD):
+    tracker = HarmTracker(LABELS, is_multilabel=True, has_public_head=has_public_head)
+    return [tracker.find_harm(each, each > threshold, [conflict]) for each in reference_outputs]
+
+
+def count_rows_until_harm(outputs, labels):
+    """Check a joiner after every 128 rows, while the others' margins fall by 40% in 1,024 rows."""
+    tracker = HarmTracker(LABELS, is_multilabel=True, has_public_head=True)
+    for row_count in range(128, len(labels) + 1, 128):
+        conflicts = find_conflicts(outputs[:row_count], labels[:row_count], is_multilabel=True)
+        reference = max(0.6, 1 - 0.4 * row_count / 1024) * OUTPUTS
+        if conflicts and tracker.find_harm(reference, reference > THRESHOLD, conflicts):
+            return row_count
+    return None
+
+
+@pytest.mark.parametrize("conflict", [INVERSION, MATCH, RANDOM, MISSING])
+def test_a_smaller_margin_is_no_harm_while_the_decisions_are_as_good(conflict):
+    outputs = [THRESHOLD + factor * (OUTPUTS - THRESHOLD) for factor in np.linspace(1, 0.3, 10)]
+    assert not any(list_harms(conflict, outputs))
+
+
+@pytest.mark.parametrize(
+    ("conflict", "harmed_outputs", "expected_metric"),
+    [
+        (INVERSION, LOWER_SENSITIVITY, "sensitivity"),
+        (INVERSION, LOWER_SPECIFICITY, "specificity"),
+        (INVERSION._replace(deviation=0.8), LOWER_SENSITIVITY, None),
+        (RANDOM, LOWER_SENSITIVITY, "sensitivity"),
+        (RANDOM._replace(is_ambiguous=True), LOWER_SENSITIVITY, None),
+        (MISSING, LOWER_SENSITIVITY, "sensitivity"),
+        (MISSING, LOWER_SPECIFICITY, None),
+        (MATCH, OUTPUTS + 2 * (1 - LABELS) * LABELS[:, [2]], "specificity"),
+        (MATCH, OUTPUTS + 2 * (1 - LABELS) * (1 - LABELS[:, [2]]), None),
+        (MATCH, LOWER_SENSITIVITY, None),
+    ],
+)
+def test_only_the_loss_that_a_conflict_explains_is_harm(conflict, harmed_outputs, expected_metric):
+    *_, harm = list_harms(conflict, [OUTPUTS, harmed_outputs, harmed_outputs])
+    assert (harm and harm.metric) == expected_metric
+
+
+def test_a_loss_of_auroc_is_harm_although_no_output_reaches_the_threshold():
+    harmed_outputs = OUTPUTS - 3 * LABELS
+    *_, harm = list_harms(MATCH, [OUTPUTS, harmed_outputs, harmed_outputs], threshold=100)
+    assert harm.metric == "AUROC"
+
+
+def test_a_single_dip_or_peak_is_no_harm():
+    assert not any(list_harms(INVERSION, [OUTPUTS, OUTPUTS, LOWER_SENSITIVITY, OUTPUTS]))
+    low = LOWER_SENSITIVITY
+    assert not any(list_harms(INVERSION, [low, OUTPUTS, low, low]))
+    assert list_harms(INVERSION, [low, OUTPUTS, OUTPUTS, low, low])[-1]
+
+
+def test_a_class_that_the_other_clients_never_taught_cannot_be_harmed():
+    outputs = OUTPUTS - 3.7 * LABELS
+    assert not any(list_harms(INVERSION, [outputs, *[outputs - 3 * LABELS] * 3]))
+    assert not any(list_harms(PERMUTATION, [outputs] * 2 * MIN_PERMUTATION_COUNT))
+
+
+@pytest.mark.parametrize(
+    ("conflict", "has_public_head", "expected"),
+    [
+        (PERMUTATION, True, Harm(PERMUTATION)),
+        (PERMUTATION, False, None),
+        (PERMUTATION._replace(deviation=0.8), True, None),
+        (MATCH, True, None),
+    ],
+)
+def test_only_a_lasting_permutation_is_harmful_without_a_loss(conflict, has_public_head, expected):
+    *earlier, harm = list_harms(conflict, [OUTPUTS] * MIN_PERMUTATION_COUNT, has_public_head)
+    assert not any(earlier)
+    assert harm == expected
+
+
+def test_an_occasional_permutation_does_not_add_up():
+    tracker = HarmTracker(LABELS, is_multilabel=True, has_public_head=True)
+    for conflict in [PERMUTATION, MATCH] * 2 * MIN_PERMUTATION_COUNT:
+        assert tracker.find_harm(OUTPUTS, OUTPUTS > THRESHOLD, [conflict]) is None
+
+
+def test_correcting_a_confounder_is_no_harm_while_the_classes_separate_as_well():
+    outputs, labels = draw_rows(512, seed=1)
+    labels[:, 1] = 1 - labels[:, 1]
+    (conflict,) = find_conflicts(outputs, labels, is_multilabel=True)
+    assert not any(list_harms(conflict, [OUTPUTS, *[0.85 * OUTPUTS] * 10]))
+
+
+@pytest.mark.parametrize(("has_cases", "is_harmful"), [(True, True), (False, False)])
+def test_labels_that_turn_to_zero_are_harmful_if_the_rows_still_have_cases(has_cases, is_harmful):
+    outputs, labels = draw_rows(512, seed=1)
+    outputs = outputs if has_cases else 2 * (outputs - 4 * labels) - 2
+    frequencies = np.float32(np.arange(CLASS_COUNT) == 1) * 0.3
+    assert not find_missing_classes(outputs, outputs > THRESHOLD, labels, frequencies)
+    (conflict,) = find_missing_classes(outputs, outputs > THRESHOLD, 0 * labels, frequencies)
+    assert bool(list_harms(conflict, [OUTPUTS, LOWER_SENSITIVITY])[-1]) == is_harmful
+
+
+@pytest.mark.parametrize("seed", range(10))
+@pytest.mark.parametrize(("known_count", "hard_count"), [(1, 1), (CLASS_COUNT, 2)])
+def test_correct_labels_of_hard_films_are_not_harmful(known_count, hard_count, seed):
+    """`hard_count` classes have an AUROC of 0.57, and the tail predicts no other known class."""
+    noise, labels = draw_rows(4096, margin=0, seed=seed)
+    outputs = 2 * (noise + 0.25 * labels * (np.arange(CLASS_COUNT) < hard_count))
+    labels[:, known_count:] = -1
+    assert any(list_matches(outputs[:end], labels[:end]) for end in (1024, 2048, 4096))
+    assert count_rows_until_harm(outputs, labels) is None
+
+
+@pytest.mark.parametrize("seed", range(10))
+def test_shuffled_labels_are_harmful_once_the_longest_window_is_full(seed):
+    outputs, labels = draw_rows(4096, seed=seed)
+    assert count_rows_until_harm(outputs, labels[::-1]) in range(2048, 4097)
+
+
+@pytest.mark.xfail(reason="memorized labels have the effect of harder films", strict=True)
+def test_shuffled_labels_of_a_small_client_are_harmful():
+    outputs, labels = draw_rows(512)
+    outputs, labels = np.tile(outputs, (8, 1)), np.tile(labels[::-1], (8, 1))
+    epoch_indices = np.arange(len(labels))[:, None] // 512
+    assert count_rows_until_harm(outputs + 0.4 * epoch_indices * labels, labels)
+
+
+def test_reference_rows_include_every_positive_of_a_rare_class():
+    labels = np.zeros((96, 2), np.float32)
+    labels[:40, 0] = labels[-6:, 1] = 1
+    assert labels[select_reference_rows(labels, 32)].sum(axis=0).tolist() == [13, 6]
