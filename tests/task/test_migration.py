@@ -2,6 +2,7 @@
 
 import shutil
 from pathlib import Path
+from unittest.mock import Mock
 
 import msgspec
 import pytest
@@ -12,7 +13,13 @@ from cutlayer import Client
 from cutlayer.admin.operations import restore_backup
 from cutlayer.bench.cluster.local import LocalCluster, wait_until
 from cutlayer.deployment.directories import AdminDirectory, ServerDirectory, write_config
+from cutlayer.protocol.records import ServerAddress
+from cutlayer.protocol.task import REFERENCE_TASK_FILE
+from cutlayer.server.node.local_task import LocalTask
+from cutlayer.server.node.node import Node
+from cutlayer.server.setup.initialize import create_cluster_directory
 from cutlayer.server.setup.recovery import create_recovery_directory
+from cutlayer.storage.backup import Backup
 from cutlayer.transport.blocking import run_blocking
 from tests.task.task_harness import TASK_FILE, edit_file, read_weight, train_step
 
@@ -64,6 +71,17 @@ def test_data_directory_opens_with_its_own_task_and_restores_its_backup(cluster)
     check_training_continues(cluster, "upgraded")
     run_blocking(restore_backup(cluster.admin.async_admin, BACKUP))
     assert read_weight(cluster) == 3.0
+
+
+def test_trained_tail_has_no_finding_offsets_before_its_task_is_committed(tmp_path):
+    task_file = REFERENCE_TASK_FILE.with_name("multilabel_task.toml")
+    create_cluster_directory(tmp_path / "cluster", [ServerAddress("127.0.0.1", 1000)], task_file)
+    local_task = LocalTask(ServerDirectory(tmp_path / "cluster" / "server-0"), tmp_path)
+    version = Backup.decode(BACKUP, (FIXTURE_DIRECTORY / "cluster-id").read_text()).version
+    node = Mock(local_task=local_task, driver=Mock(version=version))
+    assert version.task is None and not Node.task.fget(node).task.finding_offsets
+    node.driver.version = replace(version, batch_count=0)
+    assert Node.task.fget(node).task.finding_offsets
 
 
 def test_cluster_recovers_from_the_backup(cluster, tmp_path):

@@ -9,7 +9,7 @@ import msgspec
 
 from cutlayer.deployment.directories import ServerDirectory
 from cutlayer.protocol.errors import ConfigurationError
-from cutlayer.protocol.settings import TUNABLE_KEYS, list_settings
+from cutlayer.protocol.settings import TUNABLE_KEYS, change_settings, list_settings
 from cutlayer.protocol.task import convert_task, load_task
 from cutlayer.server.node.replication.handshake import announce_exit
 from cutlayer.state.profile import Profile, find_conflict
@@ -29,6 +29,15 @@ class LocalTask:
             msgspec.msgpack.encode(directory.task),
             self.code.digest,
             directory.task_file.read_text(encoding="utf-8-sig"),
+        )
+        self._record_of_trained_tail = self.record.replace_tables(
+            change_settings(self.record.decode_tables(), {"task.finding_offsets": "false"})
+        )
+
+    def select_record(self, version: Version) -> TaskRecord:
+        """A tail with batches and no task is of release 0.3.0, which had no finding offsets."""
+        return version.task or (
+            self._record_of_trained_tail if version.batch_count else self.record
         )
 
     def check_stored(self, snapshot: Version | None, candidates: Sequence[Candidate]) -> None:

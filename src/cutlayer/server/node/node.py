@@ -162,7 +162,7 @@ class Node:
     @property
     def task(self) -> Task:
         """The committed settings. Until there are any, all connected peers have the local ones."""
-        return (self.driver.version.task or self.local_task.record).settings
+        return self.local_task.select_record(self.driver.version).settings
 
     async def run(self, worker_count: int) -> None:
         """Serve until cancelled. Any part's failure ends the node."""
@@ -229,7 +229,8 @@ class Node:
         return Profile.from_record(version.task or self.local_task.record, version.feature_level)
 
     def _update_task(self, previous: Version, version: Version) -> None:
-        if (version.task, version.feature_level) != (previous.task, previous.feature_level):
+        old, new = map(self.local_task.select_record, (previous, version))
+        if (new, version.feature_level) != (old, previous.feature_level):
             self.local_task.check_committed(version)
             self._apply_task()
 

@@ -3,8 +3,10 @@
 import asyncio
 import contextlib
 import logging
+import time
 
 from cutlayer.protocol.errors import InvalidRequestError, OutcomeUnknownError, UnavailableError
+from cutlayer.protocol.quorum import get_majority
 from cutlayer.protocol.records import Identity
 from cutlayer.protocol.settings import (
     ConfigureRequest,
@@ -19,6 +21,8 @@ from cutlayer.state.version import Version
 
 POLL_SECONDS = 0.05
 EDIT_CHECK_SECONDS = 5.0
+ABSENCE_SECONDS = 60.0
+"""A server of an older release holds the feature level for this long after it disconnects."""
 
 logger = logging.getLogger(__name__)
 
@@ -27,6 +31,7 @@ class Configuration:
     def __init__(self, node: Node) -> None:
         self._node = node
         self._driver = node.driver
+        self._seen_times: dict[int, float] = {}
         node.api.add_route("GET", "/admin/settings", "admin", self._get_settings)
         node.api.add_route(
             "POST", "/admin/settings", "admin", self._change_settings, ConfigureRequest
@@ -45,17 +50,18 @@ class Configuration:
 
     async def _propose_state(self) -> None:
         node, status = self._node, self._driver.get_status()
+        self._seen_times |= dict.fromkeys((node.index, *status.connected_peers), time.monotonic())
         # A task with which no worker starts must remain editable.
         if status.coordinator != node.index or not node.pool.responsive:
             return
         if self._driver.version.task is None:
-            record = node.local_task.record
-            if self._driver.version.batch_count:  # Release 0.3.0 trained this tail.
-                record = _change_task(record, {"task.finding_offsets": "false"})
-            await self._driver.submit(SetTask(record))
-        level = min(node.list_supported_feature_levels())
-        is_complete = len(status.connected_peers) + 1 == len(node.servers)
-        if is_complete and level > self._driver.version.feature_level:
+            await self._driver.submit(SetTask(node.local_task.select_record(self._driver.version)))
+        # A dead server must not disable what the level protects. An older one is refused later.
+        levels = node.list_supported_feature_levels()
+        now = time.monotonic()
+        indexes = [i for i, seen_at in self._seen_times.items() if now < seen_at + ABSENCE_SECONDS]
+        level = min((levels[index] for index in indexes), default=0)
+        if len(indexes) >= get_majority(len(levels)) and level > self._driver.version.feature_level:
             await self._driver.submit(RaiseFeatureLevel(level))
             logger.info("raised the feature level to %d", level)
 
