@@ -14,6 +14,8 @@ a range, unless it has the same steps as the recovered one. The comparison of st
 
 **Test.** `tests/admin/test_recovery.py::test_backup_with_lost_steps_is_not_restored_once_their_ids_are_reused`.
 
-**Still open.** An independent test of the upgrade, run by a model, showed this bug and [that of the second `recover`](bug-second-recover-readmits-replaced-key.md)
-in clusters that 0.5.0 had recovered. Their version numbers show that a recovery happened, but not from which backup
-(`test_backup_is_refused_if_a_recovery_by_release_0_5_0_lost_its_steps`, expected to fail).
+**Recoveries by earlier releases.** An independent test of the upgrade, run by a model, showed this bug in a cluster that 0.5.0 had recovered.
+The jump of its version numbers shows that a recovery happened, but not from which backup. `restore` now accepts a backup from before such a jump only
+if the digest of each client's last step in it is in the ledger or in the server's recovery file. That admits the recovered backup and those just
+before it. An older one is refused although it may be safe: the recovery file does not say whether another recovery preceded it. `recover` accepts it.
+The test is `test_backup_is_refused_if_a_recovery_by_release_0_5_0_lost_its_steps`.

@@ -18,10 +18,15 @@ The next such test found two more. A key that was replaced on 0.5.0 had no `key_
 state now stores the record's previous `changed_version` there. And a join in the recovered cluster outranked the newer backup's suspension;
 the state now has `state_version`, which a join carries over.
 
-**Open.** A cluster that is recovered from a backup of 0.5.0 has feature level 2 until all its servers have run, and commits neither field until then.
+A cluster that was recovered from a backup of 0.5.0 had feature level 2 until all its servers had run, and committed neither field until then.
+It now starts at the current level, since no older server can read its recovery file.
+
+If 0.5.0 ran the first recovery, only the jump of the version numbers shows it. Retiring keys are kept across such a jump. Where two records across it
+have different keys, nothing says which is newer, so `recover` revokes the key and keeps a suspension. It does so needlessly if the key was replaced after that recovery.
 
 **Cost.** A key can be revoked needlessly, if the only evidence that its invitation was revoked is not passed again. `recover` prints
 the clinic's name and the remedy.
 
 **Tests.** `test_second_recovery_revokes_a_key_that_later_evidence_shows_as_retiring` and
-`test_suspension_after_a_recovery_does_not_bring_a_replaced_key_back` in `tests/admin/test_recovery.py`, and `tests/state/test_membership_merge.py`.
+`test_suspension_after_a_recovery_does_not_bring_a_replaced_key_back` in `tests/admin/test_recovery.py`, `tests/admin/test_recovery_evidence.py`,
+and `tests/state/test_membership_merge.py`.

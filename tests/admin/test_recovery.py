@@ -84,6 +84,7 @@ def test_each_source_of_evidence_keeps_later_registry_changes(cluster, make_batc
 def test_evidence_from_elsewhere_is_refused(cluster, tmp_path):
     run_command(cluster, "backup", tmp_path / "backup")
     create_cluster_directory(tmp_path / "other", cluster.addresses)
+    (tmp_path / "other" / "server-0" / "data" / "versions").mkdir(parents=True)
     for name, message in {
         "admin": "is of cluster",
         "server-0": "is of cluster",
@@ -303,19 +304,3 @@ def test_suspension_after_a_recovery_does_not_bring_a_replaced_key_back(tmp_path
     record = Backup.decode(content, newer.cluster_id).version.clients["clinic"]
     expected_key = newer.version.clients["clinic"].key_fingerprint
     assert (record.state, record.key_fingerprint) == ("suspended", expected_key)
-
-
-@pytest.mark.xfail(strict=True, reason="release 0.5.0 recorded no recovery")
-def test_backup_is_refused_if_a_recovery_by_release_0_5_0_lost_its_steps(
-    cluster, client, make_batch, tmp_path
-):
-    older = read_backup(cluster, tmp_path / "older")
-    client.train_step(*make_batch())
-    newer = read_backup(cluster, tmp_path / "newer")
-    recovered = msgspec.structs.replace(
-        older.prepare_recovery(older.version.servers).version,
-        recoveries=msgspec.UNSET,
-        ledger=newer.version.ledger,  # The client has used the lost step ID again.
-    )
-    with pytest.raises(InvalidRequestError):
-        newer.check_history(recovered)

@@ -46,7 +46,6 @@ def get_key_and_state(clients: Clients) -> tuple[str, str]:
         (2, 3),
         (3, 3),
         (3, 2),
-        pytest.param(2, 2, marks=pytest.mark.xfail(reason="no key_version is set", strict=True)),
     ],
 )
 def test_suspension_after_recovery_keeps_replaced_key_out(

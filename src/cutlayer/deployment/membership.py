@@ -9,6 +9,16 @@ from msgspec.structs import replace
 from cutlayer.deployment.directories import AdminDirectory, ConfigFile, read_config
 from cutlayer.protocol.records import ClientRecord
 
+MAX_VERSIONS_PER_SECOND = 100_000
+"""A recovered version's number is the Unix time times this rate, which is far above any commit
+rate, and low enough that the number is exact as a float64."""
+MIN_RECOVERED_VERSION = 10**13
+
+
+def may_span_recovery(earlier_version: int, later_version: int) -> bool:
+    """Releases before 0.6.0 left no record of a recovery but the jump of the version numbers."""
+    return later_version > max(MIN_RECOVERED_VERSION, earlier_version + MAX_VERSIONS_PER_SECOND)
+
 
 class RegistrySnapshot(ConfigFile, frozen=True, kw_only=True):
     """membership.json, and the reply to GET /v1/admin/membership.
@@ -28,7 +38,9 @@ class RegistrySnapshot(ConfigFile, frozen=True, kw_only=True):
         """Return the newest record of each client. A tombstone has priority over any other."""
         older, newer = sorted((self, other), key=lambda membership: membership.version)
         earlier_keys = older.earlier_retiring_keys | newer.earlier_retiring_keys
-        if older.recovery_number != newer.recovery_number:
+        if older.recovery_number != newer.recovery_number or (
+            not newer.recovery_number and may_span_recovery(older.version, newer.version)
+        ):
             earlier_keys |= older.retiring_keys
         clients = merge_records(older.clients, newer.clients)
         # An invitation also replaces an earlier key of its client that a recovery had lost.

@@ -9,12 +9,18 @@ from msgspec.structs import replace
 
 from cutlayer.commit.log import CommitRecord
 from cutlayer.deployment.directories import ServerDirectory
-from cutlayer.deployment.membership import RegistrySnapshot
+from cutlayer.deployment.membership import (
+    MAX_VERSIONS_PER_SECOND,
+    MIN_RECOVERED_VERSION,
+    RegistrySnapshot,
+    may_span_recovery,
+)
 from cutlayer.protocol.checked_format import check_format_version
 from cutlayer.protocol.errors import FormatVersionError, InvalidRequestError
-from cutlayer.protocol.records import Recovery, ServerAddress
+from cutlayer.protocol.records import SHORT_DIGEST_SIZE, Recovery, ServerAddress, find_short_digest
 from cutlayer.protocol.task import Task
 from cutlayer.state.ledger import EMPTY_ENTRY
+from cutlayer.state.task_state import SUPPORTED_FEATURE_LEVEL
 from cutlayer.state.version import Tensors, Version
 from cutlayer.system.buffers import Buffer, encode_parts, join_parts
 from cutlayer.tail.merge import get_state_sizes
@@ -23,9 +29,6 @@ FORMAT_VERSION = 4
 _MAGIC = b"cutlayer backup\n"
 _HEADER = struct.Struct(f">{len(_MAGIC)}sI32s")
 """Magic, format version, and the BLAKE3 digest of the content."""
-
-_MAX_VERSIONS_PER_SECOND = 100_000
-"""Far above any commit rate, and low enough that a recovered number is exact as a float64."""
 
 
 class Backup(msgspec.Struct, frozen=True):
@@ -109,12 +112,12 @@ class Backup(msgspec.Struct, frozen=True):
                 f"the backup is of the task ({self.task_summary}); this server runs ({summary})"
             )
 
-    def check_history(self, latest: Version) -> None:
+    def check_history(self, latest: Version, recovered: Version | None = None) -> None:
         """Raise InvalidRequestError unless the ledger of `latest` has every step of the backup.
 
         Its client would send a missing step again, and the restored tail would include it twice.
-        Step IDs only grow, so the result holds for all versions after `latest`. They are compared
-        for the recoveries that releases before 0.6.0 did not record.
+        The result holds for all versions after `latest`. Releases before 0.6.0 recorded no
+        recovery, so after one the steps' digests must be in `latest` or its ancestor `recovered`.
         """
         hint = "to continue from this backup, rebuild the cluster with `cutlayer recover`"
         if self.version.number > latest.number or (self.version.clients and not latest.clients):
@@ -140,6 +143,30 @@ class Backup(msgspec.Struct, frozen=True):
                     f"the backup includes step {entry.step_id} of client {name!r}, and this "
                     f"cluster's ledger ends at step {step_id}, so steps would apply twice; {hint}"
                 )
+        if self.may_precede_unrecorded_recovery(latest):
+            for name in saved.ledger:
+                record = latest.clients.get(name)
+                if not (record and record.state == "left") and not any(
+                    each and _has_last_step(each, saved, name) for each in (latest, recovered)
+                ):
+                    raise InvalidRequestError(
+                        f"the backup is older than a recovery by a release before 0.6.0, which may "
+                        f"have lost its steps of client {name!r}, so steps could apply twice; "
+                        f"restore a later backup or, {hint}"
+                    )
+
+    def may_precede_unrecorded_recovery(self, latest: Version) -> bool:
+        """A recovery sets `servers_revision` to its time, and `replace-server` to a version."""
+        saved = self.version
+        number = (
+            latest.recoveries[0].backup_number if latest.recoveries else latest.servers_revision
+        )
+        is_later = number >= self.created_at * MAX_VERSIONS_PER_SECOND
+        return (
+            not saved.recoveries
+            and may_span_recovery(saved.number, number)
+            and (is_later or saved.number < MIN_RECOVERED_VERSION)
+        )
 
     def prepare_recovery(
         self, servers: tuple[ServerAddress, ...], seen_version: int = 0
@@ -149,11 +176,12 @@ class Backup(msgspec.Struct, frozen=True):
         The number comes from the clock, so that it is also above an earlier recovery's versions.
         It must exceed `seen_version`, the latest of any evidence. If the clock is behind a recovery
         of which there is none, the clients' receipts raise the missing-version alarm.
+        Only this release's servers take part, so the cluster starts at its feature level.
         """
         now = time.time()
-        number = int(now * _MAX_VERSIONS_PER_SECOND)
+        number = int(now * MAX_VERSIONS_PER_SECOND)
         if number <= max(self.version.number, seen_version):
-            recovered_at = max(self.version.number, seen_version) / _MAX_VERSIONS_PER_SECOND
+            recovered_at = max(self.version.number, seen_version) / MAX_VERSIONS_PER_SECOND
             raise InvalidRequestError(
                 f"an earlier recovery is from {time.ctime(recovered_at)}, and this machine's clock "
                 f"says {time.ctime(now)}; correct the clock"
@@ -167,6 +195,7 @@ class Backup(msgspec.Struct, frozen=True):
             digest=digest,
             servers=servers,
             servers_revision=number,
+            feature_level=SUPPORTED_FEATURE_LEVEL,
             recoveries=(*(self.version.recoveries or ()), recovery),
         )
         return replace(self, version=version, first_record=None, erasure_times={})
@@ -199,6 +228,13 @@ def describe_membership(version: Version) -> RegistrySnapshot:
         clients=version.clients,
         retiring_keys=retiring_keys,
     )
+
+
+def _has_last_step(version: Version, saved: Version, name: str) -> bool:
+    """Return whether `version` has the digest of the client's last step in `saved`."""
+    entry, last = version.ledger.get(name, EMPTY_ENTRY), saved.ledger[name]
+    digest = find_short_digest(entry.get_short_digests(), entry.step_id, last.step_id)
+    return not last.step_id or digest == last.digest[:SHORT_DIGEST_SIZE]
 
 
 def _list_erasure_times(version: Version) -> dict[str, float]:

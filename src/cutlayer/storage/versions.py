@@ -38,9 +38,13 @@ class VersionStore:
         self._snapshot_file = directory / "snapshot"
 
     def load(self) -> tuple[Version | None, list[Candidate]]:
-        """Return the snapshot and the deltas. Damaged files are skipped: peers have copies."""
+        """Delete the temporary files of a crash, and do `read_files`. Only the owner may."""
         for path in self._directory.glob(".*.tmp"):
             path.unlink()
+        return self.read_files()
+
+    def read_files(self) -> tuple[Version | None, list[Candidate]]:
+        """Return the snapshot and the deltas. Damaged files are skipped: peers have copies."""
         snapshot = None
         if self._snapshot_file.exists():
             snapshot = self._read_file(self._snapshot_file, _decode_snapshot)
@@ -74,9 +78,7 @@ class VersionStore:
                     f"{path} is from a later release ({error}); upgrade this server"
                 ) from error
         if value is None:
-            logger.error(
-                "%s is damaged or incomplete; its version will be fetched from a peer", path
-            )
+            logger.error("%s is damaged or incomplete; skipping it", path)
         return value
 
 

@@ -11,7 +11,7 @@ from cutlayer.admin.client import Admin
 from cutlayer.cli.admin.inspection import check_output_file, timeout_option
 from cutlayer.cli.options import admin_option, json_option
 from cutlayer.cli.tables import format_table
-from cutlayer.deployment.directories import AdminDirectory, parse_address
+from cutlayer.deployment.directories import AdminDirectory, ServerDirectory, parse_address
 from cutlayer.system.files import write_atomically
 from cutlayer.transport.blocking import run_blocking
 
@@ -127,6 +127,16 @@ def recover_command(
 
     addresses = [parse_address(text) for text in servers.split(",")] if servers else None
     admin = AdminDirectory(admin_directory)
+    for server in map(ServerDirectory, evidence_paths):
+        if (
+            server.config_file.exists()
+            and not (server.default_data_directory / "versions").is_dir()
+        ):
+            raise click.BadParameter(
+                f"{server.path} has no data/versions; pass that server's --data-dir instead, or "
+                "leave it out if its data is lost",
+                param_hint="--evidence",
+            )
     evidence_paths += tuple(path.parent for path in admin.path.parent.glob("server-*/server.json"))
     backup, changes = create_recovery_directory(
         directory, admin, file.read_bytes(), addresses, evidence_paths

@@ -1,6 +1,7 @@
 """`cutlayer recover`: writes the directories of a cluster that continues from a backup."""
 
 import functools
+import logging
 from collections.abc import Iterable, Sequence
 from pathlib import Path
 
@@ -14,8 +15,10 @@ from cutlayer.deployment.directories import (
     write_config,
 )
 from cutlayer.deployment.membership import (
+    MIN_RECOVERED_VERSION,
     RegistrySnapshot,
     get_membership_file,
+    may_span_recovery,
     merge_records,
     read_membership,
 )
@@ -36,6 +39,8 @@ from cutlayer.storage.releases import ReleaseStore
 from cutlayer.storage.task_code import compute_code_digest, read_task_files
 from cutlayer.storage.versions import VersionStore
 from cutlayer.system.files import write_atomically
+
+logger = logging.getLogger(__name__)
 
 
 def create_recovery_directory(
@@ -59,6 +64,7 @@ def create_recovery_directory(
     evidence = [_read_evidence(path, backup) for path in (old_admin.path, *evidence_paths)]
     evidence = sorted([backup.membership, *evidence], key=lambda each: each.version)
     membership = functools.reduce(RegistrySnapshot.merge, evidence)
+    membership = _revoke_unordered_keys(membership, evidence)
     backup = replace(backup, version=_apply_membership(saved, membership))
     backup = backup.prepare_recovery(servers, membership.version)
     encoded = replace(backup, release_files={}).encode()
@@ -127,11 +133,16 @@ def _check_cluster_id(cluster_id: str, backup: Backup) -> None:
 
 
 def _read_data_directory(path: Path, backup: Backup) -> RegistrySnapshot:
-    """Uncommitted deltas count too: a client or the operator requested each of their changes."""
+    """Uncommitted deltas count too: a client or the operator requested each of their changes.
+
+    Deltas after a missing or damaged file only add changes. They cannot show that an invitation
+    in other evidence is closed.
+    """
     if not (path / "versions").is_dir():
         return RegistrySnapshot()
-    snapshot, candidates = VersionStore(path / "versions").load()
+    snapshot, candidates = VersionStore(path / "versions").read_files()
     version = snapshot or replace(backup.version, number=0, clients={}, invitations={})
+    complete = describe_membership(snapshot) if snapshot else RegistrySnapshot()
     for delta in (candidate.delta for candidate in candidates):
         if delta.number >= version.number:
             version = replace(
@@ -140,7 +151,44 @@ def _read_data_directory(path: Path, backup: Backup) -> RegistrySnapshot:
                 clients=merge_records(version.clients, delta.clients),
                 invitations=apply_changes(version.invitations, delta.invitations),
             )
-    return describe_membership(version)
+            if snapshot and delta.number <= complete.version + 1:
+                complete = describe_membership(version)
+    if complete.version == version.number:
+        return complete
+    logger.warning(
+        "%s has missing or damaged versions, so it may not show every change before version %d",
+        *(path, version.number),
+    )
+    clients = merge_records(backup.version.clients, version.clients)
+    retiring_keys = describe_membership(replace(version, clients=clients)).retiring_keys
+    return replace(complete, clients=version.clients, earlier_retiring_keys=retiring_keys)
+
+
+def _revoke_unordered_keys(
+    membership: RegistrySnapshot, evidence: Sequence[RegistrySnapshot]
+) -> RegistrySnapshot:
+    """Revoke a key that can be from before an earlier recovery, and keep a lost suspension.
+
+    A record of a release before 0.6.0 does not say whether its key or its state changed last. If
+    such a release ran the recovery, a later `key_version` can be a copy of that upper bound.
+    """
+    clients = dict(membership.clients)
+    for name, record in membership.clients.items():
+        earlier_records = [
+            each.clients[name]
+            for each in evidence
+            if name in each.clients
+            and may_span_recovery(each.version, record.get_key_version())
+            and (
+                record.key_version is msgspec.UNSET
+                or (each.version < MIN_RECOVERED_VERSION and not membership.recovery_number)
+            )
+        ]
+        earlier = earlier_records[-1] if earlier_records else record
+        if record.state != "left" and earlier.key_fingerprint != record.key_fingerprint:
+            state = "suspended" if earlier.state == "suspended" else record.state
+            clients[name] = replace(record, key_fingerprint="", state=state)
+    return replace(membership, clients=clients)
 
 
 def _apply_membership(version: Version, membership: RegistrySnapshot) -> Version:
@@ -154,7 +202,7 @@ def _apply_membership(version: Version, membership: RegistrySnapshot) -> Version
             clients[name] = replace(record, key_fingerprint="")
     # An active client that joined after the backup joins again with a new invitation.
     clients = {
-        name: record if version.feature_level >= 3 else replace(record, state_version=msgspec.UNSET)
+        name: record
         for name, record in clients.items()
         if name in version.clients or record.state != "active"
     }

@@ -19,7 +19,7 @@ from cutlayer.server.node.node import Node
 from cutlayer.state import registry
 from cutlayer.state.task_state import omit_below_level_3
 from cutlayer.state.version import Version
-from cutlayer.storage.backup import Backup, describe_membership
+from cutlayer.storage.backup import Backup, describe_membership, read_recovery_file
 from cutlayer.system.buffers import Buffer
 
 logger = logging.getLogger(__name__)
@@ -166,7 +166,10 @@ class Administration:
         backup = await asyncio.to_thread(Backup.decode, request.backup, directory.config.cluster_id)
         version, number = await self._driver.read(), backup.version.number
         backup.check_task(directory.task, version.tensors)
-        backup.check_history(version)
+        recovered = None
+        if backup.may_precede_unrecorded_recovery(version):
+            recovered = await asyncio.to_thread(read_recovery_file, directory, version.tensors)
+        backup.check_history(version, recovered.version if recovered else None)
         saved, table = backup.version.get_releases(), version.get_releases()
         if version.restored_number <= request.seen_version:
             warnings = await self._releases.restore_releases(saved, backup.release_files)
@@ -184,4 +187,5 @@ class Administration:
         raise InvalidRequestError(
             f"the backup of version {number} was not restored, because another restore committed "
             f"version {version.restored_number} meanwhile; try again to replace that tail"
+            + (". Its releases may have been added" if saved.confirmed else "")
         )
