@@ -11,6 +11,10 @@ A row of the image cache has one checksum for its pixels and one for its other c
 Damaged pixels are decoded again at each use and not written back, because replacing a row with a wrong page link would free another row's pages.
 The history verifies the points before it sums them.
 
-**Cost.** One hash for each read and write. Files of 0.5.0 stay unchecked until they are rewritten. The JSON files of a state directory still have no checksum.
+**Cost.** One hash for each read and write. Files of 0.5.0 stay unchecked until they are rewritten.
 
 **Tests.** `tests/clinic/test_tensor_file.py` flips every bit of a file. Also `test_damaged_cache_row_is_read_from_the_image_again` and `test_damaged_score_does_not_enter_the_mean`.
+
+**The JSON files** followed later. A flipped digit in `releases/DIGEST.json` changed a release's predictions, one in `direct-steps.json` the position, and a flipped key in
+`client.json` forgot a leave. Each now has the key `checksum`, over its other keys as parsed, so that a later release can add fields. Earlier releases ignore the key, and
+drop it when they rewrite the file. `tests/client/test_checked_config.py` flips every bit.

@@ -14,3 +14,7 @@ Exiting at start-up was rejected: it would stop training in a cluster that runs 
 **Cost.** The initial weights of a cluster that an earlier release created stay unchecked.
 
 **Tests.** `tests/server/node/test_damaged_directory.py`.
+
+**The receipt key** followed later. A server with a damaged one ignores the other servers' receipts, and they ignore its own, so a rollback can go unnoticed. `init` now writes
+`receipt-key.xxh3`, and a server whose key fails it exits and names the file. A separate file also reveals a truncated key, and leaves older clusters, which have none, unchecked.
+The test is `test_server_does_not_start_with_a_damaged_receipt_key`.

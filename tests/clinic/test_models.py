@@ -1,4 +1,4 @@
-"""A prediction leaves the head's training undisturbed."""
+"""Building a head, and predictions that leave its training undisturbed."""
 
 import copy
 import threading
@@ -10,15 +10,18 @@ from torch import nn
 
 from cutlayer import Trainer
 from cutlayer.clinic.classifier import Classifier
+from cutlayer.clinic.models import build_head
 from cutlayer.clinic.task_description import TaskDescription
+from cutlayer.protocol.errors import ConfigurationError
 from cutlayer.protocol.task import ClinicSettings, TaskSettings
 from tests.cli.clinic.test_releases import AdapterHead
 from tests.clinic.test_trainer import LedgerClient, train
 
+DESCRIPTION = TaskDescription(TaskSettings("unused:tail", (2,), 2), ClinicSettings())
+
 
 def predict(head, images):
-    description = TaskDescription(TaskSettings("unused:tail", (2,), 2), ClinicSettings())
-    return Classifier(description, head, lambda rows: rows.flatten(1)[:, :2], ()).predict(images)
+    return Classifier(DESCRIPTION, head, lambda rows: rows.flatten(1)[:, :2], ()).predict(images)
 
 
 @pytest.mark.parametrize("has_adapter", [False, True])
@@ -66,3 +69,8 @@ def test_prediction_in_another_thread_waits_for_a_training_pass(
     assert [future.result().shape for future in futures] == [(2, 2)] * 16
     assert not early_futures
     torch.testing.assert_close(head.state_dict(), expected_head.state_dict(), rtol=0, atol=0)
+
+
+def test_head_file_with_a_second_dot_gets_a_name_to_use(tmp_path):
+    with pytest.raises(ConfigurationError, match=r"rename it to head_v2\.py"):
+        build_head(DESCRIPTION, f"{tmp_path}/head.v2.py:build_head")

@@ -9,7 +9,8 @@ from pathlib import Path
 from msgspec.structs import replace
 from torch import Tensor
 
-from cutlayer.deployment.directories import ConfigFile, read_config, write_config
+from cutlayer.client.checked_config import encode_checked_config, read_checked_config
+from cutlayer.deployment.directories import ConfigFile
 from cutlayer.model.input_scaling import scale_activations
 from cutlayer.model.losses import create_builtin_loss
 from cutlayer.protocol.api import SessionReply
@@ -17,7 +18,7 @@ from cutlayer.protocol.errors import AuthenticationError, ConfigurationError
 from cutlayer.protocol.records import InputScaling
 from cutlayer.protocol.releases import MAX_RELEASE_COUNT, Release
 from cutlayer.protocol.task import TaskSettings
-from cutlayer.system.files import create_directory
+from cutlayer.system.files import create_directory, write_atomically
 
 
 def has_later_step(session: SessionReply, release: Release) -> bool:
@@ -71,7 +72,7 @@ class PinStore:
     ) -> PinnedRelease:
         """Return what is stored for `release`. The first call stores the session's state."""
         if (path := self.directory / f"{release.digest}.json").exists():
-            return read_config(path, PinnedRelease, "delete it to pin the current state")
+            return read_checked_config(path, PinnedRelease, "delete it to pin the current state")
         pinned = PinnedRelease.from_session(session, release)
         has_offsets = pinned.task.is_multilabel and release.finding_offsets
         is_state_used = has_offsets or not pinned.input_scaling.is_identity
@@ -87,7 +88,8 @@ class PinStore:
     def save_pin(self, pinned: PinnedRelease, session: SessionReply) -> None:
         """The latest deleted releases keep their files, since a `restore` can bring them back."""
         create_directory(self.directory)
-        write_config(self.directory / f"{pinned.release.digest}.json", pinned)
+        pin_file = self.directory / f"{pinned.release.digest}.json"
+        write_atomically(pin_file, encode_checked_config(pinned))
         listed = {release.digest for release in session.releases}
         unlisted = [path for path in self.directory.glob("*.json") if path.stem not in listed]
         unlisted.sort(key=lambda path: path.stat().st_mtime, reverse=True)

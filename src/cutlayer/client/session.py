@@ -69,7 +69,9 @@ class Session:
             raise BadReplyError("the reply's receipt is not a valid header value")
         weights = tuple(route.weight for route in self.channel.router.routes)
         self._observation = Observation(version=version, receipt=receipt, weights=weights)
-        self.state.write_observation(self._observation)
+        # Another process of this state directory may have seen a higher version.
+        if version >= self.state.read_observation().version:
+            self.state.write_observation(self._observation)
 
     def observe_result(self, result: BatchResult) -> None:
         self.last_step_id = max(self.last_step_id, result.step_id, result.last_step_id)

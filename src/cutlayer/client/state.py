@@ -10,14 +10,15 @@ import psutil
 import xxhash
 from msgspec.structs import replace
 
-from cutlayer.deployment.directories import FORMAT_VERSION, ConfigFile, read_config, write_config
+from cutlayer.client.checked_config import encode_checked_config, read_checked_config
+from cutlayer.deployment.directories import FORMAT_VERSION, ConfigFile
 from cutlayer.protocol.api import SessionReply
 from cutlayer.protocol.records import SHORT_DIGEST_SIZE, ServerAddress, find_short_digest
 from cutlayer.system.files import write_atomically
 
 # The file has a fixed size within one disk sector, so that it can be overwritten in place.
 _DIRECT_STEPS_FILE_SIZE = 512
-_MAX_FIRST_DIGEST_COUNT = 16
+_MAX_FIRST_DIGEST_COUNT = 12
 
 
 class ClientConfig(ConfigFile, frozen=True, kw_only=True):
@@ -90,7 +91,7 @@ class DirectSteps(ConfigFile, frozen=True, kw_only=True):
         )
 
     def encode_padded(self) -> bytes:
-        return msgspec.json.encode(self).ljust(_DIRECT_STEPS_FILE_SIZE)
+        return encode_checked_config(self, indent=-1).ljust(_DIRECT_STEPS_FILE_SIZE)
 
 
 class StateDirectory:
@@ -109,15 +110,15 @@ class StateDirectory:
 
     def read_config(self) -> ClientConfig:
         hint = "run `cutlayer join INVITATION --state DIR` or Client.join first"
-        return read_config(self.config_file, ClientConfig, hint)
+        return read_checked_config(self.config_file, ClientConfig, hint)
 
     def write_config(self, config: ClientConfig) -> None:
-        write_config(self.config_file, config)
+        write_atomically(self.config_file, encode_checked_config(config))
 
     def read_direct_steps(self) -> DirectSteps | None:
         if not self.direct_steps_file.exists():
             return None
-        return read_config(self.direct_steps_file, DirectSteps, "try again")
+        return read_checked_config(self.direct_steps_file, DirectSteps, "try again")
 
     def write_direct_steps(self, steps: DirectSteps) -> None:
         write_atomically(self.direct_steps_file, steps.encode_padded())

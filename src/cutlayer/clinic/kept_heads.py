@@ -22,6 +22,7 @@ from cutlayer.clinic.tensor_file import read_tensor_file, write_tensor_file
 from cutlayer.clinic.thresholds import Thresholds
 from cutlayer.protocol.api import SessionReply
 from cutlayer.protocol.errors import ConfigurationError
+from cutlayer.protocol.public_files import compute_file_digest
 from cutlayer.protocol.releases import Release
 
 _logger = logging.getLogger("cutlayer.client")
@@ -94,7 +95,11 @@ class KeptHeads:
             release
             for release in self.session.releases
             if self.is_head_matching(release, checkpoint)
-            or (release not in previous.releases and release.version >= start_version and is_intact)
+            or (
+                is_intact
+                and release not in previous.releases
+                and (release.version >= start_version or not has_later_step(previous, release))
+            )
         ]
 
     def keep_head(
@@ -171,6 +176,20 @@ class KeptHeads:
             PinStore(self.client.state_directory).save_pin(header.pinned, self.session)
             write_tensor_file(path, header, {"head": read_head_state(head)})
 
+    def load_head_with_digest(
+        self, release: Release, head: nn.Module
+    ) -> tuple[KeptHeader | None, str]:
+        """Return the result of `load_head`, and the digest for `save_head_unless_replaced`."""
+        with self._lock:
+            return self.load_head(release, head), self._compute_stored_digest(release)
+
+    def save_head_unless_replaced(self, header: KeptHeader, head: nn.Module, digest: str) -> bool:
+        """Return False if another command has written the release's head since it had `digest`."""
+        with self._lock:
+            if is_unchanged := self._compute_stored_digest(header.pinned.release) == digest:
+                self.save_head(header, head)
+        return is_unchanged
+
     def save_thresholds(self, header: KeptHeader, head: nn.Module, thresholds: Thresholds) -> None:
         """Do nothing if `finetune` has replaced `head` since it was loaded."""
         with self._lock:
@@ -193,6 +212,10 @@ class KeptHeads:
             lambda: model.tail_name,
             model.count_distinct_labels(),
         )
+
+    def _compute_stored_digest(self, release: Release) -> str:
+        path = self._get_path(release)
+        return compute_file_digest(path.read_bytes()) if path.exists() else ""
 
     def _get_path(self, release: Release) -> Path:
         return _get_head_path(self.client.state_directory, release.digest)

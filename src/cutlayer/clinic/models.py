@@ -153,6 +153,11 @@ def _build_module(
     if not (source and function_name.isidentifier()):
         raise ConfigurationError(f"--{role} is {own_function!r}; expected FILE.py:FUNCTION")
     path = Path(source)
+    if path.suffix == ".py" and "." in path.stem:
+        raise ConfigurationError(
+            f"--{role} names {path.name!r}, which Python cannot import; rename it to "
+            f"{path.stem.replace('.', '_')}.py"
+        )
     reference = f"{path.name.removesuffix('.py')}:{function_name}"
     build_module = import_function(f"--{role}", reference, path.parent)
     try:

@@ -7,11 +7,12 @@ import ipaddress
 import itertools
 import re
 import ssl
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from pathlib import Path
 from typing import Annotated, TypeVar
 
 import msgspec
+import xxhash
 from cryptography import x509
 from cryptography.exceptions import InvalidSignature
 
@@ -88,7 +89,12 @@ ConfigT = TypeVar("ConfigT", bound=ConfigFile)
 AdminConfigT = TypeVar("AdminConfigT", bound=AdminConfig)
 
 
-def read_config(path: Path, config_type: type[ConfigT], hint: str) -> ConfigT:
+def read_config(
+    path: Path,
+    config_type: type[ConfigT],
+    hint: str,
+    check_content: Callable[[bytes], None] | None = None,
+) -> ConfigT:
     """Read a versioned JSON file. `hint` tells the user what to do when it is missing."""
     try:
         content = path.read_bytes()
@@ -97,6 +103,8 @@ def read_config(path: Path, config_type: type[ConfigT], hint: str) -> ConfigT:
             raise FormatVersionError(
                 f"{path} has format_version {version}; this release reads {FORMAT_VERSION}"
             )
+        if check_content:
+            check_content(content)
         return msgspec.json.decode(content, type=config_type)
     except (FileNotFoundError, NotADirectoryError) as error:
         raise ConfigurationError(f"{path} does not exist; {hint}") from error
@@ -136,6 +144,7 @@ class CredentialDirectory:
         self.initial_weights_file = self.path / "initial-weights.safetensors"
         self.public_directory = self.path / "public-files"
         self.receipt_key_file = self.path / "receipt-key"
+        self.receipt_checksum_file = self.path / "receipt-key.xxh3"
 
     def read_expiry_time(self) -> float:
         """Return the Unix time at which this directory's certificate or a CA first expires."""
@@ -204,8 +213,14 @@ class ServerDirectory(CredentialDirectory):
 
     @functools.cached_property
     def receipt_key(self) -> bytes:
-        """32 random bytes that all servers of a cluster share."""
-        return self.receipt_key_file.read_bytes()
+        """32 random bytes that all servers of a cluster share. 0.5.0 wrote no checksum."""
+        key, checksum_file = self.receipt_key_file.read_bytes(), self.receipt_checksum_file
+        if checksum_file.exists() and checksum_file.read_bytes() != xxhash.xxh3_64_digest(key):
+            raise ConfigurationError(
+                f"{self.receipt_key_file} is damaged: it fails its checksum; copy it and "
+                f"{checksum_file.name} from the admin directory or another server's"
+            )
+        return key
 
     @functools.cached_property
     def _client_authority(self) -> Authority:

@@ -209,6 +209,48 @@ def open_heads(client, **session_changes):
     return KeptHeads(client, session, fetch_description(client, session)), session.releases[-1]
 
 
+def test_trainer_keeps_its_head_for_a_release_that_is_confirmed_after_its_start(
+    cluster, client, trainer, monkeypatch
+):
+    run_admin(cluster, "release", "confirmed-late")
+    run_admin(cluster, "release", "later-version")
+    session, images = client.get_session(), torch.randn(8, 1, 64, 64)
+    sessions = [replace(session, releases=())]
+    monkeypatch.setattr(
+        client,
+        "get_session",
+        lambda **_: sessions.pop() if sessions else Client.get_session(client),
+    )
+    trainer.train(TensorDataset(images, torch.rand(8, 10).round()), epochs=2)
+    assert trainer.predict(images, release="confirmed-late").shape == (8, 10)
+
+
+def test_finetune_without_epochs_does_not_undo_a_concurrent_one(cluster, dataset, monkeypatch):
+    run("train", *dataset, "--no-validate", "--epochs", 1)
+    run_admin(cluster, "release", "concurrent")
+    finetune, expected = ["finetune", *dataset, "--release", "concurrent", "--epochs"], {}
+    score = PredictedSamples.score
+
+    def finetune_then_score(*arguments):
+        monkeypatch.setattr(PredictedSamples, "score", score)
+        run(*finetune, 1)
+        expected.update(predict(dataset, "--release", "concurrent"))
+        return score(*arguments)
+
+    monkeypatch.setattr(PredictedSamples, "score", finetune_then_score)
+    run(*finetune, 0)
+    assert predict(dataset, "--release", "concurrent") == expected
+
+
+def test_train_that_leaves_no_head_names_the_epochs_to_pass(dataset):
+    train = ["train", *dataset, "--no-validate", "--epochs"]
+    run(*train, 2)
+    shutil.rmtree(dataset[1] / "training")
+    assert "pass --epochs 3 or higher" in run(*train, 2, exit_code=1).stderr
+    run(*train, 3)
+    assert len(predict(dataset)) == 96
+
+
 def test_head_whose_steps_the_ledger_has_lost_matches_no_release(cluster, client, trainer):
     run_admin(cluster, "release", "recovered")
     heads, release = open_heads(client, last_step_id=0, last_batch_index=0, label_counts=())

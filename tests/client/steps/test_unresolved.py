@@ -8,6 +8,7 @@ import shutil
 import struct
 import sys
 
+import psutil
 import pytest
 import torch
 import xxhash
@@ -27,9 +28,10 @@ from cutlayer.client.steps import file as step_file
 from cutlayer.client.steps import unresolved as unresolved_steps
 from cutlayer.client.steps.file import StepFile, StepKey
 from cutlayer.client.steps.unresolved import UnresolvedSteps
+from cutlayer.protocol.errors import BatchTooLargeError
 from cutlayer.protocol.formats import frames
 from cutlayer.protocol.records import MAX_PENDING_STEPS
-from tests.client.mock_cluster import apply_then_hold, read_then_hold
+from tests.client.mock_cluster import MockAttempt, apply_then_hold, create_refusal, read_then_hold
 from tests.client.test_async_client import interrupt_step
 
 BATCH = (torch.ones(1, 64, 16, 16), torch.tensor([0]))
@@ -274,3 +276,35 @@ async def test_step_that_cannot_be_recorded_is_not_sent(mock):
     with pytest.raises(ConfigurationError, match="cannot record the step"):
         await send_batch(client)
     assert not mock.attempts
+
+
+async def test_repeat_that_moves_to_a_lower_id_keeps_its_unknown_outcome(mock):
+    client = await mock.join()
+    # A crashed run's step 3, whose predecessors can still commit.
+    mock.ledger += [b"pending!"] * 2
+    await interrupt_step(mock, client, BATCH, read_then_hold)
+    mock.ledger.clear()
+    mock.faults += [MockAttempt.answer, create_refusal(BatchTooLargeError("too large"))]
+    with pytest.raises(OutcomeUnknownError):
+        await send_batch(client)
+    assert [attempt.step_id for attempt in mock.attempts[-2:]] == [3, 1]
+
+
+@pytest.mark.skipif(not psutil.LINUX, reason="only Linux derives a start time from the boot time")
+async def test_reported_step_of_a_running_process_stays_finished_after_a_clock_step(
+    mock, monkeypatch
+):
+    assert await send_batch(await mock.join()) == (1, False)
+    boot_time = psutil.boot_time() + 3600
+    monkeypatch.setattr(psutil._pslinux, "boot_time", lambda: boot_time)
+    monkeypatch.setattr(psutil._pslinux, "BOOT_TIME", boot_time, raising=False)
+    assert await send_batch(mock.open_client()) == (2, False)
+
+
+async def test_late_reply_does_not_lower_the_stored_receipt(mock):
+    first_client, second_client = await mock.join(), mock.open_client()
+    mock.version = 9
+    await first_client.get_session()
+    mock.version = 5
+    await second_client.get_session()
+    assert mock.open_client().version == 9

@@ -383,3 +383,18 @@ def test_large_collimator_mask_is_not_clipping(path):
     pixels = np.where(RAMP.T < 0.1, quantize(12), 7)
     write_dicom(path, pixels, WindowCenter=2048, WindowWidth=3000)
     assert_decodes_to(path, np.clip((pixels - 548.0) / 3000, 0, 1))
+
+
+@pytest.mark.parametrize("byte_order", "<>")
+def test_palette_of_16_bits_decodes_in_either_byte_order(tmp_path, byte_order):
+    pixels = np.arange(256, dtype="u1").reshape(16, 16)
+    dataset = create_dicom(pixels, bits_stored=8, photometric="PALETTE COLOR")
+    table = (np.arange(256) << 8).astype(f"{byte_order}u2").tobytes()
+    for color in ("Red", "Green", "Blue"):
+        dataset.add_new(f"{color}PaletteColorLookupTableDescriptor", "US", [256, 0, 16])
+        dataset.add_new(f"{color}PaletteColorLookupTableData", "OW", table)
+    if byte_order == ">":
+        dataset.file_meta.TransferSyntaxUID = pydicom.uid.ExplicitVRBigEndian
+    pydicom.dcmwrite(tmp_path / "film", dataset, enforce_file_format=True)
+    decoded = decode_image(tmp_path / "film", 16).pixels
+    np.testing.assert_allclose(decoded, pixels.astype(int) << 8, atol=1)

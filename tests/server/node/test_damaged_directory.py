@@ -55,3 +55,18 @@ def test_joins_avoid_servers_with_a_damaged_ca_key_and_status_names_them(tmp_pat
         wait_until(lambda: count_warnings() == 2)
         shutil.copy(cluster.admin_directory / "client-ca-key.pem", directory.path)
         wait_until(lambda: count_warnings() == 1)
+
+
+@pytest.mark.parametrize("is_truncated", [False, True])
+def test_server_does_not_start_with_a_damaged_receipt_key(tmp_path, is_truncated):
+    with LocalCluster(tmp_path) as cluster:
+        cluster.stop(0)
+        path = ServerDirectory(cluster.get_server_directory(0)).receipt_key_file
+        path.write_bytes(b"") if is_truncated else flip_last_byte(path)
+        cluster.start(0)
+        wait_until(lambda: not cluster.is_running(0))
+        assert f"{path} is damaged" in cluster.get_log_file(0).read_text()
+        shutil.copy(cluster.admin_directory / path.name, path)
+        path.with_suffix(".xxh3").unlink()  # Release 0.5.0 wrote none.
+        cluster.start(0)
+        cluster.wait_until_healthy()

@@ -192,7 +192,8 @@ def _fit_to_release(
     store = CheckpointStore(run.state)
     store.compare_with_ledger(heads.session)
     head = heads.build_head(release, head_function).to(device)
-    if not (kept := heads.load_head(release, head)):
+    kept, stored_digest = heads.load_head_with_digest(release, head)
+    if not kept:
         checkpoint = store.load_head(head)
         kept = heads.create_header(release, head, checkpoint)
         run.require_trained_head(kept.update_count)
@@ -204,7 +205,11 @@ def _fit_to_release(
         model = OfflineModel(kept.model, head, tail)
         model = run.fit_offline_model(model, kept.update_count, kept.pinned.input_scaling)
     header = model.header if model else run.fit_on_servers(heads, kept, head)
-    heads.save_head(kept.replace_model(header), head)
+    if run.epochs:
+        heads.save_head(kept.replace_model(header), head)
+    elif not heads.save_head_unless_replaced(kept.replace_model(header), head, stored_digest):
+        click.echo(f"The head that another command has just stored for {release.tail_name} stays.")
+        return model
     click.echo(f"`evaluate` and `predict` now use this head for {release.tail_name}.")
     return model
 

@@ -198,6 +198,12 @@ def train_command(
                 sample_ids=sample_ids,
                 between_epochs=validator.validate_epoch,
             )
+            if not trainer.step_id:
+                raise click.ClickException(
+                    f"--state {state} has no trained head, and the servers count "
+                    f"{summary.completed_epochs} complete epochs of this clinic; restore its "
+                    f"training directory, or pass --epochs {summary.completed_epochs + 1} or higher"
+                )
             validator.validate_run(summary)
     if as_json:
         report = msgspec.to_builtins(summary) | {"curve": validator.curve}

@@ -225,7 +225,8 @@ class BatchSender:
         find_step = functools.partial(self._find_unresolved_step, step, None)
         await self._session.get_reply(call)
         while True:
-            step_id = await retry_while_locked(find_step, call) or self._window.next_step_id
+            repeated_id = await retry_while_locked(find_step, call)
+            step_id = repeated_id or self._window.next_step_id
             if is_ledger_known:
                 # A crashed run's step can commit only after its predecessors. Taking the ID of
                 # one of them rules that out.
@@ -245,6 +246,10 @@ class BatchSender:
             except errors.StepExpiredError:
                 if call.may_be_applied:
                     raise
+            except BaseException:
+                # Until the lower ID is taken, the crashed run's step can still commit.
+                call.may_be_applied |= repeated_id not in (None, step_id)
+                raise
             # Another call took the ID, so no attempt of this one can ever be applied under it.
             await retry_while_locked(find_step, call)
             await self._session.refresh(call)

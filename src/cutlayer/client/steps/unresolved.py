@@ -79,7 +79,7 @@ class UnresolvedSteps:
     def __init__(self, state: StateDirectory) -> None:
         self._file = StepFile(state.steps_file)
         self._acknowledged_file = state.acknowledged_file
-        self._process = (os.getpid(), psutil.Process().create_time())
+        self._process = (os.getpid(), _get_start_time(psutil.Process()))
         self._statuses: dict[StepKey, _Status] = {}
         # The payload of the last step that timed out, and the steps that its error listed.
         self._timed_out_digest: bytes | None = None
@@ -321,7 +321,9 @@ class UnresolvedSteps:
             return True
         try:
             process = psutil.Process(record.process_id)
-            is_same_process = process.create_time() == record.process_start_time
+            # Release 0.5.0 stored the Unix time.
+            start_times = (_get_start_time(process), process.create_time())
+            is_same_process = record.process_start_time in start_times
             return is_same_process and process.status() != psutil.STATUS_ZOMBIE
         except psutil.Error:
             return False
@@ -343,6 +345,12 @@ class UnresolvedSteps:
                 f"cannot record the step in {self._file.path}: {error}. This call trained "
                 "nothing; make the state directory writable"
             ) from error
+
+
+def _get_start_time(process: psutil.Process) -> float:
+    """On Linux it counts from the boot, because setting the clock moves the Unix time of both."""
+    boot_time = psutil.boot_time() if psutil.LINUX else 0
+    return round(process.create_time() - boot_time, 2)
 
 
 def _store_answer(records: _Records, key: StepKey, answer: _Answer) -> None:

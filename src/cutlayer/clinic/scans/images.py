@@ -24,7 +24,7 @@ WHITE = 65535
 REDUCING_GAP = 3
 MAX_PIXEL_COUNT = 64_000_000
 DICOM_PREFIX_SIZE = 132
-DECODER_REVISION = 5
+DECODER_REVISION = 6
 """Raise it when decode_image or read_header changes its result, to renew the cache."""
 
 _LUMA_WEIGHTS = np.array([0.299, 0.587, 0.114], dtype=np.float32)
@@ -160,6 +160,9 @@ def _read_dicom(path: Path) -> tuple[Brightness, str]:
         )
     if dataset.PhotometricInterpretation == "PALETTE COLOR":
         colors = apply_color_lut(pixels, dataset)[..., :3]
+        is_big_endian = not dataset.file_meta.TransferSyntaxUID.is_little_endian
+        if is_big_endian and "RedPaletteColorLookupTableData" in dataset:
+            colors = colors.byteswap()  # pydicom applies the byte order only to a segmented table.
         brightness = colors @ _LUMA_WEIGHTS / np.iinfo(colors.dtype).max
     elif pixels.ndim == 3:
         brightness = pixels @ _LUMA_WEIGHTS / (2**dataset.BitsStored - 1)

@@ -11,6 +11,7 @@ from pathlib import Path
 import msgspec
 import safetensors
 import safetensors.torch
+import xxhash
 
 from cutlayer.deployment.certificates import Authority, encode_certificate, encode_key
 from cutlayer.deployment.directories import (
@@ -68,7 +69,8 @@ def create_cluster_directory(
     with stage_cluster_directory(directory) as staging_directory:
         admin = AdminDirectory(staging_directory / "admin")
         _write_admin_directory(admin, addresses, failure_timeout)
-        write_atomically(admin.receipt_key_file, secrets.token_bytes(32))
+        write_atomically(admin.receipt_key_file, receipt_key := secrets.token_bytes(32))
+        write_atomically(admin.receipt_checksum_file, xxhash.xxh3_64_digest(receipt_key))
         write_atomically(admin.initial_weights_file, initial_weights)
         _write_files(admin.task_directory, task_files)
         _write_files(
@@ -104,6 +106,7 @@ def copy_shared_files(admin: AdminDirectory, paths: Iterable[Path], directory: P
         *paths,
         *map(admin.get_ca_file, ROLES),
         admin.receipt_key_file,
+        *filter(Path.exists, [admin.receipt_checksum_file]),
         admin.initial_weights_file,
         *filter(Path.is_file, admin.task_directory.rglob("*")),
         *admin.public_directory.glob("*"),

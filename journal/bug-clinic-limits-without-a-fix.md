@@ -1,0 +1,22 @@
+# Older findings at the clinic that have no fix
+
+**Found by** the checks in [the clinic's input](clinic-input.md), [PACS exports](pacs-exports.md) and [silent misreads](silent-misreads.md), run by models.
+They were judged again by reading the code, and none was run again.
+
+| Finding | Why it stays |
+|---|---|
+| Uncompressed pixels that were overwritten by zeros are used. | DICOM has no checksum, and the file equals a valid one with a collimated or masked area. |
+| A too small `BitsStored` is missed in a rough image. | High bits may hold an overlay or garbage, which the standard says to drop. Only smoothness tells the two apart. |
+| A lateral film without a view in its header, name or row counts as frontal. | Only the pixels say so, and that needs a classifier. Refusing such films would refuse most PNG data sets. |
+| Whole-number scores under an unknown header are not taken for absent findings. | The same table is valid if the column holds, say, a room's number. Fractions stop the command. |
+| `--ignore-other-findings` makes a synonym negative. | The option asks for that. Without it the finding is reported. |
+| A head with BatchNorm trains on batch statistics and predicts with running ones. | That is the layer's definition, as in plain PyTorch. |
+| A `finetune` of 0.4.0 misreads a newer export, and an export of 0.4.0 has the median clinic's scaling. | Both are in software and files that are already released. |
+
+Three lesser ones are open, and lose no data and change no answer. They were not attempted:
+
+- A link's peak rate can exceed `--max-mbit` [for a second](bandwidth-cap.md).
+- `Trainer` passes on torch's own error for a sample that is not a tensor.
+- asyncio can log "socket.send() raised exception." many times when a server is killed.
+
+`--head` still cannot import a file with a second dot, and now names the file name to use (`test_head_file_with_a_second_dot_gets_a_name_to_use`).
