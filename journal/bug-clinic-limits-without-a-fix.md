@@ -12,6 +12,7 @@ They were judged again by reading the code, and none was run again.
 | `--ignore-other-findings` makes a synonym negative. | The option asks for that. Without it the finding is reported. |
 | A head with BatchNorm trains on batch statistics and predicts with running ones. | That is the layer's definition, as in plain PyTorch. |
 | A `finetune` of 0.4.0 misreads a newer export, and an export of 0.4.0 has the median clinic's scaling. | Both are in software and files that are already released. |
+| A clinic on 0.3.0 stops once a newer `[task]` or `[clinic]` key is set. | Its released decoder refuses unknown keys. Hiding the key would make it train under other settings than the operator's. |
 
 Three lesser ones are open, and lose no data and change no answer. They were not attempted:
 

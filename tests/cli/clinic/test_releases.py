@@ -227,19 +227,19 @@ def test_trainer_keeps_its_head_for_a_release_that_is_confirmed_after_its_start(
 
 def test_finetune_without_epochs_does_not_undo_a_concurrent_one(cluster, dataset, monkeypatch):
     run("train", *dataset, "--no-validate", "--epochs", 1)
-    run_admin(cluster, "release", "concurrent")
-    finetune, expected = ["finetune", *dataset, "--release", "concurrent", "--epochs"], {}
+    run_admin(cluster, "release", "refitted")
+    finetune, expected = ["finetune", *dataset, "--release", "refitted", "--epochs"], {}
     score = PredictedSamples.score
 
     def finetune_then_score(*arguments):
         monkeypatch.setattr(PredictedSamples, "score", score)
         run(*finetune, 1)
-        expected.update(predict(dataset, "--release", "concurrent"))
+        expected.update(predict(dataset, "--release", "refitted"))
         return score(*arguments)
 
     monkeypatch.setattr(PredictedSamples, "score", finetune_then_score)
     run(*finetune, 0)
-    assert predict(dataset, "--release", "concurrent") == expected
+    assert predict(dataset, "--release", "refitted") == expected
 
 
 def test_train_that_leaves_no_head_names_the_epochs_to_pass(dataset):
