@@ -120,6 +120,9 @@ def build_tail(description: TaskDescription, own_function: str | None = None) ->
     if description.tail_graph and own_function is None:
         tail: nn.Module = build_graph_module(description.tail_graph)
     else:
+        if own_function is not None:
+            with use_fixed_seed():  # Separately from the call, as in `build_seeded_tail`.
+                _import_own_function("tail", own_function)
         with use_fixed_seed():
             tail = _build_module("tail", description.task.tail, _BUILT_IN_TAILS, own_function)
     tail.eval()  # An override of `train` may return None.
@@ -149,6 +152,19 @@ def _build_module(
                 f"get its source file from the operator and pass --{role} FILE.py:FUNCTION"
             )
         return built_ins[name]()
+    build_module = _import_own_function(role, own_function)
+    try:
+        module = build_module()
+    except Exception as error:
+        raise ConfigurationError(f"--{role} {own_function} failed: {error!r}") from error
+    if not isinstance(module, nn.Module):
+        raise ConfigurationError(
+            f"--{role} {own_function} returned {type(module).__name__}, not a torch.nn.Module"
+        )
+    return module
+
+
+def _import_own_function(role: str, own_function: str) -> Callable[[], object]:
     source, _, function_name = own_function.rpartition(":")
     if not (source and function_name.isidentifier()):
         raise ConfigurationError(f"--{role} is {own_function!r}; expected FILE.py:FUNCTION")
@@ -159,13 +175,4 @@ def _build_module(
             f"{path.stem.replace('.', '_')}.py"
         )
     reference = f"{path.name.removesuffix('.py')}:{function_name}"
-    build_module = import_function(f"--{role}", reference, path.parent)
-    try:
-        module = build_module()
-    except Exception as error:
-        raise ConfigurationError(f"--{role} {own_function} failed: {error!r}") from error
-    if not isinstance(module, nn.Module):
-        raise ConfigurationError(
-            f"--{role} {own_function} returned {type(module).__name__}, not a torch.nn.Module"
-        )
-    return module
+    return import_function(f"--{role}", reference, path.parent)

@@ -61,6 +61,15 @@ def build_tail(task: Task, task_directory: Path) -> nn.Module:
     return module
 
 
+def build_seeded_tail(task: Task, task_directory: Path) -> nn.Module:
+    """Like `build_tail`, with the same random constants in every process and at every call."""
+    if not is_graph_file(task.task.tail):
+        with use_fixed_seed():  # Only the first import runs code that can seed or draw.
+            import_function("tail", task.task.tail, task_directory)
+    with use_fixed_seed():
+        return build_tail(task, task_directory)
+
+
 @dataclass(frozen=True)
 class TensorEntry:
     """One tensor of the tail. A tied tensor has several names.

@@ -14,7 +14,13 @@ from cutlayer.model.attributes import find_generators, preserve_attributes
 from cutlayer.model.graph import GraphModule
 from cutlayer.model.input_scaling import InputScaler
 from cutlayer.model.layer_graph import find_redundant_biases, replace_tensors
-from cutlayer.model.layout import MATRIX_LAYERS, FlatArray, Layout, build_tail, use_fixed_seed
+from cutlayer.model.layout import (
+    MATRIX_LAYERS,
+    FlatArray,
+    Layout,
+    build_seeded_tail,
+    use_fixed_seed,
+)
 from cutlayer.model.normalization import correct_batch_norm_gradients, find_running_statistics
 from cutlayer.protocol.task import Task, TaskSettings
 from cutlayer.tail.allocation import convert_allocation_failure
@@ -46,7 +52,7 @@ class BoundModule:
     def __init__(
         self, task: Task, task_directory: Path, device: torch.device, is_plain: bool = False
     ) -> None:
-        build_module = use_fixed_seed()(partial(build_tail, task, task_directory))
+        build_module = partial(build_seeded_tail, task, task_directory)
         self.module, self.is_plain = build_module(), is_plain
         self.is_standard = has_only_standard_layers(self.module)
         updates, self._probe_problem = BufferUpdates(), ""

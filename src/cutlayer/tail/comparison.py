@@ -14,7 +14,7 @@ from torch import Tensor, nn
 from torch.utils._pytree import tree_leaves
 
 from cutlayer.model.attributes import find_generators, preserve_attributes
-from cutlayer.model.layout import build_tail, use_fixed_seed
+from cutlayer.model.layout import build_seeded_tail, use_fixed_seed
 from cutlayer.model.normalization import correct_batch_norm_gradients
 from cutlayer.protocol.task import Task
 from cutlayer.tail.allocation import convert_allocation_failure
@@ -94,7 +94,7 @@ class TailComparison:
 
     def __init__(self, task: Task, task_directory: Path, model: BoundModule) -> None:
         self._settings, self._model = task.task, model
-        self._plain = use_fixed_seed()(build_tail)(task, task_directory)
+        self._plain = build_seeded_tail(task, task_directory)
         self._generator = torch.Generator().manual_seed(0)
 
     def find_mismatch(self) -> str:
