@@ -58,3 +58,43 @@ tests:
       - {eval_time: 1m, alertname: CutlayerForgetting}
       - {eval_time: 2m, alertname: CutlayerForgetting, exp_alerts: [exp_labels: {job: cutlayer}]}
       - {eval_time: 9m, alertname: CutlayerForgetting}
+
+  - name: one target's proof of missing state fires at once
+    interval: 1m
+    input_series:
+      - {series: 'cutlayer_server_alarm{job="cutlayer", instance="a", server="x"}', values: 0 0 1 1 0}
+      - {series: 'cutlayer_server_alarm{job="cutlayer", instance="b", server="x"}', values: 0x4}
+      - {series: 'cutlayer_server_alarm{job="cutlayer", instance="a", server="y"}', values: 0x4}
+    alert_rule_test:
+      - {eval_time: 1m, alertname: CutlayerStateMissing}
+      - {eval_time: 2m, alertname: CutlayerStateMissing, exp_alerts: [exp_labels: {job: cutlayer, server: x}]}
+      - {eval_time: 4m, alertname: CutlayerStateMissing}
+
+  - name: a warning fires after an hour without a break
+    interval: 1m
+    input_series:
+      - {series: 'cutlayer_warnings{job="cutlayer", instance="a"}', values: 1x30 0 2x70}
+      - {series: 'cutlayer_warnings{job="cutlayer", instance="b"}', values: 0x102}
+    alert_rule_test:
+      - {eval_time: 90m, alertname: CutlayerWarning}
+      - {eval_time: 93m, alertname: CutlayerWarning, exp_alerts: [exp_labels: {job: cutlayer}]}
+
+  - name: suspect labels fire after 15 minutes, once for each client
+    interval: 1m
+    input_series:
+      - {series: 'cutlayer_client_labels_suspect{job="cutlayer", instance="a", client="x"}', values: 1x20}
+      - {series: 'cutlayer_client_labels_suspect{job="cutlayer", instance="b", client="x"}', values: 1x20}
+      - {series: 'cutlayer_client_labels_suspect{job="cutlayer", instance="a", client="y"}', values: 1x10 0x9}
+    alert_rule_test:
+      - {eval_time: 14m, alertname: CutlayerSuspectLabels}
+      - {eval_time: 16m, alertname: CutlayerSuspectLabels, exp_alerts: [exp_labels: {job: cutlayer, client: x}]}
+
+  - name: lost cache rows raise one alert at once, and it ends
+    interval: 1m
+    input_series:
+      - {series: 'cutlayer_client_lost_samples{job="cutlayer", instance="a", client="x"}', values: 0 0 128 0}
+      - {series: 'cutlayer_client_lost_samples{job="cutlayer", instance="b", client="y"}', values: 0 0 8 0}
+    alert_rule_test:
+      - {eval_time: 1m, alertname: CutlayerCacheLost}
+      - {eval_time: 2m, alertname: CutlayerCacheLost, exp_alerts: [exp_labels: {job: cutlayer}]}
+      - {eval_time: 3m, alertname: CutlayerCacheLost}
