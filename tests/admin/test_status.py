@@ -20,7 +20,12 @@ async def test_status_fails_over_from_a_server_that_lost_its_majority(mock):
     admin = mock.open_admin()
     assert (await admin.get_status()).can_commit
     mock.unavailable_indexes = {admin.server_index}
-    await admin.get_status()
+    assert (await admin.get_status()).can_commit
+
+
+async def test_status_needs_no_file_once_the_admin_is_open(mock):
+    admin = mock.open_admin()
+    admin.directory.certificate_file.unlink()
     assert (await admin.get_status()).can_commit
 
 

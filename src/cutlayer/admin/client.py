@@ -1,6 +1,7 @@
 """The admin's requests. This module imports no tensor library."""
 
 import collections
+import contextlib
 import functools
 import math
 import time
@@ -25,7 +26,7 @@ from cutlayer.deployment.directories import (
 )
 from cutlayer.deployment.membership import RegistrySnapshot, get_membership_file, read_membership
 from cutlayer.protocol.api import InviteReply, InviteRequest, Route, ServerStatus, StatusReply
-from cutlayer.protocol.errors import CutlayerError, InvalidRequestError
+from cutlayer.protocol.errors import CutlayerError, InvalidRequestError, UnavailableError
 from cutlayer.protocol.invitation import (
     Invitation,
     check_client_name,
@@ -40,7 +41,7 @@ from cutlayer.protocol.quality import (
 )
 from cutlayer.protocol.settings import ConfigureRequest, SettingsReply, format_value, parse_value
 from cutlayer.transport.blocking import BlockingWrapper, make_blocking
-from cutlayer.transport.call import logger
+from cutlayer.transport.call import get_remaining_timeout, logger
 from cutlayer.transport.channel import Channel, create_caller_context
 from cutlayer.transport.connection import LinkOptions
 from cutlayer.transport.router import Router
@@ -63,6 +64,9 @@ class AsyncAdmin(Channel):
         context = create_caller_context(
             directory.server_ca_file, directory.certificate_file, directory.key_file
         )
+        # The context keeps these certificates, whatever happens to their files.
+        self._certificate_expires_at = directory.read_expiry_time()
+        self._could_commit = False
         super().__init__(Router(routes, LinkOptions(context, proxy)))
 
     async def invite(
@@ -92,15 +96,24 @@ class AsyncAdmin(Channel):
 
     async def get_status(self, *, timeout: float | None = STATUS_TIMEOUT_SECONDS) -> StatusReply:
         """Ask a server that has a majority or, if there is none, any server that answers."""
+        started_at, could_commit = time.monotonic(), self._could_commit
+        status = await self._request_status(timeout)
+        if could_commit and not status.can_commit:  # Only this server may have lost its majority.
+            with contextlib.suppress(UnavailableError):
+                status = await self._request_status(get_remaining_timeout(timeout, started_at))
+        if status.servers_revision > self.directory.config.servers_revision:
+            self._store_addresses(status)
+        warnings = list_expiry_warnings("the admin", self._certificate_expires_at)
+        return replace(status, warnings=(*warnings, *status.warnings))
+
+    async def _request_status(self, timeout: float | None) -> StatusReply:
         status = await self.call(
             "GET", "/admin/status", None, StatusReply, timeout, requires_majority=False
         )
+        self._could_commit = status.can_commit
         if not status.can_commit and self.server_index is not None:
             self.move_to(self.server_index)  # The next call probes the other servers too.
-        if status.servers_revision > self.directory.config.servers_revision:
-            self._store_addresses(status)
-        warnings = list_expiry_warnings("the admin", self.directory.read_expiry_time())
-        return replace(status, warnings=(*warnings, *status.warnings))
+        return status
 
     async def get_history(
         self,

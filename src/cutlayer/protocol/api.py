@@ -176,7 +176,7 @@ class ServerReport(msgspec.Struct, frozen=True):
 
     `latency_counts` has its steps per LATENCY_BOUNDS_SECONDS, and `latency_histogram` has the same
     steps per bucket of `get_latency_bucket`, which are too many for Prometheus. It `is_stalled`
-    while a write or a round is overdue, which `problem` then says.
+    while a write or a round is overdue, which `problem` then says. `time` is its clock, or 0.
     """
 
     problem: str
@@ -191,6 +191,7 @@ class ServerReport(msgspec.Struct, frozen=True):
     latency_histogram: dict[int, int] = {}
     history_problem: str = ""
     is_stalled: bool = False
+    time: float = 0.0
 
 
 class ServerStatus(msgspec.Struct, frozen=True):

@@ -24,6 +24,11 @@ def create_server(index, latency_histogram=None, **fields):
     return replace(server, **fields)
 
 
+def create_server_with_clock(index, time):
+    server = create_server(index)
+    return replace(server, report=replace(server.report, time=time))
+
+
 def create_status(clients=(), servers=None, **fields):
     servers = servers or [create_server(index) for index in range(3)]
     return replace(StatusReply(True, "", 7, 10, 320, tuple(servers), tuple(clients)), **fields)

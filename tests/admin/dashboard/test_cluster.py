@@ -15,7 +15,7 @@ from cutlayer import Client
 from cutlayer.admin.dashboard.access import load_token
 from cutlayer.admin.erasure import remove_client
 from cutlayer.admin.releases import create_release
-from cutlayer.bench.cluster.local import LocalCluster
+from cutlayer.bench.cluster.local import LocalCluster, wait_until
 from cutlayer.bench.cluster.processes import start_process
 from cutlayer.protocol.errors import InvalidRequestError
 from cutlayer.protocol.quality import QualityReport
@@ -46,15 +46,17 @@ def test_page_follows_training_an_erasure_and_an_outage(tmp_path, page, make_bat
         admin, banner = cluster.admin.async_admin, page.get_by_role("status")
         page.goto(dashboard.url)
         expect(banner).to_have_text("Accepting batches: 3 of 3 servers healthy")
+        wait_until(lambda: cluster.admin.get_status().feature_level >= 3)
         with Client(*cluster.join_clients([MARKUP_NAME])) as client:
             client.train_step(*make_batch())
-            client.report_quality(QualityReport(patient_count=50, accuracy=0.75))
+            for accuracy in (0.5, 0.75):
+                client.report_quality(QualityReport(patient_count=50, accuracy=accuracy))
         run_blocking(create_release(admin, "first"))
         cells = page.locator("#clients tbody td")
         expect(cells).to_contain_text([MARKUP_NAME, "active", "75.0%", "s ago", "1"])
         expect(page.locator("#releases td")).to_contain_text(["first", "3 of 3"])
         page.reload()
-        expect(page.locator("#quality .answer")).to_have_text("Accuracy 75.0%, unchanged")
+        expect(page.locator("#quality .answer")).to_have_text("Accuracy 75.0%, up 25.0 points")
         for title in ("Held-out score", "Throughput", "Server latency", "Replica drift"):
             path = page.get_by_role("img", name=title).locator("path").first
             expect(path).to_have_attribute("d", re.compile("M"))

@@ -11,6 +11,7 @@ from aiohttp.test_utils import TestServer
 from playwright.sync_api import expect
 
 from cutlayer.admin.dashboard import server
+from cutlayer.admin.dashboard.series import Point, RecentSeries
 from cutlayer.protocol.errors import UnavailableError
 from cutlayer.protocol.quality import ClientQuality, HistoryReply, NetworkQuality, ScoreSummary
 from cutlayer.protocol.releases import Release, ReleasesReply
@@ -18,6 +19,7 @@ from tests.admin.dashboard.statuses import (
     create_cache_score,
     create_client,
     create_server,
+    create_server_with_clock,
     create_status,
 )
 
@@ -244,11 +246,43 @@ def test_forgetting_is_unknown_until_every_cached_clinic_is_scored(admin, page):
     expect(page.locator("#forgetting .answer")).to_have_text("None detected")
 
 
-@pytest.mark.xfail(strict=True, reason="ages are computed with the dashboard's own clock")
-def test_ages_do_not_depend_on_the_dashboards_clock(admin, page, monkeypatch):
-    now = time.time()
-    admin.status = create_status([create_client("training", seen_at=now)])
-    monkeypatch.setattr(server, "time", types.SimpleNamespace(time=lambda: now + 7200))
+@pytest.mark.parametrize("clock_error", [-7200, 7200])
+def test_ages_do_not_depend_on_the_dashboards_clock(admin, page, clock_error):
+    now = time.time() - clock_error
+    servers = [create_server_with_clock(index, now + 86400 * (index == 0)) for index in range(3)]
+    admin.status = create_status([create_client("training", seen_at=now - 1200)], servers)
+    admin.releases = ReleasesReply(
+        1, (Release("v1", "0" * 64, 1, 5, 1, 1, now - 1800, False, ""),), {"v1": [0]}, 3
+    )
     admin.open_page(page)
-    expect(get_cells(page, "#clients", 0).first).to_have_text("training")
-    assert "h ago" not in get_cells(page, "#clients", 0).nth(8).inner_text()
+    expect(get_cells(page, "#clients", 0).nth(8)).to_have_text("20 min ago")
+    expect(get_cells(page, "#releases", 0).nth(1)).to_have_text("30 min ago")
+
+
+def test_training_loss_is_shown_with_its_age(admin, page, monkeypatch):
+    point = Point(time.time(), samples_per_second=100.0)
+    monkeypatch.setattr(RecentSeries, "add_status", lambda self, *_: self.points.append(point))
+    now = 1e9
+    admin.status = create_status(servers=[create_server_with_clock(0, now)])
+    admin.history = HistoryReply({"loss": [(now - 20, 0.4)]}, {})
+    admin.open_page(page)
+    expect(page.locator("#charts")).to_contain_text(
+        re.compile(r"0.4 mean of last steps, 2\d s ago")
+    )
+
+
+def test_one_report_is_no_trend_and_a_resume_reloads_the_means(admin, page):
+    def set_scores(state, points):
+        admin.history = HistoryReply({"accuracy": points}, {})
+        quality = NetworkQuality(1, 50, now, now, {"accuracy": ScoreSummary(0.9, 0.9, 0.9, 1)}, {})
+        admin.status = create_status([create_client(state, state=state)], quality=quality)
+
+    now = time.time()
+    set_scores("suspended", [(now - 60, 0.9)])
+    with page.expect_response("**/history"):
+        admin.open_page(page)
+    page.clock.run_for(2000)
+    assert page.locator("#quality .answer").inner_text() == "Accuracy 90.0%"
+    set_scores("active", [(now - 60, 0.6)])
+    expect(get_cells(page, "#clients", 0).first).to_have_text("active")
+    expect(page.locator("#quality .answer")).to_contain_text("up 30.0 points")

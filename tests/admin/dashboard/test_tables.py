@@ -1,4 +1,5 @@
 import pytest
+from msgspec.structs import replace
 
 from cutlayer.admin.dashboard.tables import (
     ClientQuery,
@@ -89,3 +90,14 @@ def test_a_server_that_takes_batches_is_not_said_to_refuse_them():
     servers = [create_server(0, healthy=False), create_server(1, healthy=False, gauges={})]
     rows = list_server_rows(create_status(servers=servers))
     assert [row.state for row in rows] == ["up, degraded", "up, refusing batches"]
+
+
+@pytest.mark.parametrize(
+    ("label_count", "is_forgotten", "expected_change"),
+    [(1, False, None), (8, True, -0.5), (32, False, -0.5)],
+)
+def test_change_is_unknown_with_very_few_labels(label_count, is_forgotten, expected_change):
+    score = replace(create_cache_score(0.0, 0.5), label_count=label_count)
+    client = create_client("small", cache_scores={"accuracy": score}, forgotten=is_forgotten)
+    row = create_client_row(client, None)
+    assert (row.cache_score, row.cache_change) == (0.0, expected_change)

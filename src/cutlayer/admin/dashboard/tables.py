@@ -17,6 +17,8 @@ from cutlayer.protocol.api import ClientStatus, ServerStatus, StatusReply
 from cutlayer.protocol.cache_records import ErasureReport
 
 PAGE_ROW_COUNT = 50
+MIN_CHANGE_LABEL_COUNT = 10
+"""With fewer labels, the estimate of a client's change mostly repeats the other clients'."""
 
 # Unicode does not decompose these letters. Apostrophes are deleted.
 _PLAIN_LETTERS = str.maketrans(
@@ -113,6 +115,8 @@ def create_client_row(
     }
     scores = client.cache_scores
     metric = max(scores, key=lambda each: scores[each].drop, default=None)
+    score = scores[metric] if metric else None
+    is_change_known = score and (client.forgotten or score.label_count >= MIN_CHANGE_LABEL_COUNT)
     has_trained = bool(client.seen_at and step_count)
     return ClientRow(
         name=client.name,
@@ -123,8 +127,8 @@ def create_client_row(
         score=getattr(client.quality, score_metric, None) if score_metric else None,
         reported_at=client.quality.reported_at if client.quality else None,
         cache_metric=metric,
-        cache_score=scores[metric].score if metric else None,
-        cache_change=-scores[metric].drop if metric else None,
+        cache_score=score.score if score else None,
+        cache_change=-score.drop if score and is_change_known else None,
         harm_share=client.harm_share or None,
         loss=client.loss if has_trained else None,
         clipping_rate=client.clipped_count / step_count if has_trained else None,

@@ -9,7 +9,7 @@ export const METRIC_TITLES = { accuracy: "Accuracy", mean_auroc: "Mean AUROC" };
 export const formatScore = (value, metric) => (metric === "mean_auroc" ? value.toFixed(3) : `${(100 * value).toFixed(1)}%`);
 
 // `series` is the history of the mean score, and is empty if that is unknown.
-export function describeQuality({ quality, forgotten, score_metric: metric, time: statusTime }, series, now) {
+export function describeQuality({ quality, forgotten, score_metric: metric, cluster_time: statusTime }, series, now) {
   if (!metric) {
     return [
       createParagraph("answer", "No held-out scores of active clinics"),

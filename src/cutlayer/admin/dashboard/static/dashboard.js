@@ -26,18 +26,25 @@ const source = new Source(render);
 const getElement = (id) => document.getElementById(id);
 const isHealthy = (server) => ["healthy", "coordinator"].includes(server.state);
 
-const getPeriodStart = () => source.data.time - Number(getElement("period").value);
+const getPeriodStart = () => (source.data.overview?.cluster_time ?? source.data.time) - Number(getElement("period").value);
 
 // The history has a point only for each change, so the series starts with the value that held then.
 function getSeries(metric, client) {
   const series = source.getHistory(client)?.[metric] ?? [];
-  const [start, end] = [getPeriodStart(), source.data.overview.time];
+  const [start, end] = [getPeriodStart(), source.data.overview.cluster_time];
   const previous = series.findLast(([time]) => time <= start);
   return [...(previous ? [[start, previous[1]]] : []), ...series.filter(([time]) => start < time && time < end)];
 }
 
+// One point in the whole history is no trend, unless the mean has moved since.
+function getNetworkSeries({ quality, score_metric: metric }) {
+  const points = source.getHistory()?.[metric] ?? [];
+  const isOnlyPoint = points.length === 1 && Math.abs(points[0][1] - quality.scores[metric].mean) < 1e-5;
+  return isOnlyPoint ? [] : getSeries(metric);
+}
+
 function createValueWithTrend(text, value, metric, row) {
-  const { time } = source.data.overview;
+  const time = source.data.overview.cluster_time;
   const series = getSeries(metric, row.name);
   return [text, createTrend(series.length ? [...series, [time, value]] : [], time)];
 }
@@ -52,12 +59,12 @@ function listClientColumns(metric) {
     ["Name", "name"],
     ["State", "state", (state, row) => [state, ...row.flags].join("; ")],
     [METRIC_TITLES[metric] ?? "Held-out score", "score", (score, row) => createValueWithTrend(formatScore(score, metric), score, metric, row)],
-    ["Reported", "reported_at", (time) => formatAge(source.time - time)],
+    ["Reported", "reported_at", (time) => formatAge(source.clusterTime - time)],
     ["Cached score", "cache_score", formatCacheScore],
     ["Change", "cache_change", (change) => formatChange(100 * change)],
     ["Harm", "harm_share", formatShare],
     ["Loss", "loss", (loss, row) => createValueWithTrend(loss.toFixed(3), loss, "loss", row)],
-    ["Last step", "seen_at", (time) => formatAge(source.time - time)],
+    ["Last step", "seen_at", (time) => formatAge(source.clusterTime - time)],
     ["Steps", "step_count", formatInteger],
     ["Clipping rate", "clipping_rate", formatPercent],
     ["Cache share", "cache_share", formatPercent],
@@ -89,12 +96,12 @@ function renderSection(id, time, isCurrent, describe) {
   updateContent(id, createElement("div", {}, note || null), time ? describe() : createParagraph("answer", "Unknown"));
 }
 
-function createChartCard(title, seriesByUnit, isCurrent) {
+function createChartCard(title, seriesByUnit, isCurrent, end = source.time) {
   const legend = Object.entries(seriesByUnit).map(([unit, series], index) => {
     const latest = isCurrent ? series.at(-1)?.[1] : null;
     return createElement("span", { class: `series-${index}` }, `${latest == null ? "–" : formatNumber(latest)} ${unit}`);
   });
-  const chart = createChart(title, Object.values(seriesByUnit), source.time);
+  const chart = createChart(title, Object.values(seriesByUnit), end);
   return createElement("section", {}, createElement("h2", {}, title), createElement("header", {}, legend), chart);
 }
 
@@ -104,8 +111,10 @@ function renderCharts({ points }, isLive) {
     return createChartCard(title, Object.fromEntries(entries), isLive);
   });
   const losses = (source.getHistory()?.loss ?? []).filter(([time]) => time >= getPeriodStart());
-  const isTraining = isLive && points.at(-1).samples_per_second > 0 && losses.at(-1)?.[0] > source.time - 60;
-  updateContent("charts", createChartCard("Training loss", { "mean of last steps": losses }, isTraining), cards);
+  const lossAge = source.clusterTime - losses.at(-1)?.[0];
+  const isTraining = isLive && points.at(-1).samples_per_second > 0 && lossAge < 60;
+  const unit = isTraining ? `mean of last steps, ${formatAge(lossAge)}` : "mean of last steps";
+  updateContent("charts", createChartCard("Training loss", { [unit]: losses }, isTraining, source.clusterTime), cards);
 }
 
 function renderClients({ overview, clients }, isLive) {
@@ -131,9 +140,9 @@ function render() {
   updateContent("totals", isLive && `Version ${formatInteger(overview.version)} · ${formatInteger(overview.batch_count)} batches · ${formatInteger(overview.sample_count)} samples`);
   const warnings = isCurrent ? [data.problem && `Cannot commit: ${data.problem}`, ...data.warnings].filter(Boolean) : [];
   updateContent("warnings", warnings.map((text) => createElement("li", {}, text)));
-  renderSection("quality", overview?.time, isLive, () => describeQuality(overview, getSeries(overview.score_metric), source.time));
-  renderSection("forgetting", overview?.time, isLive, () => describeForgetting(overview, source.time, formatCacheScore));
-  renderSection("releases", releases && data.releases_time, isLive && source.isRecent(data.releases_time), () => describeReleases(releases, source.time));
+  renderSection("quality", overview?.time, isLive, () => describeQuality(overview, getNetworkSeries(overview), source.clusterTime));
+  renderSection("forgetting", overview?.time, isLive, () => describeForgetting(overview, source.clusterTime, formatCacheScore));
+  renderSection("releases", releases && data.releases_time, isLive && source.isRecent(data.releases_time), () => describeReleases(releases, source.clusterTime));
   renderCharts(data, isLive);
   const servers = isCurrent ? data.servers : data.servers.map(({ address }) => ({ address, state: "unknown" }));
   updateContent("servers", createTable(SERVER_COLUMNS, servers, { getClass: (server) => (isHealthy(server) ? null : "bad") }));

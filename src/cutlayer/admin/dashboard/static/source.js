@@ -38,6 +38,12 @@ export class Source {
     return this.data.time + Math.abs(Date.now() - this.#requestedAt) / 1000;
   }
 
+  // The servers' clock, by which steps, scores and releases are dated.
+  get clusterTime() {
+    const { overview } = this.data;
+    return overview ? this.time + overview.cluster_time - overview.time : this.time;
+  }
+
   isRecent(time) {
     return Math.abs(this.time - time) <= this.data.max_age_seconds;
   }
@@ -58,8 +64,9 @@ export class Source {
     this.#timer = setTimeout(() => this.refresh(), REFRESH_MILLISECONDS);
     this.error = result instanceof Error ? result.message : null;
     if (this.error === null) {
-      // The network's past means hold the scores of a clinic that has left.
-      if (countScoredClients(result) < countScoredClients(this.data)) this.#histories = new Map();
+      // The network's past means are of the clinics that were active when they were read.
+      const hasResumed = result.overview?.suspended_client_count < this.data?.overview?.suspended_client_count;
+      if (hasResumed || countScoredClients(result) < countScoredClients(this.data)) this.#histories = new Map();
       [this.data, this.#requestedAt] = [result, requestedAt];
     }
     this.onChange();

@@ -146,6 +146,7 @@ class Inspection:
                 *filter(None, [self._node.directory.find_authority_problem()]),
             ),
             history_problem=self._history.problem,
+            time=time.time(),
         )
 
     async def _answer_report(self, sender: int, payload: bytes) -> bytes:
