@@ -317,6 +317,11 @@ class CheckpointStore:
             write_tensor_file(self._unrecorded_steps_path, steps, {})
         return self.count_unrecorded_samples(session)
 
+    def read_last_sent_step_id(self) -> int:
+        """Return the last step that the client has a record of, as after a killed run, or 0."""
+        records = self._step_file.read_records() if self._step_file.path.exists() else ()
+        return max((key.step_id for key in records), default=0)
+
     def _get_max_sample_count(self, session: SessionReply) -> int:
         if (schedule := self.read_schedule()) is None:
             return 0
@@ -324,12 +329,9 @@ class CheckpointStore:
             return schedule.max_sample_count
         # Without that field: a run that ends saves its head, and an interrupted one leaves the
         # record of its last step. Releases before 0.4.0 wrote no such records.
-        has_step_file = self._step_file.path.exists()
-        step_ids = [key.step_id for key in self._step_file.read_records()] if has_step_file else []
-        checkpoint = self.read_checkpoint()
-        step_count = session.last_step_id - max(
-            [checkpoint.step_id if checkpoint else 0, *step_ids]
-        )
+        has_step_file, checkpoint = self._step_file.path.exists(), self.read_checkpoint()
+        last_step_id = max(checkpoint.step_id if checkpoint else 0, self.read_last_sent_step_id())
+        step_count = session.last_step_id - last_step_id
         if step_count <= (0 if has_step_file else MAX_INTERRUPTED_STEP_COUNT):
             return session.sample_count
         return session.sample_count - session.sample_count * step_count // session.last_step_id

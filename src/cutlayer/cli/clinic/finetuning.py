@@ -25,7 +25,7 @@ from cutlayer.cli.clinic.training import (
 from cutlayer.cli.options import proxy_option
 from cutlayer.client.client import Client
 from cutlayer.clinic import offline_model
-from cutlayer.clinic.checkpoint import Checkpoint, CheckpointStore
+from cutlayer.clinic.checkpoint import MAX_INTERRUPTED_STEP_COUNT, Checkpoint, CheckpointStore
 from cutlayer.clinic.classifier import Classifier
 from cutlayer.clinic.kept_heads import KeptHeader, KeptHeads, read_kept_head
 from cutlayer.clinic.models import build_tail, list_layer_types
@@ -87,16 +87,24 @@ class _Finetuning:
         return header
 
     def fit_offline_model(
-        self, model: OfflineModel, update_count: int, input_scaling: InputScaling | None
+        self,
+        model: OfflineModel,
+        update_count: int,
+        input_scaling: InputScaling | None,
+        has_outdated_counts: bool = False,
     ) -> OfflineModel:
-        fit_head = functools.partial(
-            offline_model.finetune_head,
-            *(model.header.description, model.head, model.tail),
-            epochs=self.epochs,
-            update_count=update_count,
-            label_counts=model.header.label_counts,
-            input_scaling=input_scaling,
-        )
+        def fit_head(dataset: ScanDataset) -> tuple[int, ...]:
+            description, counts = model.header.description, model.header.label_counts
+            if has_outdated_counts and not self.epochs:  # Any epoch adds these counts anyway.
+                counts = offline_model.add_label_counts(description, dataset, counts)
+            return offline_model.finetune_head(
+                *(description, model.head, model.tail, dataset),
+                epochs=self.epochs,
+                update_count=update_count,
+                label_counts=counts,
+                input_scaling=input_scaling,
+            )
+
         header = self.fit_model(
             model.header,
             fit_head,
@@ -243,10 +251,14 @@ def _fit_to_export(
         with clinic_input.connect(run.state, proxy=proxy) as (client, session):
             if digest := session.public_files.head_weights:
                 load_public_weights(client, digest, head, math.inf)
-    input_scaling = None
+    input_scaling, has_outdated_counts = None, False
+    if checkpoint.update_count and not checkpoint.is_scaling_current:
+        checkpoint, is_current = _update_from_ledger(checkpoint, run.state, proxy)
+        lost_update_count = store.read_last_sent_step_id() - checkpoint.step_id
+        has_outdated_counts = not is_current and lost_update_count > MAX_INTERRUPTED_STEP_COUNT
     if checkpoint.update_count and find_running_statistics(tail):
         if is_unscaled_export:
-            input_scaling = _find_input_scaling(checkpoint, run.state, proxy)
+            input_scaling = checkpoint.input_scaling
         if input_scaling is None:
             click.echo(
                 "The head's input gain is estimated from the images. For the servers' exact gain, "
@@ -262,7 +274,7 @@ def _fit_to_export(
         distinct_label_counts=checkpoint.count_distinct_labels(),
     )
     model = OfflineModel(header, head.to(device), tail)
-    return run.fit_offline_model(model, checkpoint.update_count, input_scaling)
+    return run.fit_offline_model(model, checkpoint.update_count, input_scaling, has_outdated_counts)
 
 
 def _require_offset_setting(description: TaskDescription, state: Path, proxy: str | None) -> None:
@@ -279,12 +291,17 @@ def _require_offset_setting(description: TaskDescription, state: Path, proxy: st
     )
 
 
-def _find_input_scaling(
+def _update_from_ledger(
     checkpoint: Checkpoint, state: Path, proxy: str | None
-) -> InputScaling | None:
-    """Only a checkpoint of an interrupted run, or of an earlier release, needs a server."""
-    if not checkpoint.is_scaling_current:
-        with contextlib.suppress(CutlayerError), Client(state, proxy=proxy) as client:
-            session = client.get_session(timeout=OFFLINE_TIMEOUT_SECONDS)
-            return session.get_input_scaling() or checkpoint.input_scaling
-    return checkpoint.input_scaling
+) -> tuple[Checkpoint, bool]:
+    """Complete the checkpoint of an interrupted run, or of an earlier release, from a server.
+
+    Also return whether its label counts are now the ledger's. A leave or a `recover` erases them.
+    """
+    with contextlib.suppress(CutlayerError), Client(state, proxy=proxy) as client:
+        session = client.get_session(timeout=OFFLINE_TIMEOUT_SECONDS)
+        scaling = session.get_input_scaling() or checkpoint.input_scaling
+        checkpoint = replace(checkpoint, input_scaling=scaling)
+        if any(session.label_counts) and session.last_step_id >= checkpoint.step_id:
+            return replace(checkpoint, label_counts=session.label_counts), True
+    return checkpoint, False
