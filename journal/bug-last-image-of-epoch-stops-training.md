@@ -3,16 +3,22 @@
 **Found by** an independent test of the clinic's commands, run by a model.
 
 **Symptom.** With 65 images at batch size 32, a head with `BatchNorm1d` raised a ValueError on the last batch. The ledger then stood at
-the last image, so every rerun failed at once, with any `--batch-size`. `finetune` had the same last batch.
+the last image, so every rerun failed at once, with any `--batch-size`. `finetune` had the same last batch. A tail that calls `squeeze()` passed `init`, and its loss
+then rejected that batch.
 
 **Cause.** Batch statistics need two values per channel, and an epoch's last batch holds whatever remains.
 
-**Fix.** `Trainer` fills a batch of one image with other training images for the head's forward pass, and sends only the first row.
+**Fix.** A last batch of one image takes a second from the preceding batch. Where it cannot, `Trainer` fills it with other training
+images for the head's forward pass, and sends only the first row. With a built-in loss, the servers restore the axis that `squeeze()`
+drops, and `init` refuses a tail that fails on one row in another way.
 `finetune` shuffles and has no ledger, so it omits a last batch of one image; it still counts that image's label.
 
-**Rejected.** Moving one image from the preceding batch leaves a ledger that already stands at the last image stuck, and fails at
+**Not enough.** Moving one image alone leaves a ledger that already stands at the last image stuck, and fails at
 batch size 2 and for a single new image. Evaluation mode for that pass does not help a head that calls `squeeze()` or has no running statistics.
 
 **Cost.** At most one full forward and backward pass of the head in each epoch, in place of a small one. The padding enters the running statistics.
 
-**Tests.** `tests/clinic/test_one_row_gradients.py`.
+**Limit.** A custom loss, or the tail of an existing cluster, can still reject one row. With `Trainer`, that batch then arises only at a
+batch size of 1 or 2, or if a run starts with one image left in its epoch. Adding or removing an image gets past it.
+
+**Tests.** `tests/clinic/test_one_row_gradients.py` and `tests/tail/test_validation.py`.

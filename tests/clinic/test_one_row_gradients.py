@@ -44,15 +44,15 @@ def test_finetuning_gets_the_right_gradient_from_the_tail():
 
 
 @pytest.mark.parametrize("overlap_steps", [False, True])
-@pytest.mark.parametrize("batch_size", [2, 4])
+@pytest.mark.parametrize(("batch_size", "row_counts"), [(2, [2, 2, 2, 2, 1]), (4, [4, 3, 2])])
 def test_head_with_batch_statistics_trains_a_last_batch_of_one_image(
-    tmp_path, overlap_steps, batch_size
+    tmp_path, overlap_steps, batch_size, row_counts
 ):
     ledger = LedgerClient(tmp_path, overlap_steps)
     trainer = Trainer(ledger, nn.Sequential(nn.Linear(1, 2), nn.BatchNorm1d(2)))
     summary = train(ledger, range(9), batch_size=batch_size, trainer=trainer)
     assert (summary.completed_epochs, summary.trained_samples) == (2, 18)
-    assert len(ledger.batches[-1]) == 1
+    assert list(map(len, ledger.batches)) == 2 * row_counts
     samples = ledger.list_samples()
     assert sorted(samples[:9]) == sorted(samples[9:]) == list(range(9))
 

@@ -1,10 +1,14 @@
 """`init` refuses tasks that could not train, and accepts unusual ones that can."""
 
 import pytest
+import torch
 
 from cutlayer import ConfigurationError
+from cutlayer.model.losses import create_builtin_loss
 from cutlayer.protocol.records import ServerAddress
+from cutlayer.protocol.task import Task, TaskSettings
 from cutlayer.server.setup.initialize import create_cluster_directory
+from cutlayer.tail.bound_module import BoundModule
 
 TASK = '[task]\ntail = "checked_tail:build_tail"\nactivation_shape = [5]\nclass_count = 2\n'
 MODULE = """
@@ -47,6 +51,7 @@ def initialize_cluster(directory, outputs="logits", tail="Tail(5, 2)", loss="cro
         ({"outputs": "(logits, logits) if self.training else logits"}, "tuple .* training mode"),
         ({"outputs": "{'logits': logits}"}, "a dict"),
         ({"outputs": "logits / 0"}, "NaN or infinity"),
+        ({"outputs": "logits.squeeze().log_softmax(1)"}, "batch of one row.*IndexError"),
         ({"outputs": "logits.long()"}, "torch.int64"),
         ({"outputs": "checkpoint(layer, inputs, use_reentrant=True)"}, "backward .*use_reentrant"),
         ({"outputs": "logits.sigmoid().mul_(2)"}, "backward .*inplace"),
@@ -77,3 +82,17 @@ def test_task_that_cannot_train_is_refused(tmp_path, options, expected_message):
 def test_unusual_task_that_can_train_is_accepted(tmp_path, options):
     initialize_cluster(tmp_path, **options)
     assert (tmp_path / "cluster" / "server-0").is_dir()
+
+
+@pytest.mark.parametrize("loss", ["cross_entropy", "multilabel"])
+def test_tail_that_squeezes_is_accepted_and_trains_one_row(tmp_path, loss):
+    initialize_cluster(tmp_path, outputs="logits.squeeze()", loss=loss)
+    task = Task(TaskSettings("checked_tail:build_tail", (5,), 2, loss))
+    model = BoundModule(task, tmp_path, torch.device("cpu"))
+    labels = torch.tensor([[1, 0]] if loss == "multilabel" else [1])
+    criterion = create_builtin_loss(task.task)
+    counts = torch.tensor(criterion.add_label_counts((), labels)).float()
+    for training in (False, True):
+        outputs = model.forward(torch.ones(1, 5), training=training)
+        assert outputs.shape == (1, 2)
+        assert criterion.compute(outputs, labels, counts).isfinite()

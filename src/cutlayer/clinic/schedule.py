@@ -223,8 +223,11 @@ def compute_sample_ids(sample_keys: Iterable[str]) -> list[int]:
 
 
 def split_into_batches(indices: Sequence[int], batch_size: int) -> list[list[int]]:
-    """Cut `indices` into batches, of which only the last may be smaller."""
-    return [list(indices[i : i + batch_size]) for i in range(0, len(indices), batch_size)]
+    """Cut `indices` into batches. A last one of one row, which some tails reject, gets a second."""
+    batches = [list(indices[i : i + batch_size]) for i in range(0, len(indices), batch_size)]
+    if len(batches) > 1 and len(batches[-1]) == 1 and batch_size > 2:
+        batches[-1].insert(0, batches[-2].pop())
+    return batches
 
 
 def pad_single_index(batch: list[int], dataset_size: int, batch_size: int) -> list[int]:

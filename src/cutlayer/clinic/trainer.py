@@ -299,7 +299,7 @@ class Trainer:
         next_ids, fence = schedule.list_remaining_ids(session.sample_count), None
         if is_changed:
             scheduled_id = stored.list_remaining_ids(session.sample_count)[0]
-            next_ids = sorted(next_ids, key=scheduled_id.__eq__)[:batch_size]
+            next_ids = split_into_batches(sorted(next_ids, key=scheduled_id.__eq__), batch_size)[0]
             # A step that equals the scheduled one stops no late step, so it is no fence.
             if (
                 next_ids != [scheduled_id]

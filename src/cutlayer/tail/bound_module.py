@@ -55,6 +55,7 @@ class BoundModule:
         build_module = partial(build_seeded_tail, task, task_directory)
         self.module, self.is_plain = build_module(), is_plain
         self.is_standard = has_only_standard_layers(self.module)
+        self._row_shape = None if task.task.has_custom_loss else (task.task.class_count,)
         updates, self._probe_problem = BufferUpdates(), ""
         if not self.is_standard:
             with self._report_probe_failure(), use_fixed_seed():
@@ -217,6 +218,7 @@ class BoundModule:
             self._rebind_buffers()
         if is_bfloat16:
             outputs = tree_map_only(Tensor, _convert_output, outputs)
+        outputs = self.restore_row_axis(outputs, sum(row_counts))
         if not training:
             outputs = self.concatenate_outputs(outputs, sum(row_counts))
         if len(batches) == 1:
@@ -304,6 +306,11 @@ class BoundModule:
         for name in (name for entry in self._copied_entries for name in entry.names):
             tensors[name] = tensors[name].clone()
         return replace_tensors(self.module, tensors)
+
+    def restore_row_axis(self, outputs: Tensor, row_count: int) -> Tensor:
+        """Undo a tail's `squeeze()` of one row's logits. A custom loss gets them as they are."""
+        is_squeezed = isinstance(outputs, Tensor) and outputs.shape == self._row_shape
+        return outputs[None] if is_squeezed and row_count == 1 else outputs
 
     def concatenate_outputs(self, outputs: object, row_count: int) -> Tensor:
         """Return a tensor as it is. Of a tuple or dict, flatten and join the tensors with rows."""

@@ -229,7 +229,7 @@ class TailComparison:
             plain.train(case.training)
             for name in model.frozen_names:
                 plain.get_submodule(name).training = False
-            outputs = plain(rows.clone())
+            outputs = model.restore_row_axis(plain(rows.clone()), len(rows))
             if not case.training:
                 outputs = model.concatenate_outputs(outputs, len(rows))
             results, losses = _summarize_outputs(outputs)

@@ -57,6 +57,12 @@ def validate_task(task: Task, task_directory: Path, state: Mapping[str, Tensor])
         tail.differentiate([tensor.sum() for tensor in tensors], [activations], Segments())
     if problem := problem or format_problem(task, tail.problem):
         raise ConfigurationError(problem)
+    if not settings.has_custom_loss:
+        for mode in ("evaluation", "training"):
+            stage = f"on a batch of one row, which a clinic's last image can be, in {mode} mode"
+            with report_tail_failure(settings, stage), tail.preserve_buffers():
+                outputs = tail.forward(activations[:1], training=mode == "training")
+            _check_logits(settings, outputs, 1, mode)
 
 
 @contextlib.contextmanager
