@@ -89,7 +89,7 @@ def test_tail_that_squeezes_is_accepted_and_trains_one_row(tmp_path, loss):
     initialize_cluster(tmp_path, outputs="logits.squeeze()", loss=loss)
     task = Task(TaskSettings("checked_tail:build_tail", (5,), 2, loss))
     model = BoundModule(task, tmp_path, torch.device("cpu"))
-    labels = torch.tensor([[1, 0]] if loss == "multilabel" else [1])
+    labels = torch.tensor([[1.0, 0.0]] if loss == "multilabel" else [1])
     criterion = create_builtin_loss(task.task)
     counts = torch.tensor(criterion.add_label_counts((), labels)).float()
     for training in (False, True):
