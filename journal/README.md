@@ -22,6 +22,7 @@ Each `bug-SYMPTOM.md` records one bug of 0.5.0 or of its fixes: who found it, it
 - [replicated-task](replicated-task.md): Committing the task's settings and code.
 - [slow-servers](slow-servers.md): Finding a slow server, and handing over the coordinator's role.
 - [operations](operations.md): Recovery, certificate renewal and server replacement.
+- [operator-leads](operator-leads.md): Suspected faults of operation that led to no change.
 - [restore-and-recovery](restore-and-recovery.md): What a restore and a recovery must not bring back.
 - [scale-out](scale-out.md): What grows with the number of servers, and how fast a cluster forms.
 - [round-overlap](round-overlap.md): What a round waits for, and a coordinator that stalls.

@@ -35,3 +35,12 @@ def test_a_symbolic_link_is_kept_and_its_target_is_written(tmp_path):
     for content in (b"first", b"second"):
         write_atomically(link, content)
         assert (link.is_symlink(), target.read_bytes()) == (True, content)
+
+
+def test_directory_that_cannot_be_synced_is_no_error_unless_its_disk_fails(tmp_path, monkeypatch):
+    errors = [None, OSError(errno.EINVAL, "Invalid argument"), None, OSError(errno.EIO, "I/O")]
+    monkeypatch.setattr(os, "fsync", Mock(side_effect=errors))
+    write_atomically(tmp_path / "backup", b"content")
+    assert (tmp_path / "backup").read_bytes() == b"content"
+    with pytest.raises(OSError, match="I/O"):
+        write_atomically(tmp_path / "backup", b"content")

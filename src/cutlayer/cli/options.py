@@ -1,6 +1,7 @@
 """Options that several commands share."""
 
 import math
+import os
 from pathlib import Path
 from typing import Any
 
@@ -18,11 +19,23 @@ class Number(click.FloatRange):
         return number
 
 
+def preserve_directory_owner(
+    context: click.Context, parameter: click.Parameter, directory: Path | None
+) -> Path | None:
+    """A command under `sudo` must leave no file that the service's own user cannot read."""
+    if directory and os.name == "posix" and os.geteuid() == 0:
+        from cutlayer.system.ownership import preserve_owner
+
+        context.with_resource(preserve_owner(directory))
+    return directory
+
+
 admin_option = click.option(
     "--admin",
     "admin_directory",
     required=True,
     type=click.Path(exists=True, file_okay=False, path_type=Path),
+    callback=preserve_directory_owner,
     help="DIR/admin of `cutlayer init DIR`.",
 )
 state_option = click.option(
@@ -30,6 +43,7 @@ state_option = click.option(
     "state_directory",
     required=True,
     type=click.Path(file_okay=False, path_type=Path),
+    callback=preserve_directory_owner,
     help="The directory of this client's key and certificate, which `join` writes.",
 )
 proxy_option = click.option(

@@ -105,11 +105,14 @@ def get_request_key(certificate_request_pem: str) -> ec.EllipticCurvePublicKey:
     try:
         request = x509.load_pem_x509_csr(certificate_request_pem.encode())
         key = request.public_key()
+        # Verifying a huge RSA key would block the node's event loop.
+        if not isinstance(key, ec.EllipticCurvePublicKey) or not isinstance(
+            key.curve, ec.SECP256R1
+        ):
+            raise InvalidRequestError("certificate_request must hold a P-256 (prime256v1) key")
         is_signed = request.is_signature_valid
     except (ValueError, UnsupportedAlgorithm, x509.InvalidVersion) as error:
         raise InvalidRequestError(f"certificate_request is not a PEM request: {error}") from error
-    if not isinstance(key, ec.EllipticCurvePublicKey) or not isinstance(key.curve, ec.SECP256R1):
-        raise InvalidRequestError("certificate_request must hold a P-256 (prime256v1) key")
     if not is_signed:
         raise InvalidRequestError("certificate_request is not signed by its own key")
     return key

@@ -252,7 +252,6 @@ def _strip_version(version: Version) -> Version:
         cache={},
         invitations={},
         closed_invitations=msgspec.UNSET,
-        retired_servers=msgspec.UNSET,
         cursors={},
         escrow_keys={},
         state_checksum=None,

@@ -1,12 +1,16 @@
 """A server's release files. Each is named by its SHA-256, and never changes."""
 
+import errno
 import hashlib
+import shutil
 import time
 from pathlib import Path
 
 from cutlayer.system.buffers import Buffer
 from cutlayer.system.files import sync_directory, write_atomically
 
+MIN_FREE_BYTES = 16 << 20
+"""A file must leave this much free, and its own size, because a full disk ends the node."""
 REHASH_SECONDS = 6 * 3600.0
 """A file is hashed again after this long, and whenever its size or change time differs."""
 
@@ -49,6 +53,10 @@ class ReleaseStore:
     def write_file(self, digest: str, content: Buffer | bytearray) -> None:
         self.directory.mkdir(mode=0o700, exist_ok=True)
         sync_directory(self.directory.parent)
+        required_bytes = len(content) + max(len(content), MIN_FREE_BYTES)
+        if (free_bytes := shutil.disk_usage(self.directory).free) < required_bytes:
+            message = f"{free_bytes:,} bytes are free, and a release needs {required_bytes:,}"
+            raise OSError(errno.ENOSPC, message, str(self.directory))
         write_atomically(self.directory / digest, content)
 
     def list_files(self) -> list[Path]:

@@ -1,5 +1,6 @@
 """Durable file writes."""
 
+import errno
 import os
 import tempfile
 from pathlib import Path
@@ -16,6 +17,9 @@ def sync_directory(directory: Path) -> None:
     descriptor = os.open(directory, os.O_RDONLY)
     try:
         os.fsync(descriptor)
+    except OSError as error:
+        if error.errno != errno.EINVAL:  # Some network file systems cannot sync a directory.
+            raise
     finally:
         os.close(descriptor)
 

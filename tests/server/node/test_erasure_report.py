@@ -10,6 +10,7 @@ from cutlayer.protocol.records import ClientRecord, ServerAddress
 from cutlayer.server.node.control.erasure import build_report
 from cutlayer.state.registry import RegistryChanges, SetServerAddress
 from cutlayer.state.version import create_first_version
+from cutlayer.storage.backup import Backup
 
 
 @pytest.fixture
@@ -50,6 +51,16 @@ def test_receipts_keep_their_machines_through_two_replacements(version):
     assert summarize_report(version, "late") == (["d:1"], ("c:1",))
     assert summarize_report(version, "last") == (["e:1"], ())
     assert "its disk must be destroyed" in format_report(build_report(version, "late"))
+
+
+def test_recovery_keeps_naming_a_machine_that_never_confirmed(version):
+    version = record_leave(record_leave(version, "early", range(3)), "late", range(2))
+    backup = Backup("cluster", 0.0, "", replace_server(version, "d"))
+    version = backup.prepare_recovery((ServerAddress("new", 1),)).version
+    version = record_leave(record_leave(version, "early", [0]), "late", [0])
+    assert build_report(version, "late").replaced_servers == ("c:1",)
+    early = build_report(version, "early")
+    assert (list(early.erased_servers), early.pending_servers) == (["new:1"], ())
 
 
 def test_replacement_adds_no_field_that_older_servers_cannot_decode(version):

@@ -12,12 +12,14 @@ from msgspec.structs import replace
 
 from cutlayer import Client
 from cutlayer.admin.client import Admin
+from cutlayer.admin.releases import create_release
 from cutlayer.bench.cluster.local import LocalCluster
 from cutlayer.client.state import StateDirectory
 from cutlayer.deployment.certificates import load_certificate
 from cutlayer.deployment.directories import AdminDirectory, write_config
 from cutlayer.protocol.errors import UnavailableError
 from cutlayer.server.node.replication.clock import ClusterClock
+from cutlayer.transport.blocking import run_blocking
 from tests.admin.harness import run_command
 from tests.task.task_harness import TASK_FILE
 
@@ -52,6 +54,13 @@ def test_it_expires_no_invitation_and_dates_no_certificate(cluster, tmp_path):
     Client.join(invitation, tmp_path / "state", addresses=[cluster.addresses[2]] * 3).close()
     certificate = load_certificate(StateDirectory(tmp_path / "state").identity_file)
     assert certificate.not_valid_before_utc.timestamp() < time.time()
+
+
+def test_it_dates_no_release(cluster, tmp_path):
+    with Admin(copy_admin(cluster, 2, tmp_path)) as admin:
+        assert (
+            run_blocking(create_release(admin.async_admin, "first")).created_at < time.time() + 3600
+        )
 
 
 def test_its_backup_can_be_recovered(cluster, tmp_path):

@@ -3,6 +3,7 @@
 import contextlib
 import ssl
 import time
+from unittest.mock import Mock
 
 import pytest
 import safetensors.torch
@@ -127,6 +128,13 @@ def test_other_format_version_is_refused(directory):
     (directory / "server-0" / "server.json").write_text('{"format_version": 2}')
     with pytest.raises(FormatVersionError):
         _ = ServerDirectory(directory / "server-0").config
+
+
+def test_key_of_another_type_is_refused_without_verifying_its_signature(monkeypatch):
+    request = Mock(spec=["public_key"])
+    monkeypatch.setattr(certificates.x509, "load_pem_x509_csr", lambda content: request)
+    with pytest.raises(InvalidRequestError, match="P-256"):
+        certificates.get_request_key("")
 
 
 def test_malformed_certificate_request_is_refused():

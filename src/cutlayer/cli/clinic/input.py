@@ -16,7 +16,7 @@ import msgspec
 import torch
 from tqdm.contrib.logging import logging_redirect_tqdm
 
-from cutlayer.cli.options import Number
+from cutlayer.cli.options import Number, preserve_directory_owner
 from cutlayer.client.async_client import ClientOptions
 from cutlayer.client.client import Client
 from cutlayer.clinic.scans.class_coverage import MAX_LOST_FRACTION, describe_class_losses
@@ -78,7 +78,11 @@ output_option = functools.partial(
     click.option, type=click.Path(dir_okay=False, path_type=Path), callback=_check_output_file
 )
 state_option = functools.partial(
-    click.option, "--state", type=EXISTING_DIRECTORY, help="The directory that `join` wrote."
+    click.option,
+    "--state",
+    type=EXISTING_DIRECTORY,
+    callback=preserve_directory_owner,
+    help="The directory that `join` wrote.",
 )
 images_option = click.option(
     "--images", type=EXISTING_DIRECTORY, required=True, help="DICOM, PNG or JPEG files."

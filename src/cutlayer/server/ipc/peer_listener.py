@@ -7,6 +7,7 @@ passes the latter on unread, so it has neither their plaintext nor their session
 import asyncio
 import contextlib
 import logging
+import resource
 import socket
 import ssl
 from collections.abc import Callable
@@ -28,6 +29,8 @@ async def serve_peer_port(
     cache_inbox: Inbox,
 ) -> None:
     """Serve until cancelled."""
+    # A node without descriptors ends at its next write. Each handshake holds two.
+    handshake_slots = asyncio.Semaphore(resource.getrlimit(resource.RLIMIT_NOFILE)[0] // 8)
 
     async def route_connection(connection: socket.socket) -> None:
         with contextlib.suppress(OSError), connection:
@@ -41,10 +44,13 @@ async def serve_peer_port(
 
     async with asyncio.TaskGroup() as tasks:
         while True:
+            await handshake_slots.acquire()
             try:
                 connection, _ = await asyncio.get_running_loop().sock_accept(listener)
             except OSError as error:
                 logger.error("cannot accept a peer's connection: %s", error)
+                handshake_slots.release()
                 await asyncio.sleep(_RETRY_SECONDS)
             else:
-                tasks.create_task(route_connection(connection))
+                task = tasks.create_task(route_connection(connection))
+                task.add_done_callback(lambda _: handshake_slots.release())

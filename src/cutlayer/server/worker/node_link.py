@@ -29,8 +29,9 @@ ReplyT = TypeVar("ReplyT", bound=_Reply)
 class PendingRequest:
     """The node's replies to one request. `error` is set as soon as the node has failed it."""
 
-    def __init__(self, request_id: int) -> None:
+    def __init__(self, request_id: int, is_control: bool = False) -> None:
         self.request_id = request_id
+        self.is_control = is_control
         self.error: Failed | None = None
         self.replies: asyncio.Queue[_Reply | Failed] = asyncio.Queue()
 
@@ -71,6 +72,10 @@ class NodeLink:
     def request_count(self) -> int:
         return len(self._requests)
 
+    @property
+    def has_batch_requests(self) -> bool:
+        return not all(request.is_control for request in self._requests.values())
+
     def send(self, message: ToNode) -> None:
         self._channel.send(message)
 
@@ -79,8 +84,8 @@ class NodeLink:
         if self._channel.chunk_received_at < time.monotonic() - seconds:
             self.silence_seconds += seconds
 
-    def open_request(self) -> PendingRequest:
-        request = PendingRequest(next(self._request_ids))
+    def open_request(self, *, is_control: bool = False) -> PendingRequest:
+        request = PendingRequest(next(self._request_ids), is_control)
         self._requests[request.request_id] = request
         return request
 

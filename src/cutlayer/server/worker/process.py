@@ -96,7 +96,9 @@ class Worker:
         )
         self._releases = ReleaseService(task, Path(options.data_directory))
         http_api = HttpApi(directory, self._link, self._batches, self._releases)
-        self._http_server = HttpServer(directory.create_client_port_context(), http_api.handle)
+        self._http_server = HttpServer(
+            directory.create_client_port_context(), http_api.handle, task.task.class_count
+        )
         self._connections = socket.socket(fileno=options.connections_descriptor)
         self._descriptor_error_logged_at = -math.inf
         self._tasks = asyncio.TaskGroup()

@@ -53,7 +53,7 @@ class ClientScorer:
         while not self.settings.has_custom_loss:
             await asyncio.sleep(_POLL_SECONDS)
             now = time.monotonic()
-            if self._link.request_count or weights != self._link.version.weights:
+            if self._link.has_batch_requests or weights != self._link.version.weights:
                 weights, active_at = self._link.version.weights, now
             is_due = now >= min(due_at, active_at + IDLE_SECONDS)
             if is_due and (seconds := await self._score_next_client()):

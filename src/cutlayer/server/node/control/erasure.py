@@ -31,7 +31,10 @@ def build_report(version: Version, name: str) -> ErasureReport:
     for retired in reversed(version.retired_servers or ()):
         if name in retired.pending_clients:
             replaced_servers = (retired.address, *replaced_servers)
-        elif record.state == "left" and record.changed_version < retired.version:
+        elif (
+            record.state == "left"
+            and max(record.changed_version, version.recovery_number) < retired.version
+        ):
             addresses[retired.index] = retired.address  # Each index confirms only once.
     pending_servers = [addresses[index] for index in addresses if index not in erased_at]
     return ErasureReport(

@@ -103,7 +103,7 @@ class ReleaseApi:
             version=version.number,
             batch_count=version.batch_count,
             sample_count=version.sample_count,
-            created_at=time.time(),
+            created_at=await self._node.clock.fetch_time(),
             finding_offsets=has_offsets,
             request_id=request.request_id,
         )

@@ -141,7 +141,7 @@ class HttpApi:
         receipt: str,
         resumption: tuple[str, int, str] = ("", 0, ""),
     ) -> messages.ControlReply:
-        pending = self._link.open_request()
+        pending = self._link.open_request(is_control=True)
         try:
             self._link.send(
                 messages.ControlRequest(

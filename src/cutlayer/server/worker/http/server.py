@@ -19,6 +19,9 @@ CLOSE_POLL_SECONDS = 0.1
 READ_BUFFER_BYTES = 128 << 10
 """aiohttp stops reading a connection that has twice this unread. The rest waits at the client."""
 TLS_BUFFER_BYTES = 64 << 10
+MIN_HEADER_BYTES = 8190
+HEADER_BYTES_PER_CLASS = 24
+"""The header of label counts has up to two counts for each class."""
 
 logger = logging.getLogger(__name__)
 
@@ -42,6 +45,7 @@ class HttpServer:
         self,
         ssl_context: ssl.SSLContext,
         handle_request: Callable[[web.BaseRequest], Awaitable[web.StreamResponse]],
+        class_count: int = 0,
     ) -> None:
         self._ssl_context = ssl_context
         self._handle_request = handle_request
@@ -53,6 +57,7 @@ class HttpServer:
             auto_decompress=False,
             keepalive_timeout=IDLE_SECONDS,
             read_bufsize=READ_BUFFER_BYTES,
+            max_field_size=MIN_HEADER_BYTES + class_count * HEADER_BYTES_PER_CLASS,
         )
 
     async def add_connection(self, connection: socket.socket) -> None:
@@ -88,7 +93,8 @@ class HttpServer:
     def _close_if_unauthenticated(self, handler: web.RequestHandler) -> None:
         if handler in self._unauthenticated:
             self._unauthenticated.remove(handler)
-            handler.force_close()
+            if handler.transport:
+                handler.transport.abort()  # A close would wait for the peer's close_notify.
 
     async def _dispatch_request(self, request: web.BaseRequest) -> web.StreamResponse:
         if request.get_extra_info("peercert"):

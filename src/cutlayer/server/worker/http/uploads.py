@@ -14,7 +14,8 @@ UPLOAD_STALL_SECONDS = 20.0
 CONTENDED_STALL_SECONDS = 4.0
 """The stall that ends an upload while other batches wait for the memory that it has reserved."""
 
-READ_ERRORS = (OSError, EOFError, HttpProcessingError, web.RequestPayloadError)
+READ_ERRORS = (OSError, EOFError, HttpProcessingError, web.RequestPayloadError, RuntimeError)
+"""aiohttp raises RuntimeError for a read that starts just after the connection was lost."""
 
 
 class Upload:
