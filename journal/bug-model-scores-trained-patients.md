@@ -9,6 +9,7 @@ follow-up or renamed films, of whom 274 were trained, and said that it had left 
 
 **Fix.** Each of the head's images must be known to the state directory or be named in the label file. Otherwise `evaluate` stops
 without `--all`, and `finetune` scores nothing. Storing the patients' hashes in the model was rejected, because short IDs can be guessed from them.
+A model also stores whether its state directory's record had gaps, since the label file cannot fill those. Models of 0.5.0 do not say.
 
 **Cost.** A separate test set needs `--all` once the state directory is gone.
 

@@ -293,6 +293,10 @@ class CheckpointStore:
         """Return whether `read_trained_ids` may miss patients that trained the head or the tail."""
         return self.read_origin().is_incomplete or self._unrecorded_steps_path.exists()
 
+    def has_record_gaps(self) -> bool:
+        """Return whether the record is incomplete, or missing for a head from `--head-weights`."""
+        return self.is_record_incomplete() or bool(self.read_origin().unknown_digest)
+
     def count_unrecorded_samples(self, session: SessionReply) -> int:
         """Return how many of the ledger's samples no run of this state directory has planned.
 

@@ -37,7 +37,10 @@ _logger = logging.getLogger("cutlayer.client")
 
 
 class ModelHeader(msgspec.Struct, frozen=True):
-    """The header of a model file. `trained_ids` keeps trained samples out of evaluations."""
+    """The header of a model file. `trained_ids` keeps trained samples out of evaluations.
+
+    If `has_record_gaps`, they may omit some, and only the state directory knows the held-out ones.
+    """
 
     description: TaskDescription
     label_counts: tuple[int, ...]
@@ -46,6 +49,7 @@ class ModelHeader(msgspec.Struct, frozen=True):
     tail_name: str = UNKNOWN_TAIL_NAME
     thresholds: Thresholds | None = None
     distinct_label_counts: tuple[int, ...] = ()
+    has_record_gaps: bool = False
 
     def replace_views(self, description: TaskDescription) -> "ModelHeader":
         """Return this header with the `clinic.views` of `description`."""

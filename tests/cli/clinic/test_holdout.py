@@ -172,6 +172,22 @@ def test_model_with_a_new_state_directory_needs_the_rows_of_its_training(clinic,
     assert count_scored_images() == held_out_count
 
 
+def test_model_with_an_incomplete_record_needs_its_state_directory(clinic, cluster, tmp_path):
+    clinic.train(1)
+    checkpoint_path = shutil.copy(clinic.state / "training/head.safetensors", tmp_path)
+    (clinic.state,) = cluster.join_clients(["incomplete-record"])
+    clinic.write_labels(20)
+    clinic.train(1, "--head-weights", checkpoint_path)
+    save_file(build_tail().state_dict(), tail := tmp_path / "tail")
+    model = tmp_path / "model"
+    run("finetune", *clinic.options, "--tail-weights", tail, "--epochs", 0, "--output", model)
+    clinic.state = tmp_path / "new-state"
+    clinic.state.mkdir()
+    clinic.write_labels()
+    result = run("evaluate", *clinic.options, "--model", model, exit_code=1)
+    assert "has an incomplete record" in result.stderr
+
+
 def test_failed_prediction_stops_its_decoder_processes(clinic, tmp_path, monkeypatch):
     def fail_prediction(*arguments):
         raise ConfigurationError("the prediction failed")

@@ -76,6 +76,7 @@ class _Finetuning:
                 label_counts=fit_head(ScanDataset(samples, cache, description.clinic)),
                 trained_ids=header.trained_ids.union(sample_ids if self.epochs else ()),
                 distinct_label_counts=distinct_counts,
+                has_record_gaps=CheckpointStore(state).has_record_gaps(),
                 thresholds=None if self.epochs else header.thresholds,
             )
             # A low score reveals a tail that belongs to another network.

@@ -54,6 +54,7 @@ class _OpenModel:
     thresholds: Thresholds | None
     save_thresholds: Callable[[Thresholds], None] | None = None
     unrecorded_count: int = 0
+    has_record_gaps: bool = False
 
 
 @click.command("evaluate")
@@ -98,6 +99,13 @@ def evaluate_command(
                     f"{opened.unrecorded_count} samples of this clinic of which --state {state} "
                     "has no record, as happens with an older copy of it; use the latest copy, or "
                     "first run `cutlayer train` with the rows and the --holdout of the missing runs"
+                )
+            if opened.has_record_gaps and not CheckpointStore(state).has_record_gaps():
+                raise click.ClickException(
+                    f"the trained patients are unknown: --model {model} has an incomplete record "
+                    "of them; pass the --state with which it was written, run `cutlayer finetune` "
+                    "again if that record has since been completed, or pass a separate test set "
+                    "with --all"
                 )
             samples = TrainingRecord(state).select_untrained(samples, opened.trained_ids)
             skipped_count = len(inventory.samples) - len(samples)
@@ -239,7 +247,12 @@ def _open_classifier(
         offline_model = OfflineModel.load(model, head, tail)
         offline_model.head.to(device)
         header = offline_model.header
-        yield _OpenModel(offline_model.create_classifier(), header.trained_ids, header.thresholds)
+        yield _OpenModel(
+            offline_model.create_classifier(),
+            header.trained_ids,
+            header.thresholds,
+            has_record_gaps=header.has_record_gaps,
+        )
         return
     if state is None:
         raise click.UsageError("pass --state, or --model to work offline")
