@@ -569,3 +569,19 @@ def test_sample_ids_must_identify_each_row(ledger, sample_ids):
     with pytest.raises(ConfigurationError, match="2 distinct IDs"):
         create_trainer(ledger).train(dataset, 1, sample_ids=sample_ids)
     assert ledger.batches == []
+
+
+@pytest.mark.parametrize(
+    ("rows", "cause"),
+    [
+        ([(torch.ones(1), "normal")] * 4, r"got \(Tensor, str\)"),
+        ([(torch.ones(1), 0, "scan.png")] * 4, r"got \(Tensor, int, str\)"),
+        ([{"image": torch.ones(1), "label": 0}] * 4, r"got \(dict\)"),
+        ([(object(), 0)] * 4, "found <class 'object'>"),
+        ([(torch.ones(size), 0) for size in range(1, 5)], "equal size"),
+    ],
+)
+def test_rows_that_are_not_tensor_pairs_get_a_clear_error(ledger, rows, cause):
+    with pytest.raises(ConfigurationError, match=f"each row of dataset must be a pair.*{cause}"):
+        create_trainer(ledger).train(rows, 1, batch_size=4)
+    assert ledger.get_session().sample_count == 0

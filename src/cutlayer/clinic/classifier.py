@@ -14,6 +14,7 @@ from tqdm import tqdm
 
 from cutlayer.client.client import Client
 from cutlayer.clinic.checkpoint import Checkpoint
+from cutlayer.clinic.collation import collate_pairs
 from cutlayer.clinic.head_rules import adjust_logits
 from cutlayer.clinic.models import use_mode
 from cutlayer.clinic.scoring import Evaluation, Predictions
@@ -98,7 +99,10 @@ class Classifier:
         """Return the probabilities and the labels of a dataset of (image, label) pairs."""
         # With the default generator, a validation would change the random numbers of training.
         loader = DataLoader(
-            dataset, batch_size=self.description.default_batch_size, generator=torch.Generator()
+            dataset,
+            batch_size=self.description.default_batch_size,
+            generator=torch.Generator(),
+            collate_fn=collate_pairs,
         )
         batches = tqdm(loader, "predicting", unit="batch", disable=None, delay=1)
         results = [(self.predict(images), labels) for images, labels in batches]

@@ -19,6 +19,7 @@ from cutlayer.client.client import Client
 from cutlayer.client.state import StateDirectory
 from cutlayer.clinic.checkpoint import MAX_INTERRUPTED_STEP_COUNT, Checkpoint, CheckpointStore
 from cutlayer.clinic.classifier import Classifier, LatestTail, require_label_counts
+from cutlayer.clinic.collation import collate_pairs
 from cutlayer.clinic.head_rules import (
     OptimizerName,
     choose_head_optimizer,
@@ -169,7 +170,10 @@ class Trainer:
                     if between_epochs and is_new_epoch:
                         between_epochs(summary)
                     loader = DataLoader(
-                        dataset, batch_sampler=plan.batches, num_workers=worker_count
+                        dataset,
+                        batch_sampler=plan.batches,
+                        num_workers=worker_count,
+                        collate_fn=collate_pairs,
                     )
                     title = f"{summary.completed_epochs + 1}/{epochs}"
                     self._train_epoch(pipeline, plan, loader, title, summary)
