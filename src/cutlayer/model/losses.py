@@ -42,6 +42,10 @@ class Loss(ABC):
         """Return the tail's `outputs` as the client with `label_counts` receives them."""
         return outputs
 
+    def compute_probabilities(self, outputs: Tensor, label_counts: Tensor) -> Tensor:
+        """Return (rows, values) probabilities, in the sense in which the client trains them."""
+        return self.add_offset(outputs, label_counts).reshape(len(outputs), -1).sigmoid()
+
     @abstractmethod
     def count_labels(self, labels: Tensor) -> list[int]: ...
 
@@ -91,6 +95,9 @@ class CrossEntropyLoss(BuiltinLoss):
 
     def count_labels(self, labels: Tensor) -> list[int]:
         return torch.bincount(labels, minlength=self._class_count).tolist()
+
+    def compute_probabilities(self, outputs: Tensor, label_counts: Tensor) -> Tensor:
+        return self.add_offset(outputs, label_counts).softmax(dim=1)
 
     def compute(self, outputs: Tensor, labels: Tensor, label_counts: Tensor) -> Tensor:
         # A client's first batches lack classes that it holds, so they stay in the softmax here.

@@ -67,25 +67,37 @@ class ReplaySampler:
 
     def draw_rows(self, row_count: int, draw_weights: Mapping[str, float]) -> ReplayRows | None:
         """Return up to `row_count` rows, skipping unreadable ones, or None if there are none."""
-        # A copy, because `set_blocks` may run in another thread.
-        clients = list(self._blocks.copy().items())
-        weights = np.array([draw_weights.get(client, 0.0) for client, _ in clients])
-        if not weights.any():
-            return None
         views = []
-        for owner in self._generator.choice(len(clients), row_count, p=weights / weights.sum()):
-            client, blocks = clients[owner]
+        for client, blocks in self._draw_clients(row_count, draw_weights):
             row_draw, view_draw = self._generator.random(2).tolist()
             views.append(self._read_view(client, *_select_row(blocks, row_draw), view_draw))
         return self._mix_views(views)
 
+    def draw_held_out_rows(
+        self, row_count: int, draw_weights: Mapping[str, float]
+    ) -> ReplayRows | None:
+        """Like `draw_rows`, for the first view of rows at held-out indices."""
+        views = []
+        for client, blocks in self._draw_clients(row_count, draw_weights):
+            if locations := _list_held_out_locations(blocks):
+                location = locations[self._generator.integers(len(locations))]
+                views.append(self._read_view(client, *location))
+        return self._mix_views(views)
+
+    def _draw_clients(
+        self, count: int, draw_weights: Mapping[str, float]
+    ) -> list[tuple[str, tuple[ReadableBlock, ...]]]:
+        # A copy, because `set_blocks` may run in another thread.
+        clients = list(self._blocks.copy().items())
+        weights = np.array([draw_weights.get(client, 0.0) for client, _ in clients])
+        if not weights.any():
+            return []
+        indices = self._generator.choice(len(clients), count, p=weights / weights.sum())
+        return [clients[index] for index in indices]
+
     def read_held_out_rows(self, client: str, max_count: int) -> ReplayRows | None:
         """Return the first view of the oldest readable rows at held-out indices, or None."""
-        locations = [
-            (readable, index)
-            for readable in self._blocks.get(client, ())
-            for index in range(HELD_OUT_STRIDE - 1, readable.block.row_count, HELD_OUT_STRIDE)
-        ]
+        locations = _list_held_out_locations(self._blocks.get(client, ()))
         return self._mix_views([self._read_view(client, *each) for each in locations[:max_count]])
 
     def _mix_views(self, views: list[_StoredView | None]) -> ReplayRows | None:
@@ -130,6 +142,14 @@ class ReplaySampler:
                 return _StoredView(client, row, partner, view, block.teacher_version)
         self._unreadable_clients.add(client)
         return None
+
+
+def _list_held_out_locations(blocks: tuple[ReadableBlock, ...]) -> list[tuple[ReadableBlock, int]]:
+    return [
+        (readable, index)
+        for readable in blocks
+        for index in range(HELD_OUT_STRIDE - 1, readable.block.row_count, HELD_OUT_STRIDE)
+    ]
 
 
 def _select_row(blocks: tuple[ReadableBlock, ...], row_draw: float) -> tuple[ReadableBlock, int]:

@@ -31,6 +31,8 @@ MIN_DRAW_FACTOR = 0.125
 """A client at its fair share is drawn this often, relative to an absent one."""
 ABSENT_BATCH_COUNT = 32
 """A client is wholly absent once its share would have given it this many more batches."""
+MIN_MEASURED_ABSENCE = 0.25
+"""After this fraction of ABSENT_BATCH_COUNT, a client is in `ReplayPlan.absent_clients`."""
 MAX_SHARE_FACTOR = 16
 """An absent client keeps at most this multiple of its fair share, so that a network's first clients
 do not restrain hundreds of later ones."""
@@ -39,10 +41,15 @@ MIN_LABEL_FREQUENCY = 1 / 64
 
 
 class ReplayPlan(msgspec.Struct, frozen=True):
-    """Replay weighs `weight` times the live rows, and draws clients by their `draw_weights`."""
+    """Replay weighs `weight` times the live rows, and draws clients by their `draw_weights`.
+
+    Live gradients are damped in the outputs that regress for `absent_clients`. That costs a second
+    pass, so the set is empty below MAX_WEIGHT, where the live clients cancel each other's bias.
+    """
 
     weight: float = MIN_WEIGHT
     draw_weights: dict[str, float] = {}
+    absent_clients: frozenset[str] = frozenset()
 
     @property
     def live_weight(self) -> float:
@@ -91,15 +98,18 @@ class ShareTracker:
         mean_count = weighted_sum / sum(sample_counts[name] for name in counts)
         if any(row_counts.values()):
             self._add_rows(row_counts, fair_shares)
-        absent_fraction, draw_weights = _weigh_clients(
+        absent_fraction, draw_weights, absences = _weigh_clients(
             [ledger[client] for client in fair_shares],
             np.array(list(fair_shares.values())),
             np.array([self._live_shares.get(client, 0.0) for client in fair_shares]),
         )
         min_weight = MIN_WEIGHT * mean_count / FULL_SHARE_SAMPLE_COUNT
+        weight = _compute_weight(max(self._excess, absent_fraction), min_weight)
+        is_absent = (absences >= MIN_MEASURED_ABSENCE) & (weight == MAX_WEIGHT)
         self.plan = ReplayPlan(
-            _compute_weight(max(self._excess, absent_fraction), min_weight),
+            weight,
             dict(zip(fair_shares, draw_weights.tolist(), strict=True)),
+            frozenset(itertools.compress(fair_shares, is_absent)),
         )
 
     def _add_rows(self, row_counts: dict[str, int], fair_shares: dict[str, float]) -> None:
@@ -121,8 +131,8 @@ class ShareTracker:
 
 def _weigh_clients(
     entries: Sequence[LedgerEntry], fair_shares: Floats, live_shares: Floats
-) -> tuple[float, Floats]:
-    """Return the absent clients' part of the training or of any label, and the draw weights."""
+) -> tuple[float, Floats, Floats]:
+    """Return the absent part of the training or of any label, the draw weights and the absences."""
     sample_counts, step_counts, batch_indices = np.array(
         [(entry.sample_count, entry.step_id, entry.batch_index) for entry in entries], float
     ).T.clip(min=1)
@@ -143,7 +153,7 @@ def _weigh_clients(
     deficits = np.maximum(absences, 1 - live_shares / fair_shares).clip(min=MIN_DRAW_FACTOR)
     shares = np.maximum(fair_shares, label_shares.max(axis=1, initial=0))
     absent_fraction = (absences @ label_shares).max(initial=absent_shares.sum())
-    return float(absent_fraction), np.maximum(deficits * shares, absent_shares)
+    return float(absent_fraction), np.maximum(deficits * shares, absent_shares), absences
 
 
 def _compute_weight(excess: float, min_weight: float) -> float:

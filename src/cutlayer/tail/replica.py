@@ -32,6 +32,7 @@ from cutlayer.tail.custom_targets import find_custom_targets
 from cutlayer.tail.grouping import GroupLimits, find_group_limits
 from cutlayer.tail.local_step import create_local_optimizer
 from cutlayer.tail.merge import MAX_GRADIENT, schedule
+from cutlayer.tail.regression import RegressionTracker, damp_correct_gradients
 from cutlayer.tail.replay_loss import ReplayBatch, compute_replay_losses
 from cutlayer.tail.row_clipping import clip_row_gradients, compute_row_limits
 
@@ -133,6 +134,8 @@ class Replica:
         self.set_task(task)
         self.live_weight = 1.0  # See ReplayPlan. It takes effect at the next `rebase`.
         self._merge_weight = 1.0
+        self.is_damping_enabled = False  # See `ReplayPlan.absent_clients`.
+        self._regression = RegressionTracker()
         self.should_group_batches = False
         reserve_huge_pages()
         self._local, self._mismatch = bind_verified_tail(
@@ -168,15 +171,17 @@ class Replica:
     ) -> None:
         """Continue from `training_weights` plus the local steps that they do not yet include."""
         self._local.load(training_weights)
-        self._optimizer.learning_rate = schedule.compute_learning_rates(
+        self._merge_weight = schedule.get_merge_weight(
+            self._task.merge, merged_sample_count, self.live_weight
+        )
+        local_rate = schedule.compute_learning_rates(
             self._task.merge,
             merged_sample_count,
             task=self._task.task,
             has_trained_statistics=self._local.input_scaler.has_trained_statistics(),
         ).local
-        self._merge_weight = schedule.get_merge_weight(
-            self._task.merge, merged_sample_count, self.live_weight
-        )
+        # It falls as the merge's rate does. Otherwise the steps of heavy replay overshoot.
+        self._optimizer.learning_rate = local_rate * math.sqrt(self._merge_weight)
         self.should_group_batches = schedule.should_group_batches(
             self._task.merge, merged_sample_count
         )
@@ -276,6 +281,18 @@ class Replica:
         check_finite("the tail's output", outputs)
         return self._loss.adjust_predictions(outputs, label_counts)
 
+    @_retry_in_float32
+    @convert_allocation_failure()
+    def measure_regression(self, rows: ReplayBatch) -> None:
+        """Score absent clients' held-out `rows` on the local weights. Raises InvalidBatchError."""
+        with self._local.preserve_buffers(), torch.no_grad(), reject_batch_on_error():
+            outputs = self._local.forward(rows.activations, training=False).to("cpu", torch.float32)
+            probabilities, stored_probabilities = (
+                self._loss.compute_probabilities(each, rows.owner_label_counts)
+                for each in (outputs, rows.teacher_outputs)
+            )
+            self._regression.add_rows(probabilities, stored_probabilities, rows.targets)
+
     def _scale_step(self, step: StepInput) -> StepInput:
         scaling = self.update_scaling(step.scaling, step.batch.activations, step.reference_rms)
         return replace(step, scaling=scaling)
@@ -295,8 +312,15 @@ class Replica:
             raise ValueError(f"slot has {len(slot)} values; the tail needs {layout.slot_size}")
         row_counts = [len(step.batch.activations) for step in steps]
         buffers = local.buffers.clone()
+        damping = self._regression.damping if self.is_damping_enabled and steps else None
+        exact_outputs = None
+        if damping is not None and not self._task.clinic.freeze_head:
+            # A head gets the gradient of its whole loss, which takes a pass of its own.
+            with local.preserve_buffers():
+                exact_outputs, _ = self._compute_gradients(steps, None)
         with local.preserve_buffers():
-            outputs, stacks = self._compute_gradients(steps, replay)
+            outputs, stacks = self._compute_gradients(steps, replay, damping=damping)
+            outputs = exact_outputs or outputs
             slot_suffix = self._collect_buffers(buffers, sum(row_counts))
         gradients = self._optimizer.collect_gradients(stacks, len(steps) + bool(replay))
         norms, factors = list(gradients.norms), []
@@ -321,7 +345,11 @@ class Replica:
         return outputs
 
     def _compute_gradients(
-        self, steps: Sequence[StepInput], replay: ReplayBatch | None, is_duplicate: bool = False
+        self,
+        steps: Sequence[StepInput],
+        replay: ReplayBatch | None,
+        is_duplicate: bool = False,
+        damping: Tensor | None = None,
     ) -> tuple[list[StepOutput], list[Tensor]]:
         """Return the steps' outputs, and the parameters' gradients for `replay` and each step."""
         model = self.committed if is_duplicate else self._local
@@ -358,7 +386,8 @@ class Replica:
                 if not (is_finite := row_losses.isfinite().cpu()).all():
                     if not is_finite.any():
                         raise _create_overflow_error("the replay loss")
-                    return self._compute_gradients(steps, replay.select_rows(is_finite))
+                    finite_rows = replay.select_rows(is_finite)
+                    return self._compute_gradients(steps, finite_rows, damping=damping)
                 replay_losses.append(torch.dot(weights, row_losses))
             count_tensors = [
                 torch.tensor(counts, dtype=torch.float32, device=self._device)
@@ -371,6 +400,13 @@ class Replica:
                 for index, each in enumerate(outputs)
                 if self._task.task.has_custom_loss and self._task.replay.ratio and not is_duplicate
             }
+            if damping is not None:
+                outputs = [
+                    self._damp_outputs(each, row_count, counts, damping)
+                    for each, row_count, counts in zip(
+                        outputs, map(len, labels), count_tensors, strict=True
+                    )
+                ]
             losses = list(map(self._loss.compute, outputs, labels, count_tensors))
             gradients, stacks = model.differentiate(
                 losses + replay_losses, inputs * needs_gradient, None if is_duplicate else segments
@@ -392,6 +428,18 @@ class Replica:
             StepOutput(gradient, loss, False, counts, step.scaling, output, targets.get(index))
             for index, (step, gradient, loss, counts, output) in enumerate(columns)
         ], stacks
+
+    def _damp_outputs(
+        self, outputs: Tensor, row_count: int, label_counts: Tensor, damping: Tensor
+    ) -> Tensor:
+        """Under a custom loss, `outputs` may be a tuple or differ from the cached ones in size."""
+        if not (isinstance(outputs, Tensor) and outputs.requires_grad):
+            return outputs
+        if outputs.shape[:1] != (row_count,) or outputs[0].numel() != len(damping):
+            return outputs
+        return damp_correct_gradients(
+            outputs, self._loss.add_offset(outputs, label_counts), damping
+        )
 
     def _prepare_replay(self, replay: ReplayBatch) -> tuple[Tensor, Tensor]:
         """Return activations and row weights with which no extreme row affects the others."""

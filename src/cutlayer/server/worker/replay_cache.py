@@ -49,6 +49,8 @@ _PASS_WEIGHT = 256
 """A pass weighs as much as this many live rows. With more, its local step could overshoot."""
 _FIXED_RATIO_ROW_COUNT = 32
 """A fixed ratio waits until this many rows are pending, as each pass has a fixed cost."""
+_MEASURED_ROW_COUNT = 16
+"""Each replay pass first scores this many held-out rows of absent clients."""
 _RESEAL_BYTE_COUNT = 2 * REFRESH_BYTE_COUNT
 """Stale blocks fill the node's queue up to this length, so they take precedence over refreshes."""
 _MAX_COMPRESSION_RATIO = 8
@@ -168,7 +170,22 @@ class WorkerCache:
     def _draw_replay_batch(self, row_weight: float, row_count: int) -> ReplayBatch | None:
         # The plan is stale while the cache process is down or hangs.
         draw_weights = self._plan.draw_weights | dict.fromkeys(self._link.inactive_clients, 0.0)
-        rows = self.sampler.draw_rows(row_count, draw_weights)
+        self._measure_regression(draw_weights)
+        return self._create_batch(self.sampler.draw_rows(row_count, draw_weights), row_weight)
+
+    def _measure_regression(self, draw_weights: dict[str, float]) -> None:
+        """Run only in a replay pass's turn, when the replica holds the local weights."""
+        weights = {client: draw_weights.get(client, 0.0) for client in self._plan.absent_clients}
+        batch = self._create_batch(self.sampler.draw_held_out_rows(_MEASURED_ROW_COUNT, weights), 0)
+        if batch and batch.is_teacher_stale is not None and not batch.is_teacher_stale.all():
+            try:
+                self._replica.measure_regression(batch.select_rows(~batch.is_teacher_stale))
+            except InvalidBatchError as error:
+                logger.warning("skipped the held-out rows of absent clients: %s", error)
+
+    def _create_batch(
+        self, rows: sampling.ReplayRows | None, row_weight: float
+    ) -> ReplayBatch | None:
         if rows is None:
             return None
         owners = [cache for owner in rows.owners if (cache := self._clients[owner])]
@@ -240,6 +257,7 @@ class WorkerCache:
         elif isinstance(instruction, PlanUpdate):
             self._plan = instruction.plan
             self._replica.live_weight = self._plan.live_weight if self._ratio else 1.0
+            self._replica.is_damping_enabled = bool(self._plan.absent_clients)
         else:
             for client in self._collector.list_clients():
                 self._collector.discard_client(client)

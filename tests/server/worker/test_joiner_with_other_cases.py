@@ -1,0 +1,80 @@
+"""A joiner whose positives differ from an absent client's leaves that client's sensitivity."""
+
+import pytest
+import torch
+
+from cutlayer import Client
+from cutlayer.bench.cluster.local import LocalCluster, wait_until
+from tests.admin.harness import get_client_status
+
+FEATURE_COUNT = 1024
+"""The features outnumber the cached rows, so the tail can memorize those."""
+TASK = f"""
+merge = {{rule = "sum", learning_rate = 0.02, local_learning_rate = 0.02}}
+clinic = {{wire_format = "float32"}}
+[task]
+tail = "linear:build_tail"
+activation_shape = [{FEATURE_COUNT}]
+"""
+TAIL = f"""
+import torch
+
+def build_tail(output_count=1):
+    tail = torch.nn.Linear({FEATURE_COUNT}, output_count)
+    tail.weight.data.zero_()
+    tail.bias.data.zero_()
+    tail.weight.data[-1, 0] = 1
+    return tail
+
+def build_softmax_tail():
+    return build_tail(2)
+
+def compute_loss(outputs, labels):
+    return torch.nn.functional.binary_cross_entropy_with_logits(outputs, labels)
+"""
+
+
+def draw_rows(generator, row_count, is_joiner):
+    """The joiner's negatives lie between the absent client's classes, in feature 0."""
+    classes = torch.arange(row_count) % 2
+    activations = 0.3 * torch.randn(row_count, FEATURE_COUNT, generator=generator)
+    activations[:, 0] += -0.5 if is_joiner else 2 * classes - 1
+    activations[:, 1] += 4 * classes * is_joiner
+    return activations, classes
+
+
+@pytest.mark.parametrize(
+    "settings",
+    [
+        'loss = "multilabel"\nclass_count = 1',
+        'loss = "multilabel"\nclass_count = 1\nbalance_labels = false',
+        'loss = "linear:compute_loss"',
+        'loss = "cross_entropy"\nclass_count = 2',
+    ],
+)
+def test_absent_client_keeps_its_sensitivity(tmp_path, settings):
+    is_softmax, generator = "cross_entropy" in settings, torch.Generator().manual_seed(0)
+    task = TASK.replace("build_tail", "build_softmax_tail") if is_softmax else TASK
+    (tmp_path / "task.toml").write_text(task + settings)
+    (tmp_path / "linear.py").write_text(TAIL)
+
+    def train_steps(client, step_count, is_joiner):
+        for _ in range(step_count):
+            activations, classes = draw_rows(generator, 32, is_joiner)
+            client.train_step(activations, classes if is_softmax else classes[:, None].float())
+
+    def measure_recalls(client, is_joiner):
+        activations, classes = draw_rows(torch.Generator().manual_seed(1), 1024, is_joiner)
+        logits = torch.cat([client.predict(batch) for batch in activations.split(128)])
+        predictions = logits.argmax(dim=1) if is_softmax else logits[:, 0] > 0
+        return (predictions == classes).float().view(-1, 2).mean(dim=0)
+
+    with LocalCluster(tmp_path, 1, tmp_path / "task.toml") as cluster:
+        directories = cluster.join_clients(["absent", "joiner"])
+        with Client(directories[0]) as absent, Client(directories[1]) as joiner:
+            train_steps(absent, 32, is_joiner=False)
+            wait_until(lambda: get_client_status(cluster, "absent").cached_samples == 384)
+            print("R",measure_recalls(absent, is_joiner=False))
+            for _ in range(3):
+                train_steps(joiner, 200, is_joiner=True)
+                print("R",measure_recalls(absent, is_joiner=False), measure_recalls(joiner, is_joiner=True))
