@@ -186,3 +186,15 @@ def test_a_block_of_an_earlier_release_is_replayed_whole_and_scored(tmp_path, mo
     scored = cache.sampler.read_held_out_rows("a", 128)
     assert len(scored.owners) == 8
     np.testing.assert_array_equal(scored.teacher_outputs, predict(scored.activations))
+
+
+def test_held_out_rows_are_drawn_from_the_given_clients(tmp_path):
+    cache = Cache(tmp_path)
+    for client, row_count in ("a", 12), ("b", 12), ("without-held-out-rows", 3):
+        cache.add_block(
+            client, row_count, np.arange(row_count).reshape(-1, 1, 1, 1) * np.ones(cache.shape)
+        )
+    rows = cache.sampler.draw_held_out_rows(200, {"a": 1.0, "without-held-out-rows": 1.0})
+    assert set(rows.owners) == {"a"}
+    assert set(np.unique(rows.activations.round())) == {3, 7, 11}
+    assert cache.sampler.draw_held_out_rows(16, {}) is None

@@ -172,3 +172,9 @@ def test_absent_third_with_other_label_mixes_gets_a_small_weight():
     plan = ShareModel(600, frequencies.__getitem__).train(range(400), 20_000, 200)
     assert plan.weight == MIN_WEIGHT
     assert get_drawn_fraction(plan, range(400, 600)) > 0.75
+
+
+def test_absent_clients_are_listed_only_at_the_full_weight():
+    model = ShareModel(24)
+    assert not model.train(range(4, 24), 2048).absent_clients
+    assert model.train([22, 23], 512).absent_clients == set(map(str, range(22)))

@@ -35,11 +35,12 @@ def compute_loss(outputs, labels):
 
 
 def draw_rows(generator, row_count, is_joiner):
-    """The joiner's negatives lie between the absent client's classes, in feature 0."""
+    """The joiner's negatives differ from the absent client's positives only in feature 2."""
     classes = torch.arange(row_count) % 2
     activations = 0.3 * torch.randn(row_count, FEATURE_COUNT, generator=generator)
-    activations[:, 0] += -0.5 if is_joiner else 2 * classes - 1
+    activations[:, 0] += 1 if is_joiner else 2 * classes - 1
     activations[:, 1] += 4 * classes * is_joiner
+    activations[:, 2] += 2 * is_joiner
     return activations, classes
 
 
@@ -48,7 +49,7 @@ def draw_rows(generator, row_count, is_joiner):
     [
         'loss = "multilabel"\nclass_count = 1',
         'loss = "multilabel"\nclass_count = 1\nbalance_labels = false',
-        'loss = "linear:compute_loss"',
+        'loss = "linear:compute_loss"\nclass_count = 1',
         'loss = "cross_entropy"\nclass_count = 2',
     ],
 )
@@ -74,7 +75,6 @@ def test_absent_client_keeps_its_sensitivity(tmp_path, settings):
         with Client(directories[0]) as absent, Client(directories[1]) as joiner:
             train_steps(absent, 32, is_joiner=False)
             wait_until(lambda: get_client_status(cluster, "absent").cached_samples == 384)
-            print("R",measure_recalls(absent, is_joiner=False))
-            for _ in range(3):
-                train_steps(joiner, 200, is_joiner=True)
-                print("R",measure_recalls(absent, is_joiner=False), measure_recalls(joiner, is_joiner=True))
+            train_steps(joiner, 600, is_joiner=True)
+            assert measure_recalls(absent, is_joiner=False).min() > 0.9
+            assert measure_recalls(joiner, is_joiner=True).min() > 0.85

@@ -102,3 +102,14 @@ def test_heavy_replay_does_not_discount_a_large_batch_twice(row_count, expected)
 def test_muon_rate_stops_growing_at_36_batches_by_default(settings, batch_weight, expected):
     rates = compute_learning_rates(settings, 0, batch_weight)
     assert rates.merge == pytest.approx(expected)
+
+
+def test_heavy_replay_lowers_the_local_rate_like_the_merge_rate():
+    changes = []
+    for live_weight in (1.0, 0.5):
+        harness = Harness(create_task(rule="muon"))
+        harness.replica.live_weight = live_weight
+        harness.rebase()
+        losses = [harness.train(create_batch(32))[0].loss for _ in range(2)]
+        changes.append(losses[0] - losses[1])
+    assert changes[1] == pytest.approx(changes[0] / 2, rel=0.2)

@@ -1,0 +1,85 @@
+"""Live gradients are damped in the outputs that regress on absent clients' held-out rows."""
+
+from dataclasses import replace
+
+import numpy as np
+import pytest
+import torch
+from torch.nn import functional
+
+from cutlayer.tail.regression import RegressionTracker, damp_correct_gradients
+from tests.tail.harness import CLASS_COUNT, Harness, create_batch, create_replay_batch, create_task
+
+
+def add_gains(tracker, gains, target=1.0, update_count=32):
+    """Add rows whose probabilities have moved from 0.5 by `gains`."""
+    stored = torch.full((16, len(gains)), 0.5)
+    for _ in range(update_count):
+        tracker.add_rows(stored + torch.tensor(gains), stored, torch.full_like(stored, target))
+
+
+@pytest.mark.parametrize(("target", "expected"), [(1, [1, 0, 0]), (0, [0, 0, 1])])
+def test_only_an_output_that_moves_away_from_its_label_is_damped(target, expected):
+    tracker = RegressionTracker()
+    add_gains(tracker, [-0.04, 0.0, 0.04], target)
+    assert tracker.damping.tolist() == expected
+
+
+@pytest.mark.parametrize("target", [-1, 0.5])
+def test_unknown_and_undirected_targets_cause_no_damping(target):
+    tracker = RegressionTracker()
+    add_gains(tracker, [-0.3, 0.3], target)
+    assert tracker.damping is None
+
+
+def test_fall_from_a_peak_is_damped_until_the_output_recovers():
+    tracker = RegressionTracker()
+    add_gains(tracker, [0.2])
+    assert tracker.damping is None
+    add_gains(tracker, [0.16])
+    assert tracker.damping.tolist() == [1]
+    add_gains(tracker, [0.21])
+    assert tracker.damping is None
+
+
+def test_damping_of_an_output_ends_when_no_rows_have_its_label():
+    tracker = RegressionTracker()
+    add_gains(tracker, [-0.04])
+    add_gains(tracker, [0.0], target=-1, update_count=10_000)
+    assert tracker.damping.item() < 0.01
+
+
+def compute_gradients(loss, logits, labels, damping):
+    """Return the plain and the damped gradient."""
+    outputs = torch.tensor(logits, requires_grad=True)
+    damped = damp_correct_gradients(outputs, outputs, torch.tensor(damping))
+    return [torch.autograd.grad(loss(each, labels), outputs)[0] for each in (outputs, damped)]
+
+
+def test_misclassified_finding_keeps_its_gradient():
+    logits, labels = [[1.0, 1], [-2, -2], [1, 1]], torch.tensor([[1.0, 1], [0, 0], [0, 0]])
+    loss = functional.binary_cross_entropy_with_logits
+    plain, damped = compute_gradients(loss, logits, labels, [0.75, 0])
+    torch.testing.assert_close(damped, plain * torch.tensor([[0.25, 1], [0.25, 1], [1, 1]]))
+
+
+def test_damped_softmax_gradient_does_not_lower_a_class_by_raising_the_label():
+    logits, labels = [[2.0, 1, 0]] * 2, torch.tensor([0, 2])
+    plain, damped = compute_gradients(functional.cross_entropy, logits, labels, [0.0, 1, 0])
+    torch.testing.assert_close(damped[0], plain[0, 2] * torch.tensor([-1, 0, 1]))
+    torch.testing.assert_close(damped[1], plain[1])
+
+
+def test_head_gets_the_exact_gradient_while_the_tails_is_damped():
+    results = []
+    for is_enabled in (False, True):
+        harness, rows = Harness(create_task()), create_replay_batch(64)
+        targets = torch.eye(CLASS_COUNT)[torch.arange(64) % CLASS_COUNT]
+        harness.replica.measure_regression(replace(rows, teacher_outputs=targets, targets=targets))
+        harness.replica.is_damping_enabled = is_enabled
+        results.append(harness.train(create_batch(64)))
+    (plain_output, plain_slot), (output, slot) = results
+    assert output.loss == plain_output.loss
+    torch.testing.assert_close(output.gradient, plain_output.gradient)
+    count = harness.layout.parameter_count
+    assert not np.allclose(slot[:count], plain_slot[:count], atol=1e-4)
