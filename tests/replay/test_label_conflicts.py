@@ -128,12 +128,14 @@ def test_inverted_labels_in_sorted_batches_conflict():
     assert find_conflicts(outputs, labels, True)
 
 
-@pytest.mark.xfail(reason="a confounder of two softmax classes looks like their swap", strict=True)
-def test_correct_labels_that_contradict_a_confounder_are_no_permutation():
+@pytest.mark.parametrize(("swapped_fraction", "is_permutation"), [(1.0, True), (0.35, False)])
+def test_a_confounder_in_a_softmax_is_no_permutation(swapped_fraction, is_permutation):
+    """The tail takes all rows of class 0 for class 1, and those of class 1 for several classes."""
     generator = np.random.default_rng(0)
     classes = generator.integers(3, size=512)
-    # The tail knows class 1 by the patient's age, and here only class 0 has patients of that age.
-    outputs = 4 * np.eye(3, dtype=np.float32)[np.array([1, 0, 2])[classes]]
-    outputs += generator.standard_normal(outputs.shape, np.float32)
-    conflicts = find_conflicts(outputs, np.eye(3, dtype=np.float32)[classes], is_multilabel=False)
-    assert not any(each.is_permutation for each in conflicts)
+    predictions = np.array([1, 0, 2])[classes]
+    outputs = 4 * np.eye(4)[predictions] + generator.standard_normal((512, 4))
+    outputs[(classes == 1) & (generator.random(512) > swapped_fraction), 3] += 8
+    conflicts = find_conflicts(outputs.astype(np.float32), np.eye(4)[classes], is_multilabel=False)
+    assert [(each.class_index, each.matching_index) for each in conflicts] == [(0, 1), (1, 0)]
+    assert all(each.is_permutation == is_permutation for each in conflicts)

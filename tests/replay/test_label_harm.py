@@ -97,17 +97,20 @@ def test_only_a_lasting_permutation_is_harmful_without_a_loss(conflict, has_publ
     assert harm == expected
 
 
-def test_an_occasional_permutation_does_not_add_up():
-    tracker = HarmTracker(LABELS, is_multilabel=True, has_public_head=True)
-    for conflict in [PERMUTATION, MATCH] * 2 * MIN_PERMUTATION_COUNT:
-        assert tracker.find_harm(OUTPUTS, OUTPUTS > THRESHOLD, [conflict]) is None
-
-
 def test_correcting_a_confounder_is_no_harm_while_the_classes_separate_as_well():
     outputs, labels = draw_rows(512, seed=1)
     labels[:, 1] = 1 - labels[:, 1]
     (conflict,) = find_conflicts(outputs, labels, is_multilabel=True)
     assert not any(list_harms(conflict, [OUTPUTS, *[0.85 * OUTPUTS] * 10]))
+
+
+@pytest.mark.xfail(reason="they have the outputs of an inverted column", strict=True)
+def test_correct_labels_against_a_confounder_are_not_refused_for_a_loss():
+    outputs, ages = draw_rows(512, seed=1)
+    labels = ages.copy()
+    labels[:, 1] = 1 - ages[:, 1]  # Output 1 follows the age, and only the other age is ill.
+    (conflict,) = find_conflicts(outputs, labels, is_multilabel=True)
+    assert not any(list_harms(conflict, [OUTPUTS, LOWER_SENSITIVITY, LOWER_SENSITIVITY]))
 
 
 @pytest.mark.parametrize(("has_cases", "is_harmful"), [(True, True), (False, False)])

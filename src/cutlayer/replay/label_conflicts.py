@@ -124,15 +124,9 @@ def find_conflicts(outputs: Floats, labels: Floats, is_multilabel: bool) -> list
     matches = _find_matches(windows)
     if not matches:
         return _find_misses(windows, is_full=len(labels) >= WINDOW_ROW_COUNTS[-1])
-    # A softmax of two classes has one log odds, so a swap cannot be told from an inversion.
-    can_permute = is_multilabel or windows[-1].is_judged.sum() > 2
+    permuted = matches if is_multilabel else _filter_softmax_matches(matches, windows[:2][-1])
     return [
-        Conflict(
-            index,
-            match,
-            float(windows[0].deviations[match]),
-            is_permutation=bool(can_permute) and _is_in_cycle(index, matches),
-        )
+        Conflict(index, match, float(windows[0].deviations[match]), _is_in_cycle(index, permuted))
         for index, match in matches.items()
     ]
 
@@ -155,8 +149,25 @@ def _find_matches(windows: Sequence[Margins]) -> dict[int, int]:
     return matches
 
 
+def _filter_softmax_matches(matches: Mapping[int, int], margins: Margins) -> dict[int, int]:
+    """Return the matches whose output is the largest on most positives of their class.
+
+    If a confounder raises a wrong output on one class's rows, it lowers the right one, which then
+    matches other labels by contrast. With two classes, that cannot be told from a swap.
+    """
+    if margins.is_judged.sum() <= 2:
+        return {}
+    predictions = margins.outputs.argmax(axis=1)
+    return {
+        index: match
+        for index, match in matches.items()
+        if 2 * (predictions[margins.positives[:, index]] == match).sum()
+        > margins.positives[:, index].sum()
+    }
+
+
 def _is_in_cycle(index: int, matches: Mapping[int, int]) -> bool:
-    current = matches[index]
+    current = index
     for _ in matches:
         if (current := matches.get(current, -1)) == index:
             return matches[index] != index

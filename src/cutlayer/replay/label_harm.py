@@ -63,8 +63,6 @@ class HarmTracker:
         """Return the harm by one of the current `conflicts`, given the tail's latest results."""
         margins = Margins(outputs, self._labels, self._is_multilabel, MIN_REFERENCE_LABEL_COUNT)
         self._is_learned |= margins.is_judged & (margins.effects >= margins.min_related_effects)
-        previous_counts = self._permutation_counts
-        self._permutation_counts = previous_counts - Counter(list(previous_counts))  # They decay.
         for conflict in conflicts:
             index, match = conflict.class_index, conflict.matching_index
             if not self.is_learned(index):
@@ -73,7 +71,7 @@ class HarmTracker:
             if not conflict.is_ambiguous and conflict.deviation >= min_deviation:
                 self._confirmation_counts[index, match, conflict.is_missing] += 1
                 if conflict.is_permutation and self._has_public_head:
-                    self._permutation_counts[index, match] = previous_counts[index, match] + 1
+                    self._permutation_counts[index, match] += 1
             if self._permutation_counts[index, match] >= MIN_PERMUTATION_COUNT:
                 return Harm(conflict)
             harm = self._update_scores(conflict, margins, decisions[:, index])

@@ -180,6 +180,18 @@ async def test_a_client_whose_labels_turn_to_zero_is_examined():
     assert (client, conflict.class_index, conflict.is_ambiguous) == ("established", 1, False)
 
 
+async def test_a_run_of_negatives_after_a_run_of_positives_is_no_evidence():
+    link = Mock(version=Mock(number=1, sample_count=0, restores=()), inactive_clients=())
+    queue = Mock(run_committed=AsyncMock(return_value=(None, 0)))
+    monitor = LabelMonitor(Mock(task=SETTINGS, replay=Mock(ratio="auto")), link, queue, Mock())
+    output = Mock(outputs=4 * torch.eye(2).repeat(16, 1), label_counts=(1000, 1000))
+    for index, label in enumerate([0] * 12 + [1] * 8 + [0] * 32):
+        batch = Mock(labels=torch.full((32,), label), digest=bytes([index]))
+        monitor.add_batch("sorted", batch, output)
+        await monitor._check_client("sorted", monitor._windows["sorted"])
+    queue.run_committed.assert_not_called()
+
+
 async def test_only_random_labels_are_excused_by_the_other_clients_losses(caplog):
     node = Mock(task=Mock(task=SETTINGS))
     node.driver.version = Mock(

@@ -84,6 +84,7 @@ class _ClientWindow:
     first_version: int
     batches: dict[bytes, _LiveBatch] = field(default_factory=dict)
     label_counts: LabelCounts = ()
+    has_sorted_positives: bool = False
     total_row_count: int = 0
     checked_row_count: int = 0
     episode: _Episode | None = None
@@ -159,11 +160,17 @@ class LabelMonitor:
         outputs, labels = np.concatenate(batch_outputs), np.concatenate(batch_labels)
         if len(labels) < CHECK_ROW_COUNT:
             return []
-        rows = self._create_labeled_rows(labels, window.label_counts)
-        decisions = rows.predict_labels(torch.from_numpy(outputs)).numpy()
-        conflicts = find_missing_classes(outputs, decisions, labels, rows.frequencies.numpy())
-        is_sorted = find_sorted_classes(labels, list(map(len, batch_labels)))
         is_multilabel = self._settings.is_multilabel
+        is_sorted = find_sorted_classes(labels, list(map(len, batch_labels)))
+        # Labels that turn to zero look sorted too, but their positives never become more frequent.
+        positives = labels > 0.5
+        is_rising = positives[-CHECK_ROW_COUNT:].mean(axis=0) > 2 * positives.mean(axis=0)
+        window.has_sorted_positives |= bool((is_sorted & is_rising).any())
+        conflicts: list[Conflict] = []
+        if not window.has_sorted_positives:
+            rows = self._create_labeled_rows(labels, window.label_counts)
+            decisions = rows.predict_labels(torch.from_numpy(outputs)).numpy()
+            conflicts += find_missing_classes(outputs, decisions, labels, rows.frequencies.numpy())
         if is_multilabel or not is_sorted.any():  # In a softmax, one output moves all the others.
             conflicts += find_conflicts(outputs, np.where(is_sorted, -1, labels), is_multilabel)
         return conflicts
