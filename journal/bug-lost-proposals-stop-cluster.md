@@ -36,7 +36,7 @@ the coordinator as slow. `status` then names it, and the existing handover repla
 
 **Options that lost.** Resigning was not built: the lowest node would take the role, and it may be the sender whose own link is at fault.
 Moving etcd's leadership before the handover was built on the guess that the successor could not swap otherwise. The leave took 0.4 s with
-it too, so it was removed.
+it too, so it was removed. That was [a mistake](bug-badly-connected-coordinator-keeps-role.md).
 
 **Cost.** If only one server has work and its own link is at fault, the role moves between the others for no gain, and `status` names the
 coordinator along with the sender. If a majority's outgoing links are at fault, the role goes to one of them, whose proposals are lost. A

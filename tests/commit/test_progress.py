@@ -264,3 +264,40 @@ def test_commits_resume_quickly_when_a_slow_server_is_needed_for_the_majority(
     cluster.paused, paused_at = set(others[: server_count // 2]), cluster.now
     commit_command(cluster, cluster.coordinator)
     assert cluster.now - paused_at < 2
+
+
+def test_sender_succeeds_a_coordinator_that_the_other_follower_cannot_connect_to():
+    cluster = ScriptedCluster()
+    coordinator, (sender, other) = cluster.coordinator, cluster.followers
+    cluster.get_delay = lambda *link: 1e6 * (set(link) == {coordinator, other})
+    hold_large_incoming_messages(cluster, coordinator)
+    request_id = cluster.train_step(sender, "a", 1)
+    cluster.run_until(lambda: request_id in cluster.answers, timeout=9)
+    assert isinstance(cluster.answers[request_id], Publish)
+    assert cluster.get_counts("a", 1) == [1]
+
+
+@pytest.mark.parametrize(("lag_seconds", "max_seconds"), [(5, 1.5), (0.5, 4)])
+def test_server_that_cannot_catch_up_does_not_coordinate(lag_seconds, max_seconds):
+    cluster = ScriptedCluster(5)
+    lagging_index, *_, other = cluster.followers
+    hold_large_incoming_messages(cluster, lagging_index)
+    commit_command(cluster, other)
+    cluster.run_for(lag_seconds)
+    cluster.paused, paused_at = {cluster.coordinator}, cluster.now
+    commit_command(cluster, other)
+    assert cluster.now - paused_at < max_seconds
+
+
+def test_role_leaves_each_of_many_successive_partitions_within_seconds():
+    cluster = ScriptedCluster(5)
+    for _ in range(5):
+        old, (*others, bridge, isolated) = cluster.coordinator, cluster.followers
+        groups = [{old, isolated}, {old, bridge}, {bridge, *others}]
+        cluster.should_hold = lambda sender, recipient, _, groups=groups: (
+            not any({sender, recipient} <= each for each in groups)
+        )
+        cluster.run_until(lambda old=old: cluster.coordinator != old, timeout=12)
+        cluster.drop_messages()
+        cluster.should_hold = lambda *_: False
+        cluster.run_for(2)

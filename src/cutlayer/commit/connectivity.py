@@ -42,7 +42,10 @@ def find_link_fault(
             senders = list_flagged(RESENDING_GAUGE)
             if not senders or coordinator not in list_flagged(IDLE_GAUGE):
                 return None
-        if len(senders) < majority:
+        unconnected = {
+            index for index, each in heartbeats.items() if each.voting and not each.has_coordinator
+        }
+        if len(senders | unconnected) < majority:
             excluded |= senders  # The fault may be theirs, and their proposals would be lost too.
         names = ", ".join(map(str, sorted(senders)))
         reason = f"contributions of server(s) {names} do not reach it; check the links and MTU"

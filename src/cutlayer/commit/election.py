@@ -100,7 +100,8 @@ class Election:
         if self.is_retired:
             return
         record = self._chain.record
-        is_eligible = self.may_lead and self.has_majority and not self._chain.alarm
+        may_lead = self.may_lead and not self._is_behind_peer()
+        is_eligible = may_lead and self.has_majority and not self._chain.alarm
         if self.leading_epoch != record.epoch or not is_eligible:
             self.leading_epoch = None
         may_swap = self._next_swap_at is not None and self._context.now >= self._next_swap_at
@@ -108,10 +109,17 @@ class Election:
             self._start_voting(may_swap and is_log_ready)
             return
         is_successor = is_eligible and self.handover.should_replace(record.coordinator)
-        if (self._should_campaign() or is_successor) and self.may_lead and may_swap:
+        if (self._should_campaign() or is_successor) and may_lead and may_swap:
             self._swap_record(
                 replace(record, epoch=record.epoch + 1, coordinator=self._context.index)
             )
+
+    def _is_behind_peer(self) -> bool:
+        """A coordinator needs the committed version, and this node may be unable to fetch it."""
+        number = self._chain.version.number
+        return self._chain.lag_seconds > self._context.timeouts.lag and any(
+            heartbeat.voting and heartbeat.number > number for heartbeat in self._connected.values()
+        )
 
     def _update_connected(self) -> None:
         self._connected = {

@@ -10,6 +10,7 @@ from cutlayer.commit.slowness import Slowness, collect_server_times, find_slow_s
 
 MIN_DELAY_SECONDS = 2.0
 MAX_DELAY_SECONDS = 600.0
+MAX_LINK_FAULT_DELAY_SECONDS = 8.0
 BACKOFF_FACTOR = 4
 BACKOFF_RESET_SECONDS = 15.0
 MAX_IGNORED_SECONDS = 1.0
@@ -24,8 +25,9 @@ class _HandoverTimer:
     Bursts can be further apart than that, so a handover soon after another multiplies it too.
     """
 
-    def __init__(self, context: Context) -> None:
+    def __init__(self, context: Context, max_delay_seconds: float) -> None:
         self._context = context
+        self._max_delay_seconds = max_delay_seconds
         self._delay_seconds = MIN_DELAY_SECONDS
         self._reset_seconds = BACKOFF_RESET_SECONDS
         self._fault_seconds = 0.0
@@ -38,7 +40,7 @@ class _HandoverTimer:
 
     def observe_new_coordinator(self) -> None:
         if self._fault_seconds:
-            self._delay_seconds = min(MAX_DELAY_SECONDS, BACKOFF_FACTOR * self._delay_seconds)
+            self._delay_seconds = min(self._max_delay_seconds, BACKOFF_FACTOR * self._delay_seconds)
             longer_seconds = BACKOFF_FACTOR * self._reset_seconds
             is_repeated = self._context.now < self._handed_over_at + longer_seconds
             self._reset_seconds = (
@@ -67,7 +69,8 @@ class Handover:
         self._context = context
         self._coordinator: int | None = None
         self.successor: int | None = None
-        self._slowness_timer, self._link_timer = _HandoverTimer(context), _HandoverTimer(context)
+        self._slowness_timer = _HandoverTimer(context, MAX_DELAY_SECONDS)
+        self._link_timer = _HandoverTimer(context, MAX_LINK_FAULT_DELAY_SECONDS)
         self._compared_at = context.now
 
     def should_replace(self, coordinator: int) -> bool:
