@@ -56,6 +56,7 @@ copy of the disk) does not void a listing that is still in flight. It fetches th
 seconds of the listing, and until then the block has one copy fewer. A rotation at every start would
 close the window, but versions that servers commit by themselves at each start would hide a small
 rollback of all disks from the clients' receipts. The simulation leaves this case out.
+[A later fix](bug-block-listed-with-one-copy-too-few.md) closed the window.
 
 ## What cannot be survived
 

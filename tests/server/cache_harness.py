@@ -31,10 +31,10 @@ async def wait_until(condition):
             await asyncio.sleep(0.01)
 
 
-def commit_command(version, command, policy):
+def commit_command(version, command, policy, is_new_epoch=False):
     """Return the version after a round with only `command`."""
     contribution = Contribution(0, 0, (), (command,), b"", 0)
-    return merge_round(version, 0, [(0, contribution)], None, policy.update_cache)[1]
+    return merge_round(version, 0, [(0, contribution)], None, policy.update_cache, is_new_epoch)[1]
 
 
 class FakeNode:

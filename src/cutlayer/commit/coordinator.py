@@ -48,6 +48,7 @@ class Coordinator:
         self.epoch = epoch
         self._context = context
         self._chain = chain
+        self._first_number = chain.record.number
         self._claims = ClaimTable(context, epoch, self._get_claim_number)
         self._incarnations: dict[int, int] = defaultdict(int)
         self._queues: dict[int, dict[int, Contribution]] = defaultdict(dict)
@@ -129,6 +130,7 @@ class Coordinator:
                 new_round.contributions,
                 self._context.merge_rule,
                 self._context.update_cache,
+                self._chain.version.number == self._first_number,
             )
             self._context.actions.append(RunMerge(compute, partial(self._finish_merge, new_round)))
 

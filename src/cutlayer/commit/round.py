@@ -2,6 +2,8 @@
 
 from collections.abc import Sequence
 
+from msgspec.structs import replace
+
 from cutlayer.commit.actions import CachePolicy, MergeResult
 from cutlayer.commit.messages import Contribution
 from cutlayer.protocol.cache_records import CacheCommand
@@ -26,14 +28,21 @@ def merge_round(
     contributions: Sequence[tuple[int, Contribution]],
     rule: MergeArithmetic,
     update_cache: CachePolicy,
+    is_new_epoch: bool = False,
 ) -> MergeResult:
-    """Merge `contributions`, given as (node, contribution). Return None if that overflows."""
+    """Merge `contributions`, given as (node, contribution). Return None if that overflows.
+
+    An epoch's first round raises the escrow revision. A server that restarted may have lost files
+    that it had confirmed, so no cache command may commit that rests on an earlier reply.
+    """
     ledger: dict[str, LedgerEntry] = {}
     batch_count, sample_count = version.batch_count, version.sample_count
     registry = RegistryChanges(version)
     cache_commands: list[CacheCommand] = []
     task_commands: list[TaskCommand] = []
     replica_counts: dict[int, int] = {}
+    is_outdated = is_new_epoch and bool(version.escrow_keys)
+    valid_revisions = (None,) if is_outdated else (None, version.escrow_revision)
     for node, contribution in contributions:
         replica_counts[node] = max(replica_counts.get(node, 0), contribution.replica_count)
         for step in contribution.steps:
@@ -47,8 +56,11 @@ def merge_round(
                 task_commands.append(command)
             elif not isinstance(command, CacheCommand):
                 registry.apply(command)
-            elif command.escrow_revision in (None, version.escrow_revision):
+            elif command.escrow_revision in valid_revisions:
                 cache_commands.append(command)
+    if is_outdated and not registry.escrow_keys:
+        index, key = min(version.escrow_keys.items())
+        registry.escrow_keys[index] = replace(key, generation=key.generation + 1)
 
     for name, record in registry.clients.items():
         if record.state == "left":

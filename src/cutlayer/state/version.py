@@ -96,7 +96,7 @@ class Version(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
     @property
     def escrow_revision(self) -> int:
-        """A number that increases whenever a server replaces its escrow key."""
+        """A number that increases whenever a server replaces its escrow key, and in each epoch."""
         return sum(key.generation for key in self.escrow_keys.values())
 
     task: TaskRecord | None = None

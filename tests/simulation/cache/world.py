@@ -40,6 +40,7 @@ class CacheWorld:
         self.unrepaired_indices = set(range(self.server_count))
         self.statistics = Counter()
         self.history = []
+        self.is_new_epoch = False
         self._is_tracing = is_tracing
         self._long_delay_probability = self.generator.choice((0, 0.02, 0.1))
         self._policy = QuotaPolicy(self.settings)
@@ -85,7 +86,8 @@ class CacheWorld:
     def _commit_now(self, command):
         if not self.has_majority():
             return False
-        self.version = commit_command(self.version, command, self._policy)
+        self.version = commit_command(self.version, command, self._policy, self.is_new_epoch)
+        self.is_new_epoch = False
         self._record_event("commits", self.version.number, command)
         self.checker.check_safety()
         for server in self.servers:
@@ -225,7 +227,7 @@ class CacheWorld:
         return server.start()
 
     def _is_listing_block(self):
-        """A disk that keeps its escrow key but loses files does not void the listings in flight."""
+        """A start raises no epoch here, so it does not void the listings in flight."""
         queues = [server.cache._local.queue for server in self.servers if server.cache]
         return self._pending_command_count or any(queue.byte_count for queue in queues)
 
