@@ -17,6 +17,8 @@ from pathlib import Path
 NODE_WATCHDOG_SECONDS = 60
 _PR_SET_PDEATHSIG = 1
 _PR_SET_DUMPABLE = 4
+_SYS_PROCESS_MRELEASE = 448  # From Linux 5.15, on every architecture but Alpha.
+_EXIT_SECONDS = 1.0
 _LIBC = ctypes.CDLL(None)
 
 
@@ -101,7 +103,19 @@ async def stop_child(process: Process | ForkedChild) -> None:
     """Kill `process` and wait for it. Children are crash-safe, so none needs a grace period."""
     with contextlib.suppress(ProcessLookupError):
         process.kill()
-    await process.wait()
+    timer = asyncio.get_running_loop().call_later(_EXIT_SECONDS, _release_memory, process.pid)
+    try:
+        await process.wait()
+    finally:
+        timer.cancel()
+
+
+def _release_memory(pid: int) -> None:
+    """Free the heap of a killed process, which keeps it while a thread waits for a failed disk."""
+    with contextlib.suppress(OSError):
+        descriptor = os.pidfd_open(pid)
+        _LIBC.syscall(_SYS_PROCESS_MRELEASE, descriptor, 0)
+        os.close(descriptor)
 
 
 def _set_parent_death_signal(parent_pid: int) -> None:
