@@ -17,5 +17,16 @@ the backup's date. It requires only that the new version number exceeds those of
 
 **Test.** `tests/server/node/test_wrong_clock.py`.
 
-**Still open.** With one of three servers down, the slower of two clocks wins, and invitations can be expired from the start. Refusing instead
-would also stop renewals and backups (`test_a_slow_clock_dates_nothing_while_another_server_is_down`, expected to fail).
+## A slow clock while a server is down
+
+With one of three servers down, the slower of two clocks won: invitations were expired from the start, certificates ended early, and an expired invitation
+could be redeemed. Two clocks cannot tell which is wrong, and refusing everything would also stop renewals and backups.
+
+**Fix.** The clock gives both middle values. A certificate is valid from the earlier one until a whole lifetime after the later one. `invite` refuses, and names the
+remedy, if they differ by over a tenth of the invitation's lifetime and over a minute. So does a join whose invitation has expired by one of them only.
+
+**Rejected.** Extrapolating the absent server's last reading to break the tie. It is gone after a reboot, and wrong after a suspended virtual machine, which are the two usual causes of a slow clock.
+
+**Cost.** With a server down and another's clock days ahead, invitations and joins used to work, and now wait for a correction. Backups and history points still get the earlier date.
+
+**Tests.** `test_slow_clock_dates_nothing_while_another_server_is_down` and `test_invitation_that_only_a_slow_clock_finds_valid_is_not_redeemed`.

@@ -279,13 +279,17 @@ class ServerDirectory(CredentialDirectory):
         return Identity("anonymous")
 
     def issue_client_certificate(
-        self, name: str, certificate_request_pem: str, issued_at: float | None = None
+        self,
+        name: str,
+        certificate_request_pem: str,
+        issued_at: float | None = None,
+        extra_seconds: float = 0.0,
     ) -> tuple[str, float]:
         """Return a PEM certificate and its expiry time. Only the request's key is used."""
         certificate = self._client_authority.issue_certificate(
             name,
             certificates.get_request_key(certificate_request_pem),
-            datetime.timedelta(days=self.config.client_certificate_days),
+            datetime.timedelta(days=self.config.client_certificate_days, seconds=extra_seconds),
             issued_at=issued_at,
         )
         pem = certificates.encode_certificate(certificate).decode()

@@ -1,6 +1,5 @@
-"""One server of three is ten days ahead, and answers every request."""
+"""One server of three has a wrong clock."""
 
-import contextlib
 import json
 import shutil
 import time
@@ -13,25 +12,37 @@ from msgspec.structs import replace
 from cutlayer import Client
 from cutlayer.admin.client import Admin
 from cutlayer.admin.releases import create_release
-from cutlayer.bench.cluster.local import LocalCluster
+from cutlayer.bench.cluster.local import LocalCluster, wait_until
 from cutlayer.client.state import StateDirectory
-from cutlayer.deployment.certificates import load_certificate
-from cutlayer.deployment.directories import AdminDirectory, write_config
+from cutlayer.deployment.certificates import (
+    create_certificate_request,
+    generate_key,
+    load_certificate,
+)
+from cutlayer.deployment.directories import AdminDirectory, ServerDirectory, write_config
+from cutlayer.protocol.api import JoinRequest
 from cutlayer.protocol.errors import UnavailableError
+from cutlayer.protocol.invitation import digest_secret
+from cutlayer.protocol.records import InvitationRecord
+from cutlayer.server.node.control.enrollment import Enrollment
 from cutlayer.server.node.replication.clock import ClusterClock
 from cutlayer.transport.blocking import run_blocking
 from tests.admin.harness import run_command
 from tests.task.task_harness import TASK_FILE
 
 
-@pytest.fixture(scope="module")
-def cluster(tmp_path_factory):
+def build_clock_prefix(offset):
     library = next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"))
-    local_cluster = LocalCluster(tmp_path_factory.mktemp("clock"), 3, TASK_FILE)
-    local_cluster.command_prefixes[2] = [
-        *("env", f"LD_PRELOAD={library}", "FAKETIME=+10d"),
+    return [
+        *("env", f"LD_PRELOAD={library}", f"FAKETIME={offset}"),
         *("FAKETIME_DONT_FAKE_MONOTONIC=1", "FAKETIME_FORCE_MONOTONIC_FIX=0"),
     ]
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    local_cluster = LocalCluster(tmp_path_factory.mktemp("clock"), 3, TASK_FILE)
+    local_cluster.command_prefixes[2] = build_clock_prefix("+10d")
     with local_cluster:
         yield local_cluster
 
@@ -68,9 +79,36 @@ def test_its_backup_can_be_recovered(cluster, tmp_path):
     run_command(cluster, "recover", tmp_path / "backup", tmp_path / "recovered")
 
 
-@pytest.mark.xfail(strict=True, reason="of two clocks, the earlier one wins")
-async def test_a_slow_clock_dates_nothing_while_another_server_is_down():
-    slow_time = time.time() - 30 * 86400
-    clock = ClusterClock(Mock(), Mock(collect_replies=AsyncMock(return_value={1: slow_time})), 3)
-    with contextlib.suppress(UnavailableError):
-        assert await clock.fetch_time() > slow_time + 86400
+def test_slow_clock_dates_nothing_while_another_server_is_down(tmp_path):
+    with LocalCluster(tmp_path, 3, TASK_FILE) as cluster:
+        invitations = cluster.admin.invite("valid")
+        cluster.kill(2)
+        cluster.command_prefixes[2] = build_clock_prefix("-36h")
+        cluster.start(2)
+        cluster.wait_until_healthy()
+        cluster.kill(0)
+        wait_until(lambda: cluster.admin.get_status().can_commit)
+        with pytest.raises(
+            UnavailableError, match=r"clocks of the running servers differ by 129\d+ s"
+        ):
+            cluster.admin.invite("new", timeout=10)
+
+        started_at = time.time()
+        Client.join(invitations["valid"], tmp_path / "state").close()
+        certificate = load_certificate(StateDirectory(tmp_path / "state").identity_file)
+        days = ServerDirectory(cluster.get_server_directory(1)).config.client_certificate_days
+        assert certificate.not_valid_after_utc.timestamp() > started_at + days * 86400 - 60
+        assert certificate.not_valid_before_utc.timestamp() < started_at - 36 * 3600
+
+
+async def test_invitation_that_only_a_slow_clock_finds_valid_is_not_redeemed():
+    now, node = time.time(), Mock(driver=AsyncMock())
+    peers = Mock(collect_replies=AsyncMock(return_value={1: now - 30 * 86400}))
+    node.clock = ClusterClock(Mock(), peers, 3)
+    node.driver.version.invitations = {digest_secret("secret"): InvitationRecord("a", now - 3600)}
+    request = JoinRequest(
+        secret="secret", certificate_request=create_certificate_request(generate_key())
+    )
+    with pytest.raises(UnavailableError, match="clocks of the running servers differ"):
+        await Enrollment(node)._handle_join(Mock(), request)
+    node.driver.submit.assert_not_called()

@@ -11,11 +11,14 @@ from cutlayer.protocol.operations import RenewalRequest
 from cutlayer.protocol.records import Identity, InvitationRecord
 from cutlayer.protocol.settings import REQUIRED_SESSION_NAMES, describe_table
 from cutlayer.server.node.node import Node
+from cutlayer.server.node.replication.clock import TimeBounds
 from cutlayer.server.node.steps.receipts import create_receipt
 from cutlayer.state.ledger import EMPTY_ENTRY, authenticate_client, find_reference_scaling
 from cutlayer.state.registry import Enroll, Invite, RenewCertificate
 from cutlayer.state.task_state import omit_below_level_3
 from cutlayer.state.version import Version
+
+_CLOCK_TOLERANCE_SECONDS = 60.0
 
 
 class Enrollment:
@@ -35,7 +38,11 @@ class Enrollment:
     async def _add_invitations(
         self, identity: Identity, request: api.InviteRequest
     ) -> api.InviteReply:
-        version, now = await self._node.driver.read(), await self._node.clock.fetch_time()
+        version, bounds = await self._node.driver.read(), await self._node.clock.fetch_bounds()
+        tolerance = max(_CLOCK_TOLERANCE_SECONDS, request.lifetime_seconds / 10)
+        if bounds.uncertainty_seconds > tolerance:
+            raise bounds.create_error()
+        now = bounds.earliest
         self._check_invited_names(version, request)
         invitations = {
             digest: InvitationRecord(name, now + request.lifetime_seconds, request.replaces_key)
@@ -71,19 +78,19 @@ class Enrollment:
         self, identity: Identity, request: api.JoinRequest
     ) -> api.CertificateReply:
         """Redeem an invitation. Repeating it with the same key gives a certificate again."""
-        driver, directory = self._node.driver, self._node.directory
+        driver = self._node.driver
         fingerprint = get_request_fingerprint(request.certificate_request)
         digest = digest_secret(request.secret)
         version = driver.version if digest in driver.version.invitations else await driver.read()
-        now = await self._node.clock.fetch_time()
+        bounds = await self._node.clock.fetch_bounds()
         if invitation := version.invitations.get(digest):
-            if invitation.expires_at <= now:
+            if invitation.expires_at <= bounds.earliest:
                 raise AuthenticationError("the invitation has expired; ask for a new one")
+            if invitation.expires_at + _CLOCK_TOLERANCE_SECONDS < bounds.latest:
+                raise bounds.create_error()
             name = invitation.name
-            certificate, expiry = directory.issue_client_certificate(
-                name, request.certificate_request, now
-            )
-            version = await driver.submit(Enroll(digest, fingerprint, expiry, now))
+            certificate, expiry = self._issue_certificate(name, request.certificate_request, bounds)
+            version = await driver.submit(Enroll(digest, fingerprint, expiry, bounds.earliest))
         else:
             clients = version.clients.items()
             name = next((name for name, each in clients if each.invitation_digest == digest), "")
@@ -94,9 +101,7 @@ class Enrollment:
                 "the invitation was already used, has expired or was revoked; ask for a new one"
             )
         if not certificate:
-            certificate, _ = directory.issue_client_certificate(
-                name, request.certificate_request, now
-            )
+            certificate, _ = self._issue_certificate(name, request.certificate_request, bounds)
         return api.CertificateReply(name, certificate)
 
     async def _renew_certificate(
@@ -106,12 +111,17 @@ class Enrollment:
         driver, name = self._node.driver, request.name
         fingerprint = get_request_fingerprint(request.certificate_request)
         record = authenticate_client(await driver.read(), Identity("client", name, fingerprint))
-        certificate, expiry = self._node.directory.issue_client_certificate(
-            name, request.certificate_request, await self._node.clock.fetch_time()
-        )
+        bounds = await self._node.clock.fetch_bounds()
+        certificate, expiry = self._issue_certificate(name, request.certificate_request, bounds)
         if record.state != "left":
             await driver.submit(RenewCertificate(name, fingerprint, expiry))
         return api.CertificateReply(name, certificate)
+
+    def _issue_certificate(self, name: str, request: str, bounds: TimeBounds) -> tuple[str, float]:
+        """The certificate has its whole lifetime whichever bound is right."""
+        return self._node.directory.issue_client_certificate(
+            name, request, bounds.earliest, bounds.uncertainty_seconds
+        )
 
     async def _get_session(self, identity: Identity, body: bytes) -> dict[str, object]:
         node = self._node
