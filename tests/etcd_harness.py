@@ -13,6 +13,7 @@ from cutlayer.bench.cluster.ports import reserve_port_block
 from cutlayer.commit.log import CommitRecord
 from cutlayer.deployment.certificates import Authority, encode_certificate
 from cutlayer.deployment.directories import ServerConfig, ServerDirectory, write_config
+from cutlayer.deployment.generations import GenerationTable
 from cutlayer.etcd.contents import BARRIER_KEY, encode_record
 from cutlayer.etcd.gateway import EtcdGateway
 from cutlayer.etcd.log import EtcdLog
@@ -135,6 +136,7 @@ class EtcdHarness:
                 "127.0.0.1",
                 self.servers,
                 query_peers,
+                GenerationTable(self.data_directories[index]),
             )
             self._tasks[index] = asyncio.create_task(self.members[index].run())
 

@@ -1,5 +1,7 @@
 """Server 2 gets a new directory under its current address, and the old machine comes back."""
 
+import asyncio
+import contextlib
 import types
 
 import pytest
@@ -82,7 +84,6 @@ async def test_etcd_refuses_the_old_key(cluster, old_machine):
         await gateway.close()
 
 
-@pytest.mark.xfail(reason="no server knows the certificate's serial number", strict=True)
 async def test_etcd_refuses_an_old_key_that_no_node_has_seen(cluster, tmp_path):
     directory, admin = ServerDirectory(tmp_path), cluster.admin.async_admin.directory
     directory.write_credentials(admin.load_authority("server"), "server-2", "127.0.0.1")
@@ -91,8 +92,38 @@ async def test_etcd_refuses_an_old_key_that_no_node_has_seen(cluster, tmp_path):
     try:
         with pytest.raises(EtcdError):
             await gateway.call(0, "maintenance/status", {}, timeout=60)
+        with pytest.raises(EtcdError):
+            await gateway.probe_peer_port(0, timeout=60)
     finally:
         await gateway.close()
+
+
+async def test_etcd_closes_the_connections_of_a_replaced_key(tmp_path):
+    with LocalCluster(tmp_path, 3, COUNTING_TASK_FILE) as cluster:
+        directory, new_directory = cluster.get_server_directory(2), tmp_path / "new"
+        context = ServerDirectory(directory).create_peer_client_context()
+        gateway = EtcdGateway(cluster.addresses, context)
+
+        def replace_server():
+            run_command(cluster, "replace-server", 2, cluster.addresses[2], new_directory)
+            cluster.kill(2)
+            directory.rename(tmp_path / "old")
+            new_directory.rename(directory)
+            cluster.start(2)
+            cluster.wait_until_healthy()
+
+        try:
+            await gateway.call(0, "maintenance/status", {}, timeout=60)
+            replacement = asyncio.create_task(asyncio.to_thread(replace_server))
+            while not replacement.done():  # The calls keep the connection open.
+                with contextlib.suppress(EtcdError):
+                    await gateway.call(0, "maintenance/status", {}, timeout=60)
+                await asyncio.sleep(0.2)
+            await replacement
+            with pytest.raises(EtcdError):
+                await gateway.call(0, "maintenance/status", {}, timeout=60)
+        finally:
+            await gateway.close()
 
 
 def test_machine_exits_instead_of_adopting_its_successors_address(cluster, old_machine):

@@ -5,6 +5,7 @@ import shutil
 
 import pytest
 
+from cutlayer.deployment.generations import GenerationTable
 from cutlayer.etcd import disk_identity
 from cutlayer.etcd.disk_tracker import DiskTracker
 from cutlayer.etcd.member import EtcdMember
@@ -80,7 +81,14 @@ async def test_report_timeout_restarts_when_the_majority_returns(tmp_path):
 
     async with EtcdHarness(tmp_path, 3) as harness:
         directory, report = harness.directories[0], DiskTracker(tmp_path, "server 1").get_report(0)
-        member = EtcdMember(directory, tmp_path / "data", "", harness.servers, query_peers)
+        member = EtcdMember(
+            directory,
+            tmp_path / "data",
+            "",
+            harness.servers,
+            query_peers,
+            GenerationTable(tmp_path),
+        )
         reports = {1: report}
         assert not await member._has_enough_reports()
         reports = {}

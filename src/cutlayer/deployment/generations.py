@@ -5,9 +5,10 @@ highest one that they have seen of each peer, pass it on, and refuse lower ones.
 """
 
 import asyncio
+import ssl
 from collections.abc import Mapping
 from pathlib import Path
-from typing import NamedTuple, Self
+from typing import NamedTuple, Self, TypeVar
 
 import msgspec
 
@@ -16,6 +17,9 @@ from cutlayer.system.files import write_atomically
 
 FORMAT_VERSION = 1
 FILE_NAME = "server-generations"
+CERTIFICATES_FILE_NAME = "server-certificates"
+
+_Table = TypeVar("_Table")
 
 
 def get_certificate_name(index: int) -> str:
@@ -23,46 +27,43 @@ def get_certificate_name(index: int) -> str:
 
 
 class PeerIdentity(NamedTuple):
-    """The subject of a server's certificate. One from before 0.6.0 has generation 0."""
+    """A server's PEM certificate and its subject. One from before 0.6.0 has generation 0."""
 
     name: str
     generation: int
-    serial_number: str
+    certificate: str
 
     @classmethod
     def from_connection(cls, writer: asyncio.StreamWriter) -> Self:
         certificate = writer.get_extra_info("peercert")
         subject = dict(pair for (pair,) in certificate["subject"])
         generation = int(subject.get("generationQualifier", 0))
-        return cls(subject["userId"], generation, certificate["serialNumber"])
-
-    def get_certificate_entry(self) -> dict[str, int]:
-        """Return the GenerationTable entry that records this certificate's serial number."""
-        return {f"{self.name}/{self.serial_number}": self.generation + 1}
+        encoded = writer.get_extra_info("ssl_object").getpeercert(binary_form=True)
+        return cls(subject["userId"], generation, ssl.DER_cert_to_PEM_cert(encoded))
 
     def is_replaced(self, generations: Mapping[str, int]) -> bool:
         return self.generation < generations.get(self.name, 0)
 
 
 class GenerationTable:
-    """`latest` maps certificate names to generations. Peers restore a lost or damaged file.
-
-    It also maps `NAME/SERIAL`, for each certificate that a server has presented, to the lowest
-    generation that replaces that certificate. `SERIAL` is hexadecimal.
-    """
+    """`latest` maps certificate names to generations. Peers restore a lost or damaged file."""
 
     def __init__(self, data_directory: Path) -> None:
-        self._path = path = data_directory / FILE_NAME
-        content = decode_checked(path.read_bytes(), FORMAT_VERSION, path) if path.exists() else None
-        self.latest = msgspec.json.decode(content or b"{}", type=dict[str, int])
+        self._path = data_directory / FILE_NAME
+        self._identities_path = data_directory / CERTIFICATES_FILE_NAME
+        self.latest = _read_table(self._path, dict[str, int])
+        self._identities = _read_table(self._identities_path, dict[str, PeerIdentity])
 
-    def find_replaced_serial_numbers(self) -> set[int]:
-        serial_numbers = set()
-        for key, replacing_generation in self.latest.items():
-            name, _, serial_number = key.partition("/")
-            if serial_number and self.latest.get(name, 0) >= replacing_generation:
-                serial_numbers.add(int(serial_number, 16))
-        return serial_numbers
+    def list_current_certificates(self) -> list[str]:
+        """Return the certificate of each peer whose latest directory has connected to this one."""
+        identities = sorted(self._identities.values())
+        return [each.certificate for each in identities if not each.is_replaced(self.latest)]
+
+    def store_identity(self, identity: PeerIdentity) -> None:
+        """Record an accepted peer's certificate. Raises OSError."""
+        if self._identities.get(identity.name) != identity:
+            self._identities[identity.name] = identity
+            _write_table(self._identities_path, self._identities)
 
     def merge_generations(self, generations: Mapping[str, int]) -> bool:
         """Store those that are higher, and return whether there were any. Raises OSError."""
@@ -73,6 +74,14 @@ class GenerationTable:
         }
         if higher:
             self.latest = self.latest | higher
-            content = encode_checked(msgspec.json.encode(self.latest), FORMAT_VERSION)
-            write_atomically(self._path, content)
+            _write_table(self._path, self.latest)
         return bool(higher)
+
+
+def _read_table(path: Path, table_type: type[_Table]) -> _Table:
+    content = decode_checked(path.read_bytes(), FORMAT_VERSION, path) if path.exists() else None
+    return msgspec.json.decode(content or b"{}", type=table_type)
+
+
+def _write_table(path: Path, table: Mapping[str, object]) -> None:
+    write_atomically(path, encode_checked(msgspec.json.encode(table), FORMAT_VERSION))

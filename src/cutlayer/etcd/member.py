@@ -19,6 +19,7 @@ from pathlib import Path
 from typing import Any, NoReturn
 
 from cutlayer.deployment.directories import ServerDirectory
+from cutlayer.deployment.generations import GenerationTable
 from cutlayer.etcd import disk_identity
 from cutlayer.etcd import wal as etcd_wal
 from cutlayer.etcd.cluster import EtcdCluster, build_peer_url
@@ -28,7 +29,7 @@ from cutlayer.etcd.disk_tracker import DiskReport, DiskTracker
 from cutlayer.etcd.gateway import EtcdError, EtcdGateway
 from cutlayer.etcd.peer_proxy import serve_peer_proxy
 from cutlayer.etcd.process import EtcdExit, build_flags, find_etcd_command, run_etcd
-from cutlayer.etcd.revocation import RevocationList
+from cutlayer.etcd.trust import TrustFile
 from cutlayer.etcd.wal import WalWatermark
 from cutlayer.protocol.records import ServerAddress
 
@@ -65,6 +66,7 @@ class EtcdMember:
         listen_host: str,
         servers: Sequence[ServerAddress],
         query_peers: Callable[[], Awaitable[Mapping[int, DiskReport]]],
+        generations: GenerationTable,
     ) -> None:
         self.is_ready = False
         self.is_verified = False
@@ -81,7 +83,7 @@ class EtcdMember:
         self._cluster = EtcdCluster(self._gateway, self._index)
         self._crash_count = 0
         self._report_deadline = self._majority_reached_at = -math.inf
-        self._revocation_list = RevocationList(server_directory, data_directory)
+        self._trust_file = TrustFile(server_directory, data_directory, generations)
         self.disk = DiskTracker(data_directory, server_directory.config.server_name)
 
     @property
@@ -222,24 +224,31 @@ class EtcdMember:
         )
 
     async def _run_member(self, peer_urls: Mapping[int, str]) -> None:
-        """Run etcd until it exits or the monitor ends it."""
+        """Run etcd until it exits, the monitor ends it, or it must trust other certificates."""
         is_bootstrapping = self._marker.state == "founding"
         address = self._gateway.servers[self._index]
         arguments = [
             *self._command,
-            *build_flags(self._server_directory, self._etcd_directory, self._listen_host, address),
-            *self._revocation_list.flags,
+            *build_flags(
+                self._server_directory,
+                self._etcd_directory,
+                self._trust_file.path,
+                self._listen_host,
+                address,
+            ),
             f"--name={self._index}",
             f"--initial-advertise-peer-urls={peer_urls[self._index]}",
             f"--initial-cluster={','.join(f'{index}={url}' for index, url in peer_urls.items())}",
             f"--initial-cluster-state={'new' if is_bootstrapping else 'existing'}",
         ]
-        await asyncio.to_thread(self._revocation_list.update_file)
+        await self._trust_file.write_file()
         await self.disk.record_etcd_start()
         started_at = time.monotonic()
         process = asyncio.create_task(self._run_process(arguments))
+        trust_change = asyncio.create_task(self._trust_file.wait_until_outdated())
         tasks: list[asyncio.Task[Any]] = [
             process,
+            trust_change,
             asyncio.create_task(self.disk.track_wal()),
             asyncio.create_task(self._watch_peers()),
             asyncio.create_task(self._monitor_member()),
@@ -257,6 +266,8 @@ class EtcdMember:
             self._crash_count = 0
         if process in done:
             await self._handle_exit(process.result())
+        elif trust_change in done:
+            logger.info("restarting etcd, because a server has a new certificate")
         elif not self._marker.fault and self._marker.state != "member":
             await self._discard_if_replaceable("its etcd member does not catch up")
 
@@ -338,7 +349,6 @@ class EtcdMember:
         next_yield_at = 0.0
         while not self._marker.fault:
             await asyncio.sleep(_MONITOR_INTERVAL_SECONDS)
-            await asyncio.to_thread(self._revocation_list.update_file)
             await self._collect_reports()
             with contextlib.suppress(EtcdError):
                 await self._cluster.reclaim_space()

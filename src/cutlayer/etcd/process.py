@@ -114,6 +114,7 @@ def find_etcd_command() -> list[str]:
 def build_flags(
     server_directory: ServerDirectory,
     etcd_directory: Path,
+    trust_file: Path,
     listen_host: str,
     address: ServerAddress,
 ) -> list[str]:
@@ -135,7 +136,7 @@ def build_flags(
         flags += [
             f"--{prefix}cert-file={server_directory.certificate_file}",
             f"--{prefix}key-file={server_directory.key_file}",
-            f"--{prefix}trusted-ca-file={server_directory.server_ca_file}",
+            f"--{prefix}trusted-ca-file={trust_file}",
         ]
     return flags
 

@@ -12,6 +12,7 @@ from pathlib import Path
 import msgspec
 
 from cutlayer.commit.actions import Context
+from cutlayer.commit.connectivity import PARTITIONED_GAUGE
 from cutlayer.commit.log import CommitLog
 from cutlayer.commit.machine import CommitMachine
 from cutlayer.commit.messages import Message
@@ -131,7 +132,12 @@ class Node:
         else:
             ssl_context = directory.create_peer_client_context()
             member = EtcdMember(
-                directory, data_directory, listen_host, self.servers, self._query_disk_reports
+                directory,
+                data_directory,
+                listen_host,
+                self.servers,
+                self._query_disk_reports,
+                self.peers.generations,
             )
             self._log = log = EtcdLog(
                 self.servers, self.index, ssl_context, initial, lambda: member.is_verified
@@ -298,14 +304,17 @@ class Node:
         """A swap takes one round trip fewer when the coordinator's member leads etcd.
 
         Every swap waits for the leader's disk, that of a handover too. So the successor of a
-        coordinator with a slow disk takes the leadership first.
+        coordinator with a slow disk takes the leadership first. So does that of a partitioned
+        one, under whose member no majority could confirm the successor's swap.
         """
         while True:
             await asyncio.sleep(GAUGE_SECONDS)
             status = self.driver.get_status()
             leader = status.coordinator
             if leader is not None and leader in status.slow_servers:
-                leader = status.successor if status.slow_servers[leader].has_slow_disk else None
+                is_partitioned = PARTITIONED_GAUGE in status.heartbeats[leader].gauges
+                is_needed = is_partitioned or status.slow_servers[leader].has_slow_disk
+                leader = status.successor if is_needed else None
             if leader == self.index and not member.disk.is_slow:
                 await log.prefer_local_leader()
                 await asyncio.sleep(LEADER_CHECK_SECONDS)

@@ -263,10 +263,10 @@ class PeerNetwork:
         self, channel: MessageChannel[_Frame], identity: PeerIdentity
     ) -> None:
         with contextlib.closing(channel):
-            self._merge_generations(identity.get_certificate_entry())
             try:
                 hello = await channel.receive()
                 if isinstance(hello, Hello) and self._register_inbound(hello, channel, identity):
+                    self.generations.store_identity(identity)
                     self._merge_generations(
                         hello.generations | {identity.name: identity.generation}
                     )
