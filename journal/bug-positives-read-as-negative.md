@@ -14,8 +14,11 @@ sides of the holdout; a mark now means the patient above. `--ignore-other-findin
 **Rejected.** Stopping at every unused column whose header contains a finding's name would refuse `Prior effusion` and `Pericardial effusion`.
 Only a side or a number counts, and a note lists the others.
 
-**Not detectable.** A program that stores 0 as the result of every formula, as XlsxWriter does by default.
+**Placeholders.** XlsxWriter stores 0 as the result of every formula, which read as negative. Its workbooks ask for a calculation, by `fullCalcOnLoad`
+or `calcOnSave`. That alone decides nothing, because openpyxl sets it for plain values too, and a program can pass true results. In such a
+workbook, a used column whose formulas all hold 0 stops the command, even if those zeros are true. A placeholder beside other results in
+its column cannot be told from a result, and neither can one that a spreadsheet program saved again without a calculation.
 
 **Cost.** A sheet with formulas is parsed twice.
 
-**Tests.** The last five of `tests/clinic/scans/test_labels.py`, from `test_positive_in_a_second_column_of_a_finding_is_refused` on.
+**Tests.** The last seven of `tests/clinic/scans/test_labels.py`, from `test_positive_in_a_second_column_of_a_finding_is_refused` on.

@@ -1,8 +1,10 @@
 import io
+import re
 import zipfile
 
 import openpyxl
 import pytest
+from openpyxl.workbook.properties import CalcProperties
 
 from cutlayer.clinic.scans import table
 from cutlayer.clinic.scans.labels import LabelOptions, read_labels
@@ -411,6 +413,36 @@ def test_formula_without_a_stored_result_is_not_a_blank(read):
             copy.writestr(name, source.read(name).replace(b'<c r="D4"', b'<c r="D4" t="str"'))
     label_file = read(output.getvalue(), True, blank_rows="healthy")
     assert list_labels(label_file) == [(1, -1, -1), (0, -1, -1)]
+
+
+def write_formula_results(results, **calculation):
+    """Return a workbook whose column Edema has a formula for each stored result."""
+    workbook = openpyxl.Workbook()
+    workbook.calculation = CalcProperties(**calculation)
+    workbook.active.append(["image", "Edema", "Pleural_Thickening"])
+    for index, result in enumerate(results):
+        workbook.active.append([f"{index}.png", f"={result}", 0])
+    workbook.save(saved := io.BytesIO())
+    with zipfile.ZipFile(saved) as source, zipfile.ZipFile(output := io.BytesIO(), "w") as copy:
+        for name in source.namelist():
+            pattern = rb"<f>(.)</f>(<v ?/>|<v></v>)"
+            copy.writestr(name, re.sub(pattern, rb"<f>Z1</f><v>\1</v>", source.read(name)))
+    return output.getvalue()
+
+
+@pytest.mark.parametrize(
+    "calculation", [{"fullCalcOnLoad": True}, {"fullCalcOnLoad": None, "calcOnSave": False}]
+)
+def test_placeholder_result_of_a_formula_is_not_a_negative(read, calculation):
+    with pytest.raises(ConfigurationError, match=r"row 2 has a formula .* column 'Edema'"):
+        read(write_formula_results([0, 0], **calculation), True)
+    label_file = read(write_formula_results([0, 1], **calculation), True)
+    assert list_labels(label_file) == [(0, 0, -1), (1, 0, -1)]
+
+
+def test_calculated_formulas_may_all_be_negative(read):
+    label_file = read(write_formula_results([0, 0], fullCalcOnLoad=None), True)
+    assert list_labels(label_file) == [(0, 0, -1)] * 2
 
 
 def test_ditto_mark_as_label_is_no_other_finding(read):

@@ -128,7 +128,8 @@ class ColumnRoles:
                 raise ConfigurationError(
                     f"row {list(table.rows)[cells.index(UNCALCULATED_CELL)]} has a formula without "
                     f"a stored result in column {self.header[column]!r}; open the workbook in a "
-                    "spreadsheet program and save it, or write values instead of formulas"
+                    "spreadsheet program, recalculate all cells and save it, or write values "
+                    "instead of formulas"
                 )
 
     def list_unused_columns(self) -> list[int]:

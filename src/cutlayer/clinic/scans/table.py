@@ -144,7 +144,7 @@ def _read_sheet(workbook: CalamineWorkbook, content: bytes, name: str) -> Iterat
     cells = sheet.to_python(skip_empty_area=False, preserve_errors=True)
     rows: list[list[object]] = [list(row) for row in cells]
     for row_index, column in find_uncalculated_cells(content, name):
-        if row_index < len(rows) and rows[row_index][column : column + 1] == [""]:
+        if row_index < len(rows) and rows[row_index][column : column + 1] in ([""], [0]):
             rows[row_index][column] = UNCALCULATED_CELL
     for (top, column), (bottom, _) in sheet.merged_cell_ranges:
         for row in rows[top + 1 : bottom + 1]:
