@@ -18,7 +18,10 @@ batch size 2 and for a single new image. Evaluation mode for that pass does not 
 
 **Cost.** At most one full forward and backward pass of the head in each epoch, in place of a small one. The padding enters the running statistics.
 
-**Limit.** A custom loss, or the tail of an existing cluster, can still reject one row. With `Trainer`, that batch then arises only at a
+**A custom loss** with `squeeze()` or a deviation over rows still passed `init`. It is now called on one row too, with the labels that it
+accepted for three. The servers do not repeat the row instead, because they cannot know whether the loss is a mean or a sum.
+
+**Limit.** A custom loss with other labels than class indices or float targets, or the task of an existing cluster, can still reject one row. With `Trainer`, that batch then arises only at a
 batch size of 1 or 2, or if a run starts with one image left in its epoch. Adding or removing an image gets past it.
 
 **Tests.** `tests/clinic/test_one_row_gradients.py` and `tests/tail/test_validation.py`.

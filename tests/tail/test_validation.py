@@ -29,6 +29,13 @@ def build_tail():
 def compute_row_losses(outputs, labels):
     return outputs.sum(dim=1)
 
+def compute_squeezed_loss(outputs, labels):
+    logits = outputs[:, :1].squeeze()
+    return torch.nn.functional.binary_cross_entropy_with_logits(logits, labels.float())
+
+def compute_spread_loss(outputs, labels):
+    return outputs.std(0).mean()
+
 def compute_float(outputs, labels):
     return outputs.sum().item()
 
@@ -62,6 +69,12 @@ def initialize_cluster(directory, outputs="logits", tail="Tail(5, 2)", loss="cro
         ({"loss": "checked_tail:build_tail"}, "two arguments"),
         ({"loss": "checked_tail:compute_row_losses"}, r"shape \(3,\)"),
         ({"loss": "checked_tail:compute_float"}, "returns a float"),
+        ({"loss": "checked_tail:compute_squeezed_loss"}, "batch of one row.*ValueError"),
+        ({"loss": "checked_tail:compute_spread_loss"}, "batch of one row.*the result is nan"),
+        (
+            {"outputs": "logits.squeeze().log_softmax(1)", "loss": "torch.nn.functional:nll_loss"},
+            "batch of one row.*IndexError",
+        ),
     ],
 )
 @pytest.mark.filterwarnings("ignore:.*torch.jit.script", "ignore:None of the inputs")

@@ -3,6 +3,7 @@
 import contextlib
 import inspect
 import logging
+import math
 import warnings
 from collections.abc import Iterator, Mapping
 from pathlib import Path
@@ -19,6 +20,7 @@ from cutlayer.tail.segments import Segments
 ROW_COUNT = 3
 COUNTED_PASS_COUNT = 128
 """A tail that counts its passes runs this many. Workers report a cache that it fills later."""
+_ONE_ROW_STAGE = "on a batch of one row, which a clinic's last image can be"
 
 logger = logging.getLogger(__name__)
 
@@ -43,8 +45,9 @@ def validate_task(task: Task, task_directory: Path, state: Mapping[str, Tensor])
         tail.reset_counters()
         outputs = tail.forward(activations.requires_grad_(), training=True)
     tensors = [leaf for leaf in tree_leaves(outputs) if isinstance(leaf, Tensor)]
+    labels = None
     if settings.has_custom_loss:
-        _check_custom_loss(settings, task_directory, outputs, predictions, row_count)
+        labels = _check_custom_loss(settings, task_directory, outputs, predictions, row_count)
         if task.replay.ratio and predictions.shape[:1] != (row_count,):
             logger.warning(
                 "replay is off: %d rows gave outputs of shape %s",
@@ -57,12 +60,14 @@ def validate_task(task: Task, task_directory: Path, state: Mapping[str, Tensor])
         tail.differentiate([tensor.sum() for tensor in tensors], [activations], Segments())
     if problem := problem or format_problem(task, tail.problem):
         raise ConfigurationError(problem)
-    if not settings.has_custom_loss:
-        for mode in ("evaluation", "training"):
-            stage = f"on a batch of one row, which a clinic's last image can be, in {mode} mode"
-            with report_tail_failure(settings, stage), tail.preserve_buffers():
-                outputs = tail.forward(activations[:1], training=mode == "training")
+    for mode in ("training",) if settings.has_custom_loss else ("evaluation", "training"):
+        stage = f"{_ONE_ROW_STAGE}, in {mode} mode"
+        with report_tail_failure(settings, stage), tail.preserve_buffers():
+            outputs = tail.forward(activations[:1], training=mode == "training")
+        if not settings.has_custom_loss:
             _check_logits(settings, outputs, 1, mode)
+        elif labels is not None:
+            _check_one_row_loss(settings, task_directory, outputs, labels[:1])
 
 
 @contextlib.contextmanager
@@ -100,8 +105,11 @@ def _check_custom_loss(
     outputs: object,
     predictions: Tensor,
     row_count: int,
-) -> None:
-    """Check the signature, and the result for the usual labels. The loss may expect others."""
+) -> Tensor | None:
+    """Check the signature, and the result for the usual labels. The loss may expect others.
+
+    Return the labels with which the loss is finite, if there are any.
+    """
     function = import_function("loss", settings.loss, task_directory)
 
     def create_error(reason: str) -> ConfigurationError:
@@ -127,4 +135,21 @@ def _check_custom_loss(
             raise create_error(f"returns a {type(loss).__name__}")
         if loss.numel() != 1:
             raise create_error(f"returns shape {tuple(loss.shape)}")
-        return
+        return labels if loss.isfinite() and labels.shape[:1] == (row_count,) else None
+    return None
+
+
+def _check_one_row_loss(
+    settings: TaskSettings, task_directory: Path, outputs: object, labels: Tensor
+) -> None:
+    function = import_function("loss", settings.loss, task_directory)
+    try:
+        with warnings.catch_warnings(action="ignore"):
+            if not math.isfinite(loss := function(outputs, labels).item()):
+                raise ValueError(f"the result is {loss}")
+    except Exception as error:
+        raise ConfigurationError(
+            f"loss {settings.loss!r} fails {_ONE_ROW_STAGE}: {type(error).__name__}: {error}. Give "
+            "each `squeeze` in the tail and the loss its `dim`, and omit a term that needs two "
+            "rows if `len(labels)` is 1"
+        ) from error
