@@ -7,5 +7,5 @@
   the outputs depend on them, `init` refuses the tail within its 128 passes, and `status` names them after that.
 - **Not built:** Keeping the cache. It may hold one clinic's batch, each worker counts its own passes, and no export would have it.
 - **Cost:** Such a tail's buffers are checksummed twice in each pass. A cache that is filled after pass 128 still lasts
-  for one step. Late writes to a parameter are not detected.
+  for one step. Parameters are [checked too](bug-written-parameters-are-lost.md).
 - **Test:** The two `test_mask_that_is_*` tests in `tests/tail/test_comparison.py`.

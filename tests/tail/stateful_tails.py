@@ -349,6 +349,58 @@ class VeryLateMaskTail(WarmUpTail):
         return rows @ (self.hidden.weight * self.mask).T
 
 
+class PruningTail(WarmUpTail):
+    """One scheduled pass zeroes the negative weights in place."""
+
+    pruning_step = 10
+
+    def compute_features(self, rows):
+        self.step_count += self.training
+        if self.training and self.step_count == self.pruning_step:
+            self.hidden.weight.data.clamp_(min=0)
+        return self.hidden(rows)
+
+
+class VeryLatePruningTail(PruningTail):
+    pruning_step = 150
+
+
+class LateConstraintTail(WarmUpTail):
+    """Every pass after the fifth applies the constraint again."""
+
+    def compute_features(self, rows):
+        self.step_count += self.training
+        if self.step_count > 5:
+            self.hidden.weight.data.clamp_(min=0)
+        return self.hidden(rows)
+
+
+class ActNormTail(TwoLayerTail):
+    """Its first training batch initializes a parameter."""
+
+    def __init__(self):
+        super().__init__()
+        self.shift = nn.Parameter(torch.zeros(144))
+        self.register_buffer("is_initialized", torch.tensor(0, dtype=torch.uint8))
+
+    def compute_features(self, rows):
+        if self.training and not self.is_initialized:
+            self.shift.data.copy_(-rows.mean(0))
+            self.is_initialized.fill_(1)
+        return self.hidden(rows + self.shift)
+
+
+class CodebookTail(TwoLayerTail):
+    """`max_norm` rescales the entries that a batch selects, before it reads them."""
+
+    def __init__(self):
+        super().__init__()
+        self.codebook = nn.Embedding(144, 16, max_norm=1.0)
+
+    def compute_features(self, rows):
+        return self.hidden(rows) + self.codebook(rows.argmax(1))
+
+
 class LazySubmoduleTail(TwoLayerTail):
     """Its first pass creates a submodule, whose buffer has the shape of a tensor without data."""
 

@@ -17,6 +17,7 @@ from cutlayer.protocol.task import Task, TaskSettings
 from cutlayer.protocol.tensors import Batch
 from cutlayer.tail.cpu.operations import LinearMap
 from cutlayer.tail.released import compute_release_outputs
+from cutlayer.tail.replica import Replica
 from cutlayer.tail.validation import validate_task
 from tests.tail import stateful_tails
 from tests.tail.harness import TASK_DIRECTORY, Harness, create_batch, create_replay_batch
@@ -116,6 +117,8 @@ def test_duplicate_does_not_apply_a_constraint_to_later_predictions():
         "WarmUpTail",
         "LoggingTail",
         "LazySubmoduleTail",
+        "LateConstraintTail",
+        "CodebookTail",
     ],
 )
 @pytest.mark.filterwarnings("ignore:(?s).*torch.ao.quantization")
@@ -163,6 +166,29 @@ def test_mask_that_is_computed_after_the_passes_of_init_is_reported():
         harness.train(create_batch())
     assert "sets ['mask'] in some training passes" in harness.replica.problem
     assert harness.train(create_batch())[0].gradient.any()
+
+
+def test_parameter_that_a_scheduled_pass_writes_is_refused():
+    harness = create_harness("stateful_tails:PruningTail")
+    with pytest.raises(ConfigurationError, match=r"sets \['hidden.weight'\] in some training"):
+        validate_task(harness.task, TASK_DIRECTORY, harness.export())
+
+
+def test_parameter_that_is_written_after_the_passes_of_init_is_reported_and_restored():
+    harness = create_harness("stateful_tails:VeryLatePruningTail", local_learning_rate=0.0)
+    for _ in range(stateful_tails.VeryLatePruningTail.pruning_step):
+        assert not harness.replica.problem
+        harness.train(create_batch())
+    assert "sets ['hidden.weight'] in some training passes" in harness.replica.problem
+    assert_step_matches_export(harness, create_batch(), 1e-5)
+
+
+def test_layer_that_was_initialized_from_a_batch_beforehand_is_accepted():
+    harness = create_harness("stateful_tails:ActNormTail")
+    tail = load_export(harness)
+    tail(create_batch().activations)
+    validate_task(harness.task, TASK_DIRECTORY, tail.state_dict())
+    assert not Replica(harness.task, TASK_DIRECTORY, initial_state=tail.state_dict()).problem
 
 
 def test_count_of_the_passes_advances():
@@ -265,6 +291,7 @@ def test_tail_that_calls_view_only_for_very_large_batches_trains(monkeypatch):
         ("build_shared_memory", "'1.weight'. If it shares memory"),
         ("build_expanded_parameter", "`load_state_dict` fails"),
         ("LazyParameterTail", r"creates the parameters \['activation.weight'\]"),
+        ("ActNormTail", r"sets the parameters \['shift'\] from a batch"),
         ("UnloadingTail", "the comparison fails with KeyError"),
         ("build_unseeded", r"the layer '1' \(UnseededSigns\)"),
         ("build_hidden_state", r"the layer '0' \(HiddenPeak\)"),

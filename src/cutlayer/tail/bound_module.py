@@ -274,14 +274,15 @@ class BoundModule:
     def preserve_buffers(self, copies_all_parameters: bool = False) -> Iterator[None]:
         """Undo the block's changes to the module, except to its counts of the passes.
 
-        By default, only the parameters that the tail wrote in a probe get their values back.
+        By default, only the parameters that the tail wrote in a probe get their values back. If it
+        counts its passes, all do, since any pass may be the one that writes them.
         """
         if self.is_standard and not self._channels_last_weights:
             yield
             return
         self._is_training = None
         parameters = self._written_parameters
-        if copies_all_parameters:
+        if copies_all_parameters or self.cache_detector:
             parameters = set(self.module.parameters())
         detector = None if self.problem else self.cache_detector
         checksums = detector.compute_checksums() if detector else {}

@@ -9,6 +9,7 @@ from typing import NamedTuple
 
 import numpy as np
 import torch
+import xxhash
 from torch import Tensor, nn
 from torch.utils._pytree import tree_leaves, tree_map_only
 
@@ -201,7 +202,7 @@ def _read_state(module: nn.Module) -> dict[str, object]:
 def compute_checksum(tensor: Tensor) -> int:
     # Without a copy, `numpy` would forbid the tail to resize the tensor.
     values = tensor.detach().to_dense().to("cpu", copy=True, memory_format=torch.contiguous_format)
-    return zlib.crc32(values.view(-1).view(torch.uint8).numpy().data)
+    return xxhash.xxh3_64_intdigest(values.view(-1).view(torch.uint8).numpy().data)
 
 
 def _list_shapes(module: nn.Module) -> set[tuple[str, torch.Size]]:

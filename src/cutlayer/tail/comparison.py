@@ -19,7 +19,7 @@ from cutlayer.model.normalization import correct_batch_norm_gradients
 from cutlayer.protocol.task import Task
 from cutlayer.tail.allocation import convert_allocation_failure
 from cutlayer.tail.bound_module import BoundModule
-from cutlayer.tail.buffers import perturb_parameters
+from cutlayer.tail.buffers import are_close, compute_checksum, compute_outputs, perturb_parameters
 from cutlayer.tail.segments import Segments
 
 FLOAT32_TOLERANCE = 1e-3
@@ -105,7 +105,7 @@ class TailComparison:
             with contextlib.suppress(Exception):
                 self._run_served(ComparedPass(2, training, not training), 100 * self._draw_rows(2))
         perturb_parameters(model.parameters, seed=1)
-        if mismatch := self._load_export():
+        if mismatch := self._load_export() or self._find_batch_dependent_parameters():
             return mismatch
         row_size = math.prod(self._settings.activation_shape)
         passes = [ComparedPass(1), ComparedPass(3, training=True)]
@@ -145,6 +145,43 @@ class TailComparison:
                     "weight in `forward`"
                 )
         return ""
+
+    def _find_batch_dependent_parameters(self) -> str:
+        """Describe parameters that carry one batch into later outputs, as those of ActNorm do."""
+        names, plain = sorted(self._model.written_names), self._plain
+        if not names:
+            return ""
+        later_rows = self._draw_rows(3)
+
+        def record_effects(rows: Tensor) -> tuple[list[int], Tensor | None]:
+            parameters = list(map(plain.get_parameter, names))
+            with preserve_attributes(plain, set(parameters), find_generators(plain).values()):
+                for training in (True, False):
+                    self._set_plain_mode(training)
+                    compute_outputs(plain, rows)
+                checksums = [compute_checksum(plain.get_parameter(name)) for name in names]
+                return checksums, compute_outputs(plain, later_rows)
+
+        rows = self._draw_rows(3)
+        batches = (rows, rows, 2 * self._draw_rows(3))
+        checksums, outputs = zip(*map(record_effects, batches), strict=True)
+        dependent_names = [
+            name
+            for name, first, repeated, other in zip(names, *checksums, strict=True)
+            if first == repeated != other
+        ]
+        if not dependent_names or not are_close(*outputs[:2]) or are_close(*outputs[1:]):
+            return ""
+        return (
+            f"it sets the parameters {dependent_names} from a batch, but no version keeps what a "
+            "pass writes. Run such an initialization beforehand, name the result in "
+            "initial_weights, and keep the flag that prevents its repetition in a buffer"
+        )
+
+    def _set_plain_mode(self, training: bool) -> None:
+        self._plain.train(training)
+        for name in self._model.frozen_names:
+            self._plain.get_submodule(name).training = False
 
     def _compare_pass(
         self, case: ComparedPass, use_state: Callable[[], contextlib.AbstractContextManager[None]]
@@ -226,9 +263,7 @@ class TailComparison:
         generators = map(find_generators(plain).get, model.generator_names)
         parameters = set(map(plain.get_parameter, model.written_names))
         with preserve_attributes(plain, parameters, generators):
-            plain.train(case.training)
-            for name in model.frozen_names:
-                plain.get_submodule(name).training = False
+            self._set_plain_mode(case.training)
             outputs = model.restore_row_axis(plain(rows.clone()), len(rows))
             if not case.training:
                 outputs = model.concatenate_outputs(outputs, len(rows))

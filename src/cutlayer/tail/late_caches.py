@@ -1,6 +1,6 @@
-"""Detects an attribute that a tail sets in a scheduled training pass and reads in later ones.
+"""Detects an attribute or parameter that a scheduled training pass writes and later ones read.
 
-Such state cannot be served: each worker counts its own passes, and no version stores the attribute.
+Such state cannot be served: each worker counts its own passes, and no version stores the value.
 """
 
 import contextlib
@@ -47,7 +47,12 @@ class LateCacheDetector:
         expected = None
         with self._preserve_module(), contextlib.suppress(Exception):
             for name, value in changes.items():
-                setattr(*find_owner(self._module, name), value)
+                owner, attribute = find_owner(self._module, name)
+                parameter = owner._parameters.get(attribute)
+                if parameter is not None and isinstance(value, Tensor):
+                    parameter.data = value
+                else:
+                    setattr(owner, attribute, value)
             expected = compute_outputs(self._module, self._rows)
         is_comparable = any(
             each is not None and each.isfinite().all() for each in (actual, expected)
@@ -55,8 +60,8 @@ class LateCacheDetector:
         if is_comparable and not are_close(actual, expected):
             self.problem = (
                 f"it sets {sorted(changes)} in some training passes and reads the result in "
-                "others, but attributes are restored after each pass. Compute the value in every "
-                "pass"
+                "others, but attributes and parameters are restored after each pass. Compute the "
+                "value in every pass"
             )
 
     def _preserve_module(self) -> contextlib.AbstractContextManager[None]:
@@ -67,7 +72,8 @@ class LateCacheDetector:
 
     def _list_attributes(self) -> Iterator[tuple[str, object]]:
         for path, owner in self._module.named_modules():
-            for attribute, value in (*vars(owner).items(), *owner._buffers.items()):
+            tensors = (*owner._buffers.items(), *owner._parameters.items())
+            for attribute, value in (*vars(owner).items(), *tensors):
                 name = f"{path}.{attribute}".removeprefix(".")
                 if attribute not in _BASE_ATTRIBUTES and name not in self._ignored_names:
                     yield name, value
