@@ -1,7 +1,7 @@
 """Finds the formulas that a program wrote into an XLSX file without their results.
 
-The workbook reader returns such a cell as an empty one, or as the 0 that the program stored in place
-of the result, and has no access to formulas.
+The workbook reader returns such a cell as an empty one, or as the 0 that the program stored in
+place of the result, and has no access to formulas.
 """
 
 import io
