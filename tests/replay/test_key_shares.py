@@ -54,3 +54,15 @@ def test_files_of_another_format_are_refused(tmp_path):
     (store.directory / "00-00.v2").touch()
     with pytest.raises(FormatVersionError, match="format 2"):
         store.prepare_directory()
+
+
+@pytest.mark.parametrize("template", [".{}.aB3dEf", "{}~", "{}.bak"])
+def test_stray_copy_of_a_share_is_listed_under_its_owner(tmp_path, template):
+    store, key = ShareStore(tmp_path, 0), create_key(3)
+    store.write_share("a", key)
+    ((owner_tag, _, name),) = store.list_files()
+    (store.directory / name).rename(store.directory / template.format(name))
+    for unrelated_name in ("read-me.video", "my-notes.v2.txt"):
+        (store.directory / unrelated_name).touch()
+    store.prepare_directory()
+    assert store.list_files() == [(owner_tag, key.key_id, template.format(name))]

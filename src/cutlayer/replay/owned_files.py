@@ -13,7 +13,8 @@ from cutlayer.system.files import sync_directory
 FORMAT_VERSION = 1
 _SUFFIX = f".v{FORMAT_VERSION}"
 _DAMAGE_ERRNOS = (errno.ENOENT, errno.EIO, errno.EBADMSG, errno.EUCLEAN)
-_NAME_PATTERN = re.compile(r"(?<![^/])(([^/-]+)-([^/.]+)\.v([^/]*))")
+# It also matches the copies that rsync and editors leave, such as `.NAME.aB3dEf` and `NAME~`.
+_NAME_PATTERN = re.compile(r"(?<![^/])(\.?([0-9a-f]+)-([^/.]+)\.v(\d+)[^/]*)")
 
 
 @functools.cache
@@ -33,8 +34,8 @@ class OwnedFiles:
         self.directory.mkdir(mode=0o700, parents=True, exist_ok=True)
         for parent in self.directory.parents[:2]:
             sync_directory(parent)
-        for name, _, _, version in self._match_names():
-            if version != str(FORMAT_VERSION):
+        for name, owner_tag, item_id, version in self._match_names():
+            if version != str(FORMAT_VERSION) and name == f"{owner_tag}-{item_id}.v{version}":
                 raise FormatVersionError(
                     f"{self.directory / name} has format {version}; "
                     f"this release reads {FORMAT_VERSION}"
