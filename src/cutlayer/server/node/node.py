@@ -43,6 +43,7 @@ from cutlayer.server.node.data_owner import check_owner, store_owner
 from cutlayer.server.node.local_task import LocalTask
 from cutlayer.server.node.replication.clock import ClusterClock
 from cutlayer.server.node.replication.commit_driver import CommitDriver
+from cutlayer.server.node.replication.handshake import AddressList
 from cutlayer.server.node.replication.peers import PeerNetwork
 from cutlayer.server.node.steps.receipts import read_receipt
 from cutlayer.server.node.steps.service import StepService
@@ -117,7 +118,8 @@ class Node:
         version = machine.chain.version
         latest = version if version.servers_revision > config.servers_revision else config
         self._require_own_address(latest.servers)
-        self.servers, self._servers_revision = latest.servers, latest.servers_revision
+        self.servers = latest.servers
+        self._address_list = AddressList(initial.number, latest.servers_revision, latest.servers)
         self.peers = PeerNetwork(
             directory,
             self.servers,
@@ -125,6 +127,8 @@ class Node:
             self._receive_message,
             GenerationTable(data_directory),
         )
+        self.peers.address_list = self._address_list
+        self.peers.on_address_list = self._set_address_list
         self._etcd: tuple[EtcdMember, EtcdLog] | None = None
         self._log: CommitLog
         if len(self.servers) == 1:
@@ -270,12 +274,19 @@ class Node:
         worker.channel.send(await self.api.answer(request))
 
     def _update_servers(self, previous: Version, version: Version) -> None:
-        if version.servers_revision > self._servers_revision:
-            self._require_own_address(version.servers)
-            self.servers, self._servers_revision = version.servers, version.servers_revision
-            self.peers.set_servers(version.servers)
-            for part in self._etcd or ():
-                part.set_servers(version.servers)
+        if version.servers_revision > self._address_list.revision:
+            first_number = self._address_list.first_version_number
+            self._set_address_list(
+                AddressList(first_number, version.servers_revision, version.servers)
+            )
+
+    def _set_address_list(self, address_list: AddressList) -> None:
+        self._require_own_address(address_list.servers)
+        self._address_list = self.peers.address_list = address_list
+        self.servers = address_list.servers
+        self.peers.set_servers(self.servers)
+        for part in self._etcd or ():
+            part.set_servers(self.servers)
 
     def _require_own_address(self, servers: tuple[ServerAddress, ...]) -> None:
         """With the new address, the peers would take this machine for its successor."""

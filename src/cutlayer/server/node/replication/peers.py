@@ -33,7 +33,7 @@ from cutlayer.server.ipc.channel import (
 )
 from cutlayer.server.ipc.inbox import Inbox
 from cutlayer.server.ipc.peer_listener import serve_peer_port
-from cutlayer.server.node.replication.handshake import Handshake, Hello, Lane
+from cutlayer.server.node.replication.handshake import AddressList, Handshake, Hello, Lane
 from cutlayer.server.node.replication.relay import (
     MAX_PIECE_COUNT,
     Piece,
@@ -92,7 +92,11 @@ class _Outbox:
 
 
 class PeerNetwork:
-    """Carries the commit protocol's messages to `on_message`, and calls between nodes."""
+    """Carries the commit protocol's messages to `on_message`, and calls between nodes.
+
+    Hellos announce `address_list`. A peer's later one goes to `on_address_list`, since a node that
+    missed the moves of several servers may know no running peer to fetch those versions from.
+    """
 
     def __init__(
         self,
@@ -104,6 +108,8 @@ class PeerNetwork:
     ) -> None:
         self.on_message = on_message
         self.generations = generations
+        self.address_list: AddressList | None = None
+        self.on_address_list: Callable[[AddressList], None]
         self.sent_bytes = 0
         self.handshake = Handshake(get_profile)
         self._directory = directory
@@ -235,7 +241,15 @@ class PeerNetwork:
 
     def _create_hello(self, peer: int, lane: Lane) -> Hello:
         address, profile = self._servers[self._index], self.handshake.get_profile()
-        return Hello(self._index, peer, lane, address, profile, generations=self.generations.latest)
+        return Hello(
+            self._index,
+            peer,
+            lane,
+            address,
+            profile,
+            generations=self.generations.latest,
+            address_list=self.address_list,
+        )
 
     async def _send_frames(self, outbox: _Outbox, writer: asyncio.StreamWriter) -> None:
         with contextlib.suppress(OSError):
@@ -283,9 +297,13 @@ class PeerNetwork:
     ) -> bool:
         if hello.recipient != self._index or (hello.sender, hello.lane) not in self._outboxes:
             return False
+        is_replaced = identity.is_replaced(self.generations.latest)
+        own_list, peer_list = self.address_list, hello.address_list
+        if own_list and peer_list and peer_list.is_later_than(own_list) and not is_replaced:
+            self.on_address_list(peer_list)
         if hello.address != self._servers[hello.sender]:
             return False  # The sender was replaced, or this node has yet to learn its address.
-        if identity.is_replaced(self.generations.latest):
+        if is_replaced:
             self._report_replaced_peer(hello.sender, identity)
             return False
         if not self.handshake.accept_hello(hello):
