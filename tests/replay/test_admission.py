@@ -159,3 +159,17 @@ def test_waiting_rows_are_bounded_and_first_blocks_have_a_reserve(monkeypatch):
         while taken := collector.take_block(str(index), demand, now=0):
             row_counts[index] += len(taken[1])
     assert row_counts == [128, 122, *[32] * 7, 26, 0, 0]
+
+
+def test_exact_rows_of_one_row_batches_count_by_their_size(monkeypatch):
+    codec = RowCodec(TaskSettings("", (4096,), 2), (2,))
+    monkeypatch.setattr(admission, "MAX_COLLECTED_BYTES", 400 * codec.uncompressed_row_size)
+    collector = RowCollector(codec, False, np.random.default_rng(0))
+    batch, demand = (np.ones((1, 4096), np.float32), np.zeros(1, int)), Demand(128, 128, 0, True)
+    clients = list(map(str, range(12)))
+    for client in clients * 32:
+        selection = collector.select_rows(client, *batch, sample_count=1, demand=demand)
+        collector.add_step(client, 1, selection, demand=demand, now=0)
+    blocks = filter(None, (collector.take_block(client, demand, now=10) for client in clients))
+    byte_count = sum(len(payload) for _, rows in blocks for payload in rows["payload"])
+    assert 0.9 < byte_count / admission.MAX_COLLECTED_BYTES <= 1

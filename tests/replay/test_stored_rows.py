@@ -60,6 +60,19 @@ def test_row_of_a_one_row_batch_does_not_enlarge_its_block():
     ).max() < 0.15
 
 
+@pytest.mark.parametrize("shape", [(64, 256), (64, 16, 16), (16384,)])
+def test_rows_of_one_row_batches_keep_their_differences_under_large_shared_offsets(shape):
+    codec, generator = RowCodec(TaskSettings("", shape, 3), (3,)), np.random.default_rng(0)
+    codec.compresses_rows = True
+    offsets = 1000 * generator.standard_normal(shape, np.float32)
+    activations = offsets + generator.standard_normal((8, *shape), np.float32)
+    rows = np.concatenate([codec.quantize_rows(row[None], np.zeros(1, int)) for row in activations])
+    codec.add_views(rows, lambda mixed: np.zeros((len(mixed), 3)), generator)
+    assert (
+        decode_rows(codec, split_block(codec.serialize_rows(rows), 8)) - activations
+    ).std() < 0.3
+
+
 def test_compressed_feature_map_takes_under_3_bits_and_matches_its_teacher(tmp_path):
     cache = Cache(tmp_path, (256, 14, 14))
     cache.codec.compresses_rows = True

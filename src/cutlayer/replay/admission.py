@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import math
 from collections import deque
 from dataclasses import dataclass, field
 from typing import TYPE_CHECKING, Any, NamedTuple
@@ -62,6 +63,8 @@ class _OpenBlock:
     step_id: int = 0
     seen_at: float = 0.0
     is_limited: bool = False
+    row_weight: int = 1
+    """The size of the latest rows, in rows with 8 bits. That of a one-row batch is in float32."""
     sample_count: int = 0
     positive_counts: NDArray[np.int64] = field(default_factory=lambda: np.zeros(1, np.int64))
     rare_rows: dict[int, deque[Rows]] = field(default_factory=dict)
@@ -135,6 +138,8 @@ class RowCollector:
         candidate.step_id, candidate.seen_at = step_id, now
         capacity = _get_capacity(demand)
         if selection.rows:
+            payload_size = len(selection.rows[0]["payload"][0])
+            candidate.row_weight = math.ceil(payload_size / self._codec.uncompressed_row_size)
             capacity = min(capacity, self._get_memory_capacity(candidate, demand))
         candidate.rows.extend(selection.rows)
         candidate.is_limited = len(candidate.rows) > capacity
@@ -205,7 +210,10 @@ class RowCollector:
         """Return how many rows MAX_COLLECTED_BYTES lets `candidate` hold."""
         max_count = MAX_COLLECTED_BYTES // self._codec.uncompressed_row_size
         own_count = len(candidate.rows)
-        free_count = max_count - sum(len(each.rows) for each in self._candidates.values())
+        free_count = max_count - sum(
+            len(each.rows) * each.row_weight for each in self._candidates.values()
+        )
+        max_count, free_count = (each // candidate.row_weight for each in (max_count, free_count))
         has_no_block = demand.missing_row_count == demand.row_limit
         reserved_count = min(_get_block_size(demand), own_count + free_count) * has_no_block
         return max(own_count, reserved_count, own_count + free_count - max_count // 2)

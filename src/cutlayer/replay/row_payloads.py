@@ -3,7 +3,8 @@
 A payload's first byte is its version, and any bytes may follow its end. Version 1 holds float32
 minimums and scales, and then a level from 0 to 255 for each value. Version 2 is one Zstandard
 frame of the levels, exponents and outliers of the encoding "adaptive". Version 3, of a custom loss,
-holds twice each target as an int8, and then a payload of version 1 or 2.
+holds twice each target as an int8, and then a payload of version 1 or 2. Version 0 holds float32
+values until their block is complete, and is never stored.
 """
 
 import numpy as np
@@ -18,6 +19,7 @@ from cutlayer.replay import row_kernels
 # Each kind of activations gets about the precision that it has in the default wire format.
 RECTIFIED_SCALE_RATIO = 1.4
 
+_EXACT_VERSION = b"\x00"
 _UNCOMPRESSED_VERSION = b"\x01"
 _COMPRESSED_VERSION = b"\x02"
 _TARGETS_VERSION = b"\x03"
@@ -42,6 +44,15 @@ def split_targets(payload: bytes, target_count: int) -> tuple[Array, bytes]:
 
 def is_uncompressed(payload: bytes) -> bool:
     return payload.startswith(_UNCOMPRESSED_VERSION)
+
+
+def is_exact(payload: bytes) -> bool:
+    return payload.startswith(_EXACT_VERSION)
+
+
+def create_exact_payload(activations: Array) -> bytes:
+    """Return version 0 of one row."""
+    return _EXACT_VERSION + view_as_tensor(activations).float().numpy().tobytes()
 
 
 class PayloadCodec:
@@ -77,6 +88,8 @@ class PayloadCodec:
         return payloads
 
     def decode_payload(self, payload: bytes) -> Array:
+        if is_exact(payload):
+            return np.frombuffer(payload, np.float32, offset=1).reshape(self.shape).copy()
         if is_uncompressed(payload):
             content = np.frombuffer(payload, np.uint8, self.uncompressed_size, offset=1)
             return row_kernels.dequantize_groups(content, *self._group_shape).reshape(self.shape)

@@ -18,6 +18,8 @@ from cutlayer.replay.held_out import find_held_out_rows
 from cutlayer.replay.row_payloads import (
     PayloadCodec,
     check_payload_version,
+    create_exact_payload,
+    is_exact,
     is_uncompressed,
     prepend_targets,
     split_targets,
@@ -91,6 +93,8 @@ class RowCodec:
             other_indices = [index for index in range(len(activations)) if index not in indices]
             indices += other_indices[: max(0, _MIN_MEASURED_ROW_COUNT - len(indices))]
             rows["payload"] = self._payloads.compress_payloads(activations[indices], len(rows))
+        elif self.is_compressing:
+            rows["payload"] = np.array([create_exact_payload(activations)] * len(rows), object)
         else:
             rows["payload"] = self._payloads.quantize_payloads(activations[indices])
         if self._task.is_multilabel or self._task.has_custom_loss:
@@ -100,19 +104,27 @@ class RowCodec:
         return rows
 
     def _compress_remaining_rows(self, rows: Rows) -> None:
-        """Compress a block's rows with 8 bits in place, or they would set the size of all others.
+        """Compress a block's other rows in place, or they would set the size of all.
 
         They come from one-row batches, or from blocks that precede the compression.
         """
-        is_remaining = np.array(list(map(is_uncompressed, rows["payload"])))
+        is_remaining = np.array([is_exact(p) or is_uncompressed(p) for p in rows["payload"]])
         if self.is_compressing and len(rows) > 1 and is_remaining.any():
             ordered = rows["payload"][np.argsort(~is_remaining, kind="stable")]
             values = np.stack(list(map(self._payloads.decode_payload, ordered)))
             payloads = self._payloads.compress_payloads(values, int(is_remaining.sum()))
             rows["payload"][is_remaining] = np.array(payloads, object)
+        self._quantize_exact_rows(rows)
+
+    def _quantize_exact_rows(self, rows: Rows) -> None:
+        for index, payload in enumerate(rows["payload"]):
+            if is_exact(payload):
+                values = self._payloads.decode_payload(payload)
+                [rows["payload"][index]] = self._payloads.quantize_payloads(values)
 
     def serialize_rows(self, rows: Rows) -> bytes:
         """Return the plaintext of a block."""
+        self._quantize_exact_rows(rows)
         headers, payloads = np.zeros(len(rows), self._header_dtype), list(rows["payload"])
         for name in ("outputs", "partners", "boxes"):
             headers[name] = rows[name]
