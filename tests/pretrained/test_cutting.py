@@ -112,3 +112,20 @@ def test_description_that_computes_other_outputs_is_refused():
 
     with pytest.raises(ConfigurationError, match="differ from the original's"):
         split_model(create_model(change_through_view), "second", (3, 8, 8))
+
+
+def create_scaled_model(factor):
+    return create_model().append(Function(lambda values: values * factor))
+
+
+def test_model_with_very_small_outputs_is_split():
+    original, images = create_scaled_model(1e-30), torch.randn(2, 1, 8, 8)
+    model = split_model(original, "second", (3, 8, 8))
+    actual = model.tail.build_module()(model.head.build_module()(images))
+    torch.testing.assert_close(1e30 * actual, 1e30 * original(images.repeat(1, 3, 1, 1)))
+
+
+@pytest.mark.parametrize("factor", [0.0, float("inf")])
+def test_model_without_usable_outputs_is_refused_with_the_cause(factor):
+    with pytest.raises(ConfigurationError, match="all zero or not finite"):
+        split_model(create_scaled_model(factor), "second", (3, 8, 8))

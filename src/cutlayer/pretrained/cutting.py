@@ -65,6 +65,11 @@ def split_model(
             f"the model cannot be traced on images of shape {image_shape} ({error!r:.300}); "
             "try another --image-size or another model"
         ) from error
+    if not (expected.isfinite().all() and expected.any()):
+        raise ConfigurationError(
+            "the model's outputs for random images are all zero or not finite, as with the random "
+            "weights of a deep network; name a model with trained weights"
+        )
     cuts = _find_cuts(trace)
     if layer not in cuts:
         outermost_layers: dict[str, str] = {}
@@ -83,6 +88,7 @@ def split_model(
             raise ConfigurationError(
                 f"the input of --layer {layer!r} has no row for each image; choose another layer"
             )
+        expected = expected.double()  # The squares of very small outputs underflow in float32.
         difference = (tail.build_module()(activations) - expected).norm() / expected.norm()
     if not difference <= _MAX_RELATIVE_ERROR:
         raise ConfigurationError(
