@@ -16,7 +16,7 @@ CLASSES = ("a", "b", "c", "d", "e", "f")
 @pytest.fixture
 def describe_losses(tmp_path, monkeypatch):
     monkeypatch.setattr(
-        image_cache, "decode_images", lambda paths, size: [decode_image(p, size) for p in paths]
+        image_cache, "decode_images", lambda paths, size: (decode_image(p, size) for p in paths)
     )
 
     def describe_groups(groups, is_multilabel, header="label"):

@@ -48,7 +48,7 @@ def read(tmp_path):
 @pytest.fixture
 def collect(tmp_path, images, read, monkeypatch):
     monkeypatch.setattr(
-        image_cache, "decode_images", lambda paths, size: [decode_image(p, size) for p in paths]
+        image_cache, "decode_images", lambda paths, size: (decode_image(p, size) for p in paths)
     )
     with contextlib.closing(image_cache.ImageCache(tmp_path / "cache", 8)) as cache:
         yield lambda *lines, **options: collect_samples(

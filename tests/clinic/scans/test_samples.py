@@ -1,4 +1,5 @@
 import contextlib
+import multiprocessing
 import os
 import re
 import sqlite3
@@ -10,6 +11,7 @@ from pathlib import Path
 import numpy as np
 import pytest
 
+from cutlayer.clinic.leakage import sampling
 from cutlayer.clinic.scans import decoder_pool, image_cache
 from cutlayer.clinic.scans.headers import read_header
 from cutlayer.clinic.scans.image_cache import ImageCache
@@ -26,6 +28,7 @@ from cutlayer.clinic.scans.training_record import RelatedIds, TrainingRecord
 from cutlayer.clinic.schedule import compute_sample_ids
 from cutlayer.clinic.tensor_file import read_tensor_file, write_tensor_file
 from cutlayer.protocol.errors import ConfigurationError, FormatVersionError
+from cutlayer.protocol.task import ClinicSettings
 from tests.scan_files import write_dicom, write_png, write_report
 
 
@@ -197,7 +200,7 @@ def test_new_decoder_renews_the_pixels_and_keeps_the_digest(tmp_path, cache, mon
     first = cache.update([path])
     new_image = decode_image(write_png(tmp_path / "b.png", seed=1), 8)
     monkeypatch.setattr(image_cache, "DECODER_REVISION", 99)
-    monkeypatch.setattr(image_cache, "decode_images", lambda paths, _: [new_image] * len(paths))
+    monkeypatch.setattr(image_cache, "decode_images", lambda paths, _: (new_image for _ in paths))
     assert cache.update([path]) == first
     np.testing.assert_array_equal(cache.read_pixels(path), new_image.pixels)
 
@@ -224,7 +227,7 @@ def test_cache_follows_directories_that_swap_names(tmp_path, cache, monkeypatch,
                 st_size=status.st_size, st_ino=status.st_ino, st_mtime_ns=1, st_ctime_ns=1
             )
 
-    monkeypatch.setattr(image_cache, "read_headers", lambda paths: list(map(read_header, paths)))
+    monkeypatch.setattr(image_cache, "read_headers", lambda paths: (read_header(p) for p in paths))
     paths = {name: EqualTimesPath(tmp_path / name / "film") for name in "ab"}
     for index, name in enumerate(paths):
         (tmp_path / name).mkdir()
@@ -244,7 +247,7 @@ def test_digest_of_an_earlier_decoder_survives_the_new_signature(tmp_path, cache
     first = cache.update([path])
     new_image = decode_image(write_png(tmp_path / "b.png", seed=1), 8)
     monkeypatch.setattr(image_cache, "DECODER_REVISION", 99)
-    monkeypatch.setattr(image_cache, "decode_images", lambda paths, _: [new_image] * len(paths))
+    monkeypatch.setattr(image_cache, "decode_images", lambda paths, _: (new_image for _ in paths))
     for _ in range(2):
         remove_cached_inodes(tmp_path)
         assert cache.update([path]) == first
@@ -277,6 +280,27 @@ def test_cache_of_another_format_or_a_damaged_one_names_the_fix(tmp_path):
     (tmp_path / "images.sqlite").write_bytes(b"damaged" * 100)
     with pytest.raises(ConfigurationError, match="delete"):
         ImageCache(tmp_path, 8)
+
+
+@pytest.mark.parametrize("consumer", ["cache", "sample"])
+def test_failed_consumer_stops_its_decoder_processes(tmp_path, monkeypatch, consumer):
+    def interrupt_consumer(*arguments):
+        raise RuntimeError
+
+    def consume_images():
+        if consumer == "sample":
+            next(sampling.sample_images(ImageDirectory(path.parent), ClinicSettings(), {}))
+        with contextlib.closing(ImageCache(tmp_path / "cache", 8)) as cache:
+            cache.update([path])
+
+    path = write_png(tmp_path / "images" / "a.png")
+    monkeypatch.setattr(image_cache, "_encode_pixels", interrupt_consumer)
+    monkeypatch.setattr(sampling, "preprocess_pixels", interrupt_consumer)
+    earlier_children = set(multiprocessing.active_children())
+    with pytest.raises(RuntimeError) as failure:
+        consume_images()
+    assert failure.traceback  # It keeps the consumer's frame, and so the generator, alive.
+    assert set(multiprocessing.active_children()) <= earlier_children
 
 
 class CrashingPath:

@@ -51,7 +51,7 @@ def test_image_keeps_its_id_with_a_new_decoder_and_an_empty_cache(
 
     def decode_as_negatives(paths, image_size):
         images = (decode_image(each, image_size) for each in paths)
-        return [replace(image, pixels=~image.pixels) for image in images]
+        return (replace(image, pixels=~image.pixels) for image in images)
 
     monkeypatch.setattr(image_cache, "decode_images", decode_as_negatives)
     if change == "moved file":

@@ -1,5 +1,6 @@
 """A random sample of a directory's scans, with at most one image of each patient."""
 
+import contextlib
 import random
 from collections.abc import Generator, Mapping
 
@@ -41,11 +42,12 @@ def sample_images(
         }
         chunk = [name for name in headers if name not in excluded and patients[name] not in seen]
         images = decode_images([directory.paths[name] for name in chunk], settings.image_size)
-        for name, image in zip(chunk, images, strict=True):
-            if isinstance(image, DecodeFailure):
-                continue
-            if seen.isdisjoint(
-                keys := (patients[name], xxhash.xxh3_128_digest(image.pixels.tobytes()))
-            ):
-                seen.update(keys)
-                yield preprocess_pixels(image.pixels, settings)
+        with contextlib.closing(images):
+            for name, image in zip(chunk, images, strict=True):
+                if isinstance(image, DecodeFailure):
+                    continue
+                if seen.isdisjoint(
+                    keys := (patients[name], xxhash.xxh3_128_digest(image.pixels.tobytes()))
+                ):
+                    seen.update(keys)
+                    yield preprocess_pixels(image.pixels, settings)

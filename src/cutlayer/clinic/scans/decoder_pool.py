@@ -5,7 +5,7 @@ import multiprocessing
 import os
 import signal
 import threading
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Generator, Sequence
 from concurrent.futures.process import BrokenProcessPool, ProcessPoolExecutor
 from pathlib import Path
 from typing import TypeVar
@@ -24,24 +24,29 @@ _WINDOW_SIZE = 2048
 """Files submitted at a time. It bounds the memory of results that await a slow consumer."""
 
 
-def decode_images(paths: Sequence[Path], image_size: int) -> Iterator[DecodedImage | DecodeFailure]:
-    """Yield one result per path, in order, and show progress on a terminal."""
+def decode_images(
+    paths: Sequence[Path], image_size: int
+) -> Generator[DecodedImage | DecodeFailure]:
+    """Yield one result per path, in order, and show progress on a terminal.
+
+    Close the generator, or the garbage collector may stop its pool in the pool's own thread.
+    """
     decode = functools.partial(decode_image, image_size=image_size)
     return _map_files(
         decode, paths, "decoding", DecodeFailure("damaged", "the decoder crashed on it")
     )
 
 
-def read_headers(paths: Sequence[Path]) -> Iterator[FileHeader | None]:
+def read_headers(paths: Sequence[Path]) -> Generator[FileHeader | None]:
     """Yield the result of read_header for each path. It runs no native decoder."""
     if len(paths) < _WINDOW_SIZE:  # Faster than starting the processes.
-        return map(read_header, paths)
+        return (read_header(path) for path in paths)
     return _map_files(read_header, paths, "reading headers", None)
 
 
 def _map_files(
     read_file: Callable[[Path], _Result], paths: Sequence[Path], title: str, crash_result: _Result
-) -> Iterator[_Result]:
+) -> Generator[_Result]:
     done_count = 0
     is_isolating_crash = False
     with tqdm(desc=title, total=len(paths), unit="file", disable=None, delay=1) as progress:

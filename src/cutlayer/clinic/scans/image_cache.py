@@ -90,7 +90,7 @@ class ImageCache:
         """Decode the files that are new or have changed. Failures are not cached."""
         results: dict[Path, CachedImage | DecodeFailure] = {}
         stale_signatures, digests = {}, self._digests.read_digests()
-        with self._translate_errors():
+        with self._translate_errors(), contextlib.ExitStack() as stack:
             for path in paths:
                 try:
                     file_signature = self._read_signature(path)
@@ -105,6 +105,7 @@ class ImageCache:
                 else:
                     stale_signatures[path] = signature
             images = decode_images(list(stale_signatures), self._image_size)
+            stack.callback(images.close)
             for (path, signature), image in zip(stale_signatures.items(), images, strict=True):
                 if isinstance(image, DecodeFailure):
                     self._database.execute("DELETE FROM images WHERE path = ?", [os.fsencode(path)])
@@ -130,7 +131,7 @@ class ImageCache:
         """Return the header for each key of `paths`. That of an unreadable file is empty."""
         results = dict.fromkeys(paths, FileHeader())
         stale_signatures = {}
-        with self._translate_errors():
+        with self._translate_errors(), contextlib.ExitStack() as stack:
             for name, path in paths.items():
                 with contextlib.suppress(OSError):
                     signature = f"{self._read_signature(path)}/{HEADER_REVISION}"
@@ -142,6 +143,7 @@ class ImageCache:
                     else:
                         stale_signatures[name] = signature
             headers = read_headers([paths[name] for name in stale_signatures])
+            stack.callback(headers.close)
             for (name, signature), header in zip(stale_signatures.items(), headers, strict=True):
                 if header is not None:
                     results[name] = header
