@@ -2,6 +2,7 @@
 
 import asyncio
 import math
+import socket
 
 import msgspec
 import pytest
@@ -9,6 +10,7 @@ from aiohttp import web
 
 from cutlayer import UnavailableError
 from cutlayer.transport import channel
+from cutlayer.transport.connection import Connection
 from tests.client.mock_cluster import MockCluster, hang
 
 CHUNK_SIZE = 1 << 20
@@ -43,3 +45,17 @@ async def test_upload_that_stops_times_out(tmp_path):
         mock.max_chunk_count = 2
         with pytest.raises(UnavailableError, match="timeout=1 s"):
             await mock.open_admin().call("POST", "/admin/invite", LongMessage(), bytes, 1)
+
+
+async def test_upload_ends_at_its_first_failed_send(tmp_path, monkeypatch, caplog):
+    async def write_to_broken_socket(connection, body, writer, *callbacks):
+        monkeypatch.setattr(Connection, "write_body", write_body)
+        writer.transport.get_extra_info("socket").shutdown(socket.SHUT_WR)
+        await write_body(connection, body, writer, *callbacks)
+
+    write_body, message = Connection.write_body, LongMessage(bytes(3 * CHUNK_SIZE))
+    monkeypatch.setattr(Connection, "write_body", write_to_broken_socket)
+    async with SlowReaderCluster(tmp_path, 1) as mock:
+        reply = await mock.open_admin().call("POST", "/admin/invite", message, bytes, 30)
+    assert reply == b"received"
+    assert "socket.send() raised exception" not in caplog.text

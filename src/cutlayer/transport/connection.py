@@ -296,6 +296,8 @@ class Connection:
         view = memoryview(body)
         chunk_size = min(self._pacer.chunk_size, _UPLOAD_CHUNK_SIZE)
         for offset in range(0, len(body), chunk_size):
+            # A TLS transport learns of a failed send only in a later iteration of the event loop.
+            await asyncio.sleep(0)
             if self.is_aborted:
                 raise ConnectionAbortedError("the upload was abandoned")
             chunk = view[offset : offset + chunk_size]
