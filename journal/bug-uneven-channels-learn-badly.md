@@ -10,4 +10,7 @@
 by the first batch. In one run of the test below, with other random rows, it raised the accuracy from 0.51 to 0.68, and 0.9 is required.
 When a channel grew later, the fit was discarded. It was not kept.
 
-**Test.** `tests/tail/test_uneven_channels.py`, expected to fail.
+`init` now warns of a tail whose normalization gets the activations directly and has no trained statistics, and says to move that layer
+into the head. This is no fix: it does not look at a clinic's channels, and an existing cluster gets no warning.
+
+**Test.** `tests/tail/test_uneven_channels.py`, whose case of a small channel is expected to fail.

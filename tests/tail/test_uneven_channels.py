@@ -4,13 +4,33 @@ from torch import nn
 
 from cutlayer.protocol.task import Task, TaskSettings
 from cutlayer.protocol.tensors import Batch
-from tests.tail.harness import Harness
+from cutlayer.tail.validation import validate_task
+from tests.tail.harness import TASK_DIRECTORY, Harness
 
 CHANNEL_COUNT = 8
 
 
 def build_tail():
     return nn.Sequential(nn.BatchNorm1d(CHANNEL_COUNT), nn.Linear(CHANNEL_COUNT, 2))
+
+
+def build_mixing_tail():
+    return nn.Sequential(nn.Linear(CHANNEL_COUNT, CHANNEL_COUNT), *build_tail())
+
+
+@pytest.mark.parametrize(
+    ("build", "mean", "is_warned"),
+    [(build_tail, 0, True), (build_tail, 1, False), (build_mixing_tail, 0, False)],
+)
+def test_init_warns_of_a_leading_batch_norm_without_trained_statistics(
+    caplog, build, mean, is_warned
+):
+    tail = build()
+    tail[-2].running_mean.fill_(mean)
+    task = Task(TaskSettings(f"{__name__}:{build.__name__}", (CHANNEL_COUNT,), 2))
+    validate_task(task, TASK_DIRECTORY, tail.state_dict())
+    assert ("layer '0' gets the activations directly" in caplog.text) == is_warned
+    assert bool(caplog.records) == is_warned
 
 
 @pytest.mark.parametrize(

@@ -12,8 +12,10 @@ import torch
 from torch import Tensor
 from torch.utils._pytree import tree_leaves
 
+from cutlayer.model.layer_graph import TAIL_INPUT
 from cutlayer.protocol.errors import ConfigurationError
 from cutlayer.protocol.task import Task, TaskSettings, import_function
+from cutlayer.tail.bound_module import BoundModule
 from cutlayer.tail.comparison import bind_verified_tail, format_problem
 from cutlayer.tail.segments import Segments
 
@@ -68,6 +70,7 @@ def validate_task(task: Task, task_directory: Path, state: Mapping[str, Tensor])
             _check_logits(settings, outputs, 1, mode)
         elif labels is not None:
             _check_one_row_loss(settings, task_directory, outputs, labels[:1])
+    _warn_of_leading_normalization(tail)
 
 
 @contextlib.contextmanager
@@ -80,6 +83,19 @@ def report_tail_failure(settings: TaskSettings, stage: str) -> Iterator[None]:
             f"tail {settings.tail!r} fails {stage} with activation_shape "
             f"{list(settings.activation_shape)}: {type(error).__name__}: {error}"
         ) from error
+
+
+def _warn_of_leading_normalization(tail: BoundModule) -> None:
+    """In plain PyTorch, such a layer would even out the scales of the head's channels."""
+    graph = tail.input_scaler.graph
+    names = [name for name in graph.norm_names if graph.sources[name] == {TAIL_INPUT}]
+    if names and not tail.input_scaler.has_trained_statistics():
+        logger.warning(
+            "the tail's layer %r gets the activations directly, but its statistics are frozen, so "
+            "it does not standardize them. Channels whose scales differ by orders of magnitude "
+            "can stay at chance; move this layer to the end of the head",
+            names[0],
+        )
 
 
 def _check_logits(settings: TaskSettings, outputs: object, row_count: int, mode: str) -> None:
