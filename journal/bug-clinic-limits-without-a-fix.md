@@ -14,9 +14,6 @@ They were judged again by reading the code, and none was run again.
 | A `finetune` of 0.4.0 misreads a newer export, and an export of 0.4.0 has the median clinic's scaling. | Both are in software and files that are already released. |
 | A clinic on 0.3.0 stops once a newer `[task]` or `[clinic]` key is set. | Its released decoder refuses unknown keys. Hiding the key would make it train under other settings than the operator's. |
 
-Two lesser ones are open, and lose no data and change no answer. They were not attempted:
-
-- A link's peak rate can exceed `--max-mbit` [for a second](bandwidth-cap.md).
-- asyncio can log "socket.send() raised exception." many times when a server is killed.
+An explicit `configure replay.ratio=0.25` of 0.4.0 is read as `"auto"`. It stored [the same tables](replay-shares.md#stored-tasks) as the default.
 
 `--head` still cannot import a file with a second dot, and now names the file name to use (`test_head_file_with_a_second_dot_gets_a_name_to_use`).

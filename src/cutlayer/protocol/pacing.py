@@ -9,10 +9,14 @@ _INTERVAL_SECONDS = 0.05
 
 
 class BandwidthLimiter:
-    """Transfer at most `chunk_size` bytes at a time, and call `wait` after each."""
+    """Transfer at most `chunk_size` bytes at a time, and call `wait` after each.
+
+    No second then holds more than `bytes_per_second`, unless the network delays some of them.
+    """
 
     def __init__(self, bytes_per_second: float | None, max_chunk_size: int) -> None:
-        self._rate = bytes_per_second
+        # A second can also hold one interval of unused time, and a chunk that is not yet paced.
+        self._rate = bytes_per_second and bytes_per_second / (1 + 2 * _INTERVAL_SECONDS)
         self._paced_until = 0.0
         self.chunk_size = max_chunk_size
         if self._rate:

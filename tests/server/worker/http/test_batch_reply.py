@@ -27,7 +27,7 @@ def writes(monkeypatch):
 
 
 @pytest.mark.parametrize(
-    ("rate", "chunk_size", "seconds"), [(100_000, 5000, 9.95), (math.inf, CHUNK_BYTES, 0)]
+    ("rate", "chunk_size", "seconds"), [(100_000, 4545, 10.95), (math.inf, CHUNK_BYTES, 0)]
 )
 @use_virtual_time
 async def test_tensors_leave_at_the_rate_that_the_client_names(writes, rate, chunk_size, seconds):
