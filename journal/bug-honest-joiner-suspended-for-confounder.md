@@ -36,10 +36,10 @@ The first version of this fix suspended three correct joiners on the real server
 - **A confounder in a softmax formed a cycle.** Healthy children raised the pneumonia output and so lowered the normal one, which then matched the pneumonia labels by contrast. That output was
   the largest on only 29 to 42% of those rows, against 54 to 93% for a swap on a trained tail, so a cycle now needs a majority. Demanding consecutive evaluations instead
   delayed real swaps on a weak tail by up to 2,800 samples.
-- **A run of negatives in sorted rows looked like labels that turn to zero.** A clinic that has sent a run of positives is no longer examined for that.
+- **A run of negatives in sorted rows looked like labels that turn to zero.** A class that has come in a run of positives is no longer examined for that.
 - **An established clinic that changed to healthy children alone** looked the same, and still does.
 
 **What remains.** A correct joiner that really costs the others is suspended: 3 of 88 in the records, which would have cost 21 to 58 points of sensitivity.
 
-**Tests.** `tests/replay/test_label_harm.py`, `test_a_confounder_in_a_softmax_is_no_permutation` and `test_a_run_of_negatives_after_a_run_of_positives_is_no_evidence`.
+**Tests.** `tests/replay/test_label_harm.py`, `test_a_confounder_in_a_softmax_is_no_permutation` and `test_a_client_whose_labels_turn_to_zero_is_examined`.
 `test_correct_labels_against_a_confounder_are_not_refused_for_a_loss` is expected to fail.

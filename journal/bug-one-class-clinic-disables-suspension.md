@@ -17,5 +17,15 @@ An established clinic whose labels turned to zero cost the others 17 points.
 
 [The other journal entry](bug-honest-joiner-suspended-for-confounder.md) has the method and the measure of harm.
 
-**Tests.** `test_swapped_labels_are_refused_beside_a_large_client_with_one_class`, `test_a_client_whose_labels_turn_to_zero_is_examined`,
+## What a test of the fix found
+
+A second independent test, run by a model, found three more misses.
+
+| Miss | Fix | Afterwards |
+|---|---|---|
+| Labels that turned 95% zero, or a column that turned to 1, cost 40 to 59 points. | A label is missing below a quarter of its expected count, for negatives too. The mean output must confirm it, since a weak tail finds cases in any rows. | Stopped after 800 to 928 samples, at a loss of 16 to 24 points |
+| Softmax labels that turned to one class looked sorted. | Only a class that has itself come in a run is excused. | Stopped after 11,000 to 16,000 samples, at a loss of 8 to 13 points of sensitivity |
+| Columns shifted by one form no cycle, and cost mainly sensitivity. | Sensitivity counts for a class whose own output matches other labels. | Stopped after 736 samples |
+
+**Tests.** `test_a_label_that_becomes_rare_is_harmful_unless_its_cases_do`, `test_swapped_labels_are_refused_beside_a_large_client_with_one_class`, `test_a_client_whose_labels_turn_to_zero_is_examined`,
 `test_small_outputs_conflict_only_if_they_match_other_labels` and `test_a_swap_conflicts_although_the_client_has_cases_of_only_one_of_the_classes`.

@@ -91,6 +91,7 @@ def test_only_a_cycle_of_matches_is_a_permutation():
     conflicts = find_conflicts(outputs, labels, is_multilabel=True)
     assert [each.class_index for each in conflicts] == [0, 1, 2, 3, 4, 6]
     assert [each.class_index for each in conflicts if each.is_permutation] == [0, 1, 2]
+    assert [each.class_index for each in conflicts if not each.is_matched] == [3]
 
 
 def test_a_swap_conflicts_although_the_client_has_cases_of_only_one_of_the_classes():

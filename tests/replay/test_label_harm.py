@@ -3,7 +3,12 @@
 import numpy as np
 import pytest
 
-from cutlayer.replay.label_conflicts import Conflict, find_conflicts, find_missing_classes
+from cutlayer.replay.label_conflicts import (
+    Conflict,
+    MissingLabel,
+    find_conflicts,
+    find_missing_labels,
+)
 from cutlayer.replay.label_harm import (
     MIN_PERMUTATION_COUNT,
     Harm,
@@ -16,7 +21,7 @@ OUTPUTS, LABELS = draw_rows(256)
 THRESHOLD = 2.0
 INVERSION, MATCH = Conflict(1, 1, 2.0), Conflict(1, 2, 2.0)
 PERMUTATION, RANDOM = MATCH._replace(is_permutation=True), Conflict(1, None, 2.0)
-MISSING = RANDOM._replace(is_missing=True)
+MISSING = RANDOM._replace(missing=MissingLabel(1, 0.15, mean_output=2.0))
 LOWER_SENSITIVITY = OUTPUTS - 1.5 * LABELS
 LOWER_SPECIFICITY = OUTPUTS + 1.5 * (1 - LABELS)
 
@@ -56,6 +61,7 @@ def test_a_smaller_margin_is_no_harm_while_the_decisions_are_as_good(conflict):
         (MATCH, OUTPUTS + 2 * (1 - LABELS) * LABELS[:, [2]], "specificity"),
         (MATCH, OUTPUTS + 2 * (1 - LABELS) * (1 - LABELS[:, [2]]), None),
         (MATCH, LOWER_SENSITIVITY, None),
+        (MATCH._replace(is_matched=True), LOWER_SENSITIVITY, "sensitivity"),
     ],
 )
 def test_only_the_loss_that_a_conflict_explains_is_harm(conflict, harmed_outputs, expected_metric):
@@ -113,14 +119,31 @@ def test_correct_labels_against_a_confounder_are_not_refused_for_a_loss():
     assert not any(list_harms(conflict, [OUTPUTS, LOWER_SENSITIVITY, LOWER_SENSITIVITY]))
 
 
-@pytest.mark.parametrize(("has_cases", "is_harmful"), [(True, True), (False, False)])
-def test_labels_that_turn_to_zero_are_harmful_if_the_rows_still_have_cases(has_cases, is_harmful):
-    outputs, labels = draw_rows(512, seed=1)
-    outputs = outputs if has_cases else 2 * (outputs - 4 * labels) - 2
-    frequencies = np.float32(np.arange(CLASS_COUNT) == 1) * 0.3
-    assert not find_missing_classes(outputs, outputs > THRESHOLD, labels, frequencies)
-    (conflict,) = find_missing_classes(outputs, outputs > THRESHOLD, 0 * labels, frequencies)
-    assert bool(list_harms(conflict, [OUTPUTS, LOWER_SENSITIVITY])[-1]) == is_harmful
+@pytest.mark.parametrize("are_labels_correct", [False, True])
+@pytest.mark.parametrize("kept_fraction", [0.0, 0.1])
+@pytest.mark.parametrize(
+    ("value", "harmed_outputs"), [(1, LOWER_SENSITIVITY), (0, LOWER_SPECIFICITY)]
+)
+def test_a_label_that_becomes_rare_is_harmful_unless_its_cases_do(
+    value, harmed_outputs, kept_fraction, are_labels_correct
+):
+    """The noise makes the tail find half of the expected labels even in rows that have none."""
+    noise, labels = draw_rows(512, margin=0, seed=1)
+    frequencies = np.full(CLASS_COUNT, 0.3, np.float32)
+
+    def find_missing(outputs, labels):
+        return find_missing_labels(value, outputs, outputs > THRESHOLD, labels, frequencies, True)
+
+    outputs = 4 * labels + 12 * noise
+    assert not find_missing(outputs, labels)
+    labels[np.arange(512) % 10 >= 10 * kept_fraction, 1] = 1 - value
+    if are_labels_correct:
+        outputs = 4 * labels + 12 * noise
+    outputs[-128:] -= 12 * noise[-128:].mean(axis=0)
+    (conflict,) = find_missing(outputs, labels)
+    assert not conflict.is_ambiguous
+    harms = list_harms(conflict, [OUTPUTS, OUTPUTS, harmed_outputs])
+    assert any(harms) != are_labels_correct
 
 
 @pytest.mark.parametrize("seed", range(10))

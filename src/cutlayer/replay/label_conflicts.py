@@ -27,8 +27,9 @@ MAX_RANDOM_EFFECT = 0.15
 MIN_STANDARD_ERROR_COUNT = 4
 MAX_BATCH_FRACTION = 0.25
 """If batches explain more of the variance of a class's labels, the rows are sorted by it."""
-MIN_EXPECTED_POSITIVE_COUNT = 32
-"""A class is missing from rows without a positive, if its frequency predicts this many."""
+MIN_EXPECTED_LABEL_COUNT = 32
+MAX_MISSING_FRACTION = 0.25
+"""A label is missing if its frequency predicts that many, and rows have this fraction of them."""
 
 
 class Margins:
@@ -85,15 +86,33 @@ def find_sorted_classes(labels: Floats, batch_sizes: Sequence[int]) -> Mask:
     return is_sorted
 
 
+class MissingLabel(NamedTuple):
+    """The label `value`, 0 or 1, has become rare in a client's rows.
+
+    `min_fraction` is halfway between its former frequency and its present one. `mean_output` is
+    that of the class on the latest rows, after `center_outputs`.
+    """
+
+    value: int
+    min_fraction: float
+    mean_output: float
+
+
+def center_outputs(outputs: Floats, is_multilabel: bool) -> Floats:
+    """Return `outputs` without the shift that a softmax ignores."""
+    return outputs if is_multilabel else outputs - outputs.mean(axis=1, keepdims=True)
+
+
 class Conflict(NamedTuple):
     """The output `class_index` does not predict a client's labels of that class.
 
     The output `matching_index` does, with its sign inverted if the two indices are equal. Without
-    a match the labels look random, or they have no positive if `is_missing`. `deviation` is the
+    a match the labels look random, unless one is `missing`. `deviation` is the
     standard deviation of the matching output, or else of the class's own.
 
     With `is_permutation`, the matches of two or more classes form a cycle. With `is_ambiguous`,
-    correct labels of harder films, or of fewer cases, could explain the conflict.
+    correct labels of harder films, or of fewer cases, could explain the conflict. With
+    `is_matched`, the class's own output matches some labels, as when columns are shifted.
     """
 
     class_index: int
@@ -101,7 +120,8 @@ class Conflict(NamedTuple):
     deviation: float
     is_permutation: bool = False
     is_ambiguous: bool = False
-    is_missing: bool = False
+    missing: MissingLabel | None = None
+    is_matched: bool = False
 
     @property
     def output_index(self) -> int:
@@ -109,7 +129,7 @@ class Conflict(NamedTuple):
 
     @property
     def is_random(self) -> bool:
-        return self.matching_index is None and not self.is_missing
+        return self.matching_index is None and not self.missing
 
 
 def find_conflicts(outputs: Floats, labels: Floats, is_multilabel: bool) -> list[Conflict]:
@@ -126,7 +146,13 @@ def find_conflicts(outputs: Floats, labels: Floats, is_multilabel: bool) -> list
         return _find_misses(windows, is_full=len(labels) >= WINDOW_ROW_COUNTS[-1])
     permuted = matches if is_multilabel else _filter_softmax_matches(matches, windows[:2][-1])
     return [
-        Conflict(index, match, float(windows[0].deviations[match]), _is_in_cycle(index, permuted))
+        Conflict(
+            index,
+            match,
+            float(windows[0].deviations[match]),
+            is_permutation=_is_in_cycle(index, permuted),
+            is_matched=index in matches.values(),
+        )
         for index, match in matches.items()
     ]
 
@@ -200,21 +226,36 @@ def _find_misses(windows: Sequence[Margins], is_full: bool) -> list[Conflict]:
     ]
 
 
-def find_missing_classes(
-    outputs: Floats, decisions: Mask, labels: Floats, frequencies: Floats
+def find_missing_labels(
+    value: int,
+    outputs: Floats,
+    decisions: Mask,
+    labels: Floats,
+    frequencies: Floats,
+    is_multilabel: bool,
 ) -> list[Conflict]:
-    """Return the classes that a client used to label with `frequencies`, and no longer does.
+    """Return the classes for which the label `value` has become rare.
 
-    That is ambiguous unless the tail's `decisions` still find half of the expected positives.
+    `frequencies` are those of the client's positives so far. A conflict is ambiguous unless the
+    tail's `decisions` still have half of the expected labels.
     """
+    frequencies = frequencies if value else 1 - frequencies
+    means = center_outputs(outputs[-WINDOW_ROW_COUNTS[0] :], is_multilabel).mean(axis=0)
     conflicts: dict[int, Conflict] = {}
     for row_count in WINDOW_ROW_COUNTS[1:] if len(labels) >= WINDOW_ROW_COUNTS[1] else ():
-        is_known, positives = labels[-row_count:] >= 0, labels[-row_count:] > 0.5
-        expected_counts = frequencies * is_known.sum(axis=0)
-        is_missing = (expected_counts >= MIN_EXPECTED_POSITIVE_COUNT) & ~positives.any(axis=0)
-        is_found = (decisions[-row_count:] & is_known).sum(axis=0) >= expected_counts / 2
-        for index in np.flatnonzero(is_missing).tolist():
-            deviation = float(outputs[-row_count:, index].std())
-            conflict = Conflict(index, None, deviation, False, not is_found[index], is_missing=True)
+        is_known = labels[-row_count:] >= 0
+        counts, known_counts = (labels[-row_count:] == value).sum(axis=0), is_known.sum(axis=0)
+        expected = frequencies * known_counts
+        found = ((decisions[-row_count:] == value) & is_known).sum(axis=0)
+        is_rare = counts < MAX_MISSING_FRACTION * expected
+        for index in np.flatnonzero(is_rare & (expected >= MIN_EXPECTED_LABEL_COUNT)).tolist():
+            min_fraction = float((expected[index] + counts[index]) / 2 / known_counts[index])
+            conflict = Conflict(
+                index,
+                None,
+                float(outputs[-row_count:, index].std()),
+                is_ambiguous=bool(found[index] < expected[index] / 2),
+                missing=MissingLabel(value, min_fraction, float(means[index])),
+            )
             conflicts.setdefault(index, conflict)
     return list(conflicts.values())

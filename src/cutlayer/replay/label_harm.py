@@ -6,7 +6,7 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from cutlayer.replay.label_conflicts import Conflict, Floats, Margins, Mask
+from cutlayer.replay.label_conflicts import Conflict, Floats, Margins, Mask, center_outputs
 
 MIN_REFERENCE_LABEL_COUNT = 4
 MIN_DEVIATION_RATIO = 0.7
@@ -51,9 +51,9 @@ class HarmTracker:
         self._is_multilabel = is_multilabel
         self._has_public_head = has_public_head
         self._is_learned = np.zeros(labels.shape[1], np.bool_)
-        self._confirmation_counts: Counter[tuple[int, int | None, bool]] = Counter()
+        self._confirmation_counts: Counter[tuple[int, int | None, int | None]] = Counter()
         self._permutation_counts: Counter[tuple[int, int | None]] = Counter()
-        self._scores: dict[tuple[int, int], tuple[Floats, Floats]] = {}
+        self._scores: dict[tuple[int, int, bool], tuple[Floats, Floats]] = {}
 
     def is_learned(self, index: int) -> bool:
         """Return whether any call of `find_harm` showed that the tail predicted class `index`."""
@@ -67,25 +67,39 @@ class HarmTracker:
             index, match = conflict.class_index, conflict.matching_index
             if not self.is_learned(index):
                 continue
-            min_deviation = MIN_DEVIATION_RATIO * margins.deviations[conflict.output_index]
-            if not conflict.is_ambiguous and conflict.deviation >= min_deviation:
-                self._confirmation_counts[index, match, conflict.is_missing] += 1
+            key = index, match, conflict.missing.value if conflict.missing else None
+            if self._is_confirmed(conflict, outputs, margins):
+                self._confirmation_counts[key] += 1
                 if conflict.is_permutation and self._has_public_head:
                     self._permutation_counts[index, match] += 1
             if self._permutation_counts[index, match] >= MIN_PERMUTATION_COUNT:
                 return Harm(conflict)
             harm = self._update_scores(conflict, margins, decisions[:, index])
-            count = self._confirmation_counts[index, match, conflict.is_missing]
+            count = self._confirmation_counts[key]
             if harm and count >= (1 if conflict.is_random else MIN_CONFIRMATION_COUNT):
                 return harm
         return None
+
+    def _is_confirmed(self, conflict: Conflict, outputs: Floats, margins: Margins) -> bool:
+        """Return whether the client's outputs resemble the others' enough to refute its labels."""
+        min_deviation = MIN_DEVIATION_RATIO * margins.deviations[conflict.output_index]
+        if conflict.is_ambiguous or conflict.deviation < min_deviation:
+            return False
+        if not conflict.missing:
+            return True
+        # A weak tail finds many cases where there are none, so compare with the others' rows.
+        index, (value, min_fraction, mean_output) = conflict.class_index, conflict.missing
+        outputs = center_outputs(outputs, self._is_multilabel)[:, index]
+        means = [outputs[rows[:, index]].mean() for rows in (margins.negatives, margins.positives)]
+        min_mean = min_fraction * means[value] + (1 - min_fraction) * means[1 - value]
+        return bool(mean_output >= min_mean if value else mean_output <= min_mean)
 
     def _update_scores(self, conflict: Conflict, margins: Margins, decisions: Mask) -> Harm | None:
         """Return a loss of the kind that `conflict` causes, from a level that two evaluations had.
 
         Labels that match another class teach the tail to give that class's rows their label. So
-        only those rows count as negatives, and a loss of sensitivity has some other cause. So has a
-        loss of specificity if the labels are missing.
+        only those rows count as negatives, and sensitivity counts only if the class's own rows have
+        another label too. Missing positives explain no loss of specificity, and the reverse.
         """
         index, output_index = conflict.class_index, conflict.output_index
         positives, negatives = margins.positives[:, index], margins.negatives[:, index]
@@ -98,13 +112,16 @@ class HarmTracker:
         auroc = (np.sign(outputs[positives, None] - outputs[negatives]).mean() + 1) / 2
         rates = decisions[positives].mean(), 1 - decisions[negatives].mean()
         scores = np.array([auroc, *rates], np.float32)
-        best, previous = self._scores.get((index, output_index), (scores, scores))
+        key = index, output_index, conflict.missing is None
+        best, previous = self._scores.get(key, (scores, scores))
         best = np.maximum(best, np.minimum(previous, scores))
-        self._scores[index, output_index] = best, scores
+        self._scores[key] = best, scores
         has_match = conflict.matching_index is not None
         # While the tail learns correct labels that contradict it, the scores dip and recover.
         losses = best - (np.maximum(previous, scores) if has_match else scores)
-        losses *= [True, output_index == index, not conflict.is_missing]
+        losses[1] *= output_index == index or conflict.is_matched
+        if conflict.missing:
+            losses[1 + conflict.missing.value] = 0
         losses *= np.round(losses * [min(row_counts), *row_counts]) >= MIN_LOST_ROW_COUNT
         if losses.max() <= (MAX_SCORE_LOSS if has_match else MAX_SCORE_LOSS_WITHOUT_MATCH):
             return None

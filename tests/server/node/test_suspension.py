@@ -146,50 +146,50 @@ async def test_a_suspension_is_submitted_until_it_commits(feature_level, expecte
     assert command.suspension_reason == expected_reason
 
 
+async def list_examined_classes(batch_labels, compute_outputs, label_counts):
+    """Return the classes for whose conflicts a monitor measures the other clients' rows."""
+    link = Mock(version=Mock(number=1, sample_count=0, restores=()), inactive_clients=())
+    queue = Mock(run_committed=AsyncMock(return_value=(None, 0)))
+    cache = Mock(get_readable_caches=dict)
+    monitor = LabelMonitor(Mock(task=SETTINGS, replay=Mock(ratio="auto")), link, queue, cache)
+    for index, labels in enumerate(batch_labels.split(32)):
+        output = Mock(outputs=compute_outputs(labels), label_counts=label_counts)
+        monitor.add_batch("client", Mock(labels=labels, digest=bytes([index])), output)
+        if index % 4 == 3:
+            await monitor._check_client("client", monitor._windows["client"])
+    calls = queue.run_committed.call_args_list
+    return sorted({each.class_index for call in calls for each in call.args[1].args[-1]})
+
+
 @pytest.mark.parametrize("run_length", [32, 33, 50])
 async def test_sorted_batches_are_no_evidence(run_length):
     """A model that follows each such batch predicts the previous class, as if it were swapped."""
-    link = Mock(version=Mock(number=1, sample_count=0, restores=()), inactive_clients=())
-    queue = Mock(run_committed=AsyncMock(side_effect=asyncio.CancelledError))
-    monitor = LabelMonitor(Mock(task=SETTINGS, replay=Mock(ratio="auto")), link, queue, Mock())
     classes = torch.arange(256) // run_length % 2
-    for client, labels in (("sorted", classes), ("swapped", classes.view(8, 32).T.flatten())):
-        for index, batch_labels in enumerate(labels.split(32)):
-            batch = Mock(labels=batch_labels, digest=bytes([index]))
-            output = Mock(outputs=4 * torch.eye(2)[1 - batch_labels], label_counts=(128, 128))
-            monitor.add_batch(client, batch, output)
-    with pytest.raises(asyncio.CancelledError):
-        await asyncio.wait_for(monitor.run(), timeout=60)
-    _, measure_harm = queue.run_committed.call_args.args
-    assert measure_harm.args[0] == "swapped"
+    for labels, expected in ((classes, []), (classes.view(8, 32).T.flatten(), [0, 1])):
+        examined = await list_examined_classes(
+            labels, lambda each: 4 * torch.eye(2)[1 - each], (128, 128)
+        )
+        assert examined == expected
 
 
-async def test_a_client_whose_labels_turn_to_zero_is_examined():
-    link = Mock(version=Mock(number=1, sample_count=0, restores=()), inactive_clients=())
-    queue = Mock(run_committed=AsyncMock(side_effect=asyncio.CancelledError))
-    monitor = LabelMonitor(Mock(task=SETTINGS, replay=Mock(ratio="auto")), link, queue, Mock())
-    outputs, labels = 4 * torch.eye(2).repeat(16, 1), torch.zeros(32, dtype=torch.int64)
-    for client, label_counts in (("screening", (512, 0)), ("established", (1512, 1000))):
-        for index in range(16):
-            batch = Mock(labels=labels, digest=bytes([index]))
-            monitor.add_batch(client, batch, Mock(outputs=outputs, label_counts=label_counts))
-    with pytest.raises(asyncio.CancelledError):
-        await asyncio.wait_for(monitor.run(), timeout=60)
-    _, measure_harm = queue.run_committed.call_args.args
-    client, _, (conflict,) = measure_harm.args
-    assert (client, conflict.class_index, conflict.is_ambiguous) == ("established", 1, False)
+@pytest.mark.parametrize(
+    ("earlier_labels", "label_counts", "expected"),
+    [
+        ([], (1512, 1000), [1]),
+        ([], (512, 0), []),
+        ([0, 1, 1, 1] * 512, (1000, 1500), [1]),
+        ([0] * 384 + [1] * 256, (1000, 1000), []),
+    ],
+    ids=["established", "screening", "mostly-positive", "sorted"],
+)
+async def test_a_client_whose_labels_turn_to_zero_is_examined(
+    earlier_labels, label_counts, expected
+):
+    def compute_outputs(labels):
+        return 4 * torch.eye(2)[labels if labels.any() else torch.arange(32) % 2]
 
-
-async def test_a_run_of_negatives_after_a_run_of_positives_is_no_evidence():
-    link = Mock(version=Mock(number=1, sample_count=0, restores=()), inactive_clients=())
-    queue = Mock(run_committed=AsyncMock(return_value=(None, 0)))
-    monitor = LabelMonitor(Mock(task=SETTINGS, replay=Mock(ratio="auto")), link, queue, Mock())
-    output = Mock(outputs=4 * torch.eye(2).repeat(16, 1), label_counts=(1000, 1000))
-    for index, label in enumerate([0] * 12 + [1] * 8 + [0] * 32):
-        batch = Mock(labels=torch.full((32,), label), digest=bytes([index]))
-        monitor.add_batch("sorted", batch, output)
-        await monitor._check_client("sorted", monitor._windows["sorted"])
-    queue.run_committed.assert_not_called()
+    labels = torch.tensor(earlier_labels + [0] * 1024)
+    assert await list_examined_classes(labels, compute_outputs, label_counts) == expected
 
 
 async def test_only_random_labels_are_excused_by_the_other_clients_losses(caplog):

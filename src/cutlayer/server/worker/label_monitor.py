@@ -4,7 +4,7 @@ import asyncio
 import itertools
 import logging
 import math
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
 from functools import partial
 from typing import NamedTuple
@@ -24,10 +24,11 @@ from cutlayer.replay.label_conflicts import (
     Conflict,
     Floats,
     find_conflicts,
-    find_missing_classes,
+    find_missing_labels,
     find_sorted_classes,
 )
 from cutlayer.replay.label_harm import Harm, HarmTracker, select_reference_rows
+from cutlayer.server.ipc.cache_messages import ClientCache
 from cutlayer.server.ipc.worker_messages import HarmDetected
 from cutlayer.server.worker.compute.queue import ComputeQueue
 from cutlayer.server.worker.node_link import NodeLink
@@ -84,7 +85,7 @@ class _ClientWindow:
     first_version: int
     batches: dict[bytes, _LiveBatch] = field(default_factory=dict)
     label_counts: LabelCounts = ()
-    has_sorted_positives: bool = False
+    sorted_labels: set[tuple[int, int]] = field(default_factory=set)
     total_row_count: int = 0
     checked_row_count: int = 0
     episode: _Episode | None = None
@@ -162,15 +163,18 @@ class LabelMonitor:
             return []
         is_multilabel = self._settings.is_multilabel
         is_sorted = find_sorted_classes(labels, list(map(len, batch_labels)))
-        # Labels that turn to zero look sorted too, but their positives never become more frequent.
-        positives = labels > 0.5
-        is_rising = positives[-CHECK_ROW_COUNT:].mean(axis=0) > 2 * positives.mean(axis=0)
-        window.has_sorted_positives |= bool((is_sorted & is_rising).any())
+        rows = self._create_labeled_rows(labels, window.label_counts)
+        decisions = rows.predict_labels(torch.from_numpy(outputs)).numpy()
         conflicts: list[Conflict] = []
-        if not window.has_sorted_positives:
-            rows = self._create_labeled_rows(labels, window.label_counts)
-            decisions = rows.predict_labels(torch.from_numpy(outputs)).numpy()
-            conflicts += find_missing_classes(outputs, decisions, labels, rows.frequencies.numpy())
+        for value in (1, 0) if is_multilabel else (1,):
+            # Rows look sorted when a label vanishes too, but it never becomes more frequent.
+            has_value = labels == value
+            is_rising = has_value[-CHECK_ROW_COUNT:].mean(axis=0) > 2 * has_value.mean(axis=0)
+            window.sorted_labels |= {(int(i), value) for i in np.flatnonzero(is_sorted & is_rising)}
+            missing = find_missing_labels(
+                value, outputs, decisions, labels, rows.frequencies.numpy(), is_multilabel
+            )
+            conflicts += [c for c in missing if (c.class_index, value) not in window.sorted_labels]
         if is_multilabel or not is_sorted.any():  # In a softmax, one output moves all the others.
             conflicts += find_conflicts(outputs, np.where(is_sorted, -1, labels), is_multilabel)
         return conflicts
@@ -190,11 +194,16 @@ class LabelMonitor:
         episode.next_evaluation_row_count = max(
             row_count + gap, episode.first_row_count + MIN_CONFLICT_ROW_COUNT
         )
+        caches = {  # The event loop changes them, so the compute thread must not iterate them.
+            owner: cache
+            for owner, cache in self._cache.get_readable_caches().items()
+            if cache.label_counts and owner != client and owner not in self._link.inactive_clients
+        }
         try:
             # Retryable, because a background computation would wait for thousands of live rows.
             harm, _ = await self._queue.run_committed(
                 REFERENCE_ROW_COUNT,
-                partial(self._measure_harm, client, episode, conflicts),
+                partial(self._measure_harm, caches, episode, conflicts),
                 is_retryable=True,
                 finish_tag=-math.inf,
             )
@@ -210,9 +219,13 @@ class LabelMonitor:
             del self._windows[client]
 
     def _measure_harm(
-        self, client: str, episode: _Episode, conflicts: list[Conflict], replica: Replica
+        self,
+        caches: Mapping[str, ClientCache],
+        episode: _Episode,
+        conflicts: list[Conflict],
+        replica: Replica,
     ) -> Harm | None:
-        episode.reference = episode.reference or self._read_reference(client, conflicts)
+        episode.reference = episode.reference or self._read_reference(caches, conflicts)
         if not episode.reference:
             return None
         clients, tracker = episode.reference
@@ -228,17 +241,14 @@ class LabelMonitor:
             episode.reference = None  # By the next evaluation, other rows may be cached.
         return harm
 
-    def _read_reference(self, client: str, conflicts: list[Conflict]) -> _ReferenceRows | None:
+    def _read_reference(
+        self, caches: Mapping[str, ClientCache], conflicts: list[Conflict]
+    ) -> _ReferenceRows | None:
         """Return held-out rows of the other clients with the most positives in `conflicts`.
 
         They stay in memory, because the cache replaces the rows of a client that trains. A leave
         replaces this worker.
         """
-        caches = {
-            owner: cache
-            for owner, cache in self._cache.get_readable_caches().items()
-            if cache.label_counts and owner != client and owner not in self._link.inactive_clients
-        }
         indices = sorted({i for each in conflicts for i in (each.class_index, each.output_index)})
         # Each class takes its turn, so that a rare class's only teacher is among the first owners.
         rankings = [
@@ -271,8 +281,9 @@ def _describe_harm(harm: Harm, class_names: Sequence[str]) -> str:
 
     conflict = harm.conflict
     name, other_name = format_class(conflict.class_index), format_class(conflict.output_index)
-    if conflict.is_missing:
-        finding = f"it has stopped labelling {name}, which the tail still finds in its rows"
+    if conflict.missing:
+        kind = "positive" if conflict.missing.value else "negative"
+        finding = f"its {kind} labels of {name} have become rare, unlike the tail's predictions"
     elif conflict.matching_index is None:
         finding = f"the tail predicts none of its labels, including those of {name}"
     elif conflict.matching_index == conflict.class_index:
