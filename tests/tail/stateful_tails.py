@@ -365,6 +365,25 @@ class VeryLatePruningTail(PruningTail):
     pruning_step = 150
 
 
+def store_count(tail, count):
+    """Move the count of passes into the `state_dict`."""
+    del tail.step_count
+    tail.register_buffer("step_count", torch.tensor(count))
+    return tail
+
+
+def build_integer_count_pruning():
+    return store_count(PruningTail(), 0)
+
+
+def build_float_count_pruning():
+    return store_count(PruningTail(), 0.0)
+
+
+def build_stored_count_constraint():
+    return store_count(LateConstraintTail(), 0.0)
+
+
 class LateConstraintTail(WarmUpTail):
     """Every pass after the fifth applies the constraint again."""
 

@@ -118,6 +118,7 @@ def test_duplicate_does_not_apply_a_constraint_to_later_predictions():
         "LoggingTail",
         "LazySubmoduleTail",
         "LateConstraintTail",
+        "build_stored_count_constraint",
         "CodebookTail",
     ],
 )
@@ -168,8 +169,11 @@ def test_mask_that_is_computed_after_the_passes_of_init_is_reported():
     assert harness.train(create_batch())[0].gradient.any()
 
 
-def test_parameter_that_a_scheduled_pass_writes_is_refused():
-    harness = create_harness("stateful_tails:PruningTail")
+@pytest.mark.parametrize(
+    "tail", ["PruningTail", "build_integer_count_pruning", "build_float_count_pruning"]
+)
+def test_parameter_that_a_scheduled_pass_writes_is_refused(tail):
+    harness = create_harness(f"stateful_tails:{tail}")
     with pytest.raises(ConfigurationError, match=r"sets \['hidden.weight'\] in some training"):
         validate_task(harness.task, TASK_DIRECTORY, harness.export())
 

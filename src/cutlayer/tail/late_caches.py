@@ -19,7 +19,7 @@ class LateCacheDetector:
     """`problem` describes the first such attribute of `module`, whose passes advance `counters`."""
 
     def __init__(self, module: nn.Module, counters: Set[str], rows: Tensor) -> None:
-        self.problem = ""
+        self.problem, self._counters = "", counters
         self._module, self._rows, self._ignored_names = module, rows, set(counters)
         checksums = self.compute_checksums()
         with self._preserve_module():
@@ -63,6 +63,17 @@ class LateCacheDetector:
                 "others, but attributes and parameters are restored after each pass. Compute the "
                 "value in every pass"
             )
+
+    def run_pass(self) -> None:
+        """Check one pass on the dummy rows, and keep only its counts. They must be buffers."""
+        checksums = self.compute_checksums()
+        with self._preserve_module():
+            compute_outputs(self._module, self._rows)
+            counts = {name: self._module.get_buffer(name).clone() for name in self._counters}
+            changes = self.copy_changes(checksums)
+        for name, count in counts.items():
+            setattr(*find_owner(self._module, name), count)
+        self.check_changes(changes)
 
     def _preserve_module(self) -> contextlib.AbstractContextManager[None]:
         module = self._module

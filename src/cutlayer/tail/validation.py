@@ -13,10 +13,12 @@ from torch import Tensor
 from torch.utils._pytree import tree_leaves
 
 from cutlayer.model.layer_graph import TAIL_INPUT
+from cutlayer.model.layout import build_seeded_tail
 from cutlayer.protocol.errors import ConfigurationError
 from cutlayer.protocol.task import Task, TaskSettings, import_function
 from cutlayer.tail.bound_module import BoundModule
 from cutlayer.tail.comparison import bind_verified_tail, format_problem
+from cutlayer.tail.late_caches import LateCacheDetector
 from cutlayer.tail.segments import Segments
 
 ROW_COUNT = 3
@@ -62,6 +64,10 @@ def validate_task(task: Task, task_directory: Path, state: Mapping[str, Tensor])
         tail.differentiate([tensor.sum() for tensor in tensors], [activations], Segments())
     if problem := problem or format_problem(task, tail.problem):
         raise ConfigurationError(problem)
+    with report_tail_failure(settings, "in training mode"):
+        cause = _follow_stored_counts(task, task_directory, state, tail, activations.detach())
+    if cause:
+        raise ConfigurationError(format_problem(task, cause))
     for mode in ("training",) if settings.has_custom_loss else ("evaluation", "training"):
         stage = f"{_ONE_ROW_STAGE}, in {mode} mode"
         with report_tail_failure(settings, stage), tail.preserve_buffers():
@@ -83,6 +89,26 @@ def report_tail_failure(settings: TaskSettings, stage: str) -> Iterator[None]:
             f"tail {settings.tail!r} fails {stage} with activation_shape "
             f"{list(settings.activation_shape)}: {type(error).__name__}: {error}"
         ) from error
+
+
+def _follow_stored_counts(
+    task: Task, task_directory: Path, state: Mapping[str, Tensor], tail: BoundModule, rows: Tensor
+) -> str:
+    """Describe what a count in the `state_dict` schedules. No pass of `tail` advances that one."""
+    names = {
+        each for each in tail.merged_buffer_names if each in state and state[each].numel() == 1
+    }
+    if not names:
+        return ""
+    module = build_seeded_tail(task, task_directory)
+    module.load_state_dict(state)
+    module.train()
+    for name in tail.frozen_names:
+        module.get_submodule(name).training = False
+    detector = LateCacheDetector(module, names, rows)
+    for _ in range(COUNTED_PASS_COUNT):
+        detector.run_pass()
+    return detector.problem
 
 
 def _warn_of_leading_normalization(tail: BoundModule) -> None:
