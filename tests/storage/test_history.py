@@ -18,6 +18,7 @@ from cutlayer.storage.history import (
     HistoryPoint,
     HistoryStore,
     compute_mean_scores,
+    is_damage_error,
     mark_history_damaged,
 )
 
@@ -169,3 +170,33 @@ def test_damaged_score_does_not_enter_the_mean(tmp_path):
     path.write_bytes(path.read_bytes().replace(b": 0.9}", b": 0.1}"))
     with contextlib.closing(HistoryStore(tmp_path)) as store, pytest.raises(DamagedPointError):
         store.list_score_changes(["a"], 400)
+
+
+@pytest.mark.parametrize(
+    ("text", "offset", "mask"),
+    [
+        pytest.param(b"TABLE points", 0, 0x80, id="schema-not-utf-8"),
+        pytest.param(b"checksum INTEGER", 0, 0x01, id="column-name"),
+        pytest.param(b"SQLite format 3", 18, 0x40, id="write-version"),
+        pytest.param(b"scoresleaver", 6, 0x01, id="index-entry"),
+    ],
+)
+def test_flipped_bit_outside_the_points_does_not_prevent_an_erasure(tmp_path, text, offset, mask):
+    with contextlib.closing(HistoryStore(tmp_path)) as store:
+        store.add_points([create_score("leaver", 100, 0.7654321)])
+    path = tmp_path / FILE_NAME
+    content = bytearray(path.read_bytes())
+    content[content.rindex(text) + offset] ^= mask
+    path.write_bytes(content)
+
+    def erase_leaver():
+        with contextlib.closing(HistoryStore(tmp_path)) as store:
+            store.erase_clients(frozenset(["leaver"]))
+            store.add_points([create_score("other", 100, 0.5)])
+
+    with pytest.raises((sqlite3.Error, UnicodeDecodeError)) as raised:
+        erase_leaver()
+    assert is_damage_error(raised.value)
+    mark_history_damaged(tmp_path)
+    erase_leaver()
+    assert list(tmp_path.iterdir()) == [path] and b"0.7654321" not in path.read_bytes()

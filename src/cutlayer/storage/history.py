@@ -25,6 +25,13 @@ from cutlayer.protocol.quality import SCORE_METRICS, Series
 FORMAT_VERSION = 2
 FILE_NAME = "history.sqlite"
 _DAMAGED_FILE_NAME = f"{FILE_NAME}.damaged"
+# A damaged schema gives SQLITE_ERROR, and a damaged header can give SQLITE_READONLY.
+_DAMAGE_CODES = (
+    sqlite3.SQLITE_CORRUPT,
+    sqlite3.SQLITE_NOTADB,
+    sqlite3.SQLITE_ERROR,
+    sqlite3.SQLITE_READONLY,
+)
 NETWORK = ""
 """The `client` of the network's points. No client has this name."""
 _HOUR, _DAY = 3600, 86400
@@ -139,6 +146,10 @@ class HistoryStore:
             [(format_version,)] = database.execute("PRAGMA user_version")
             check_format_version(path, format_version or FORMAT_VERSION, 1, FORMAT_VERSION)
             database.executescript(_SCHEMA)
+            # A row that a damaged index omits would survive its client's erasure.
+            [(result,)] = database.execute("PRAGMA integrity_check(1)")
+            if result != "ok":
+                raise DamagedPointError(f"PRAGMA integrity_check reports: {result}")
             if (damaged_path := data_directory / _DAMAGED_FILE_NAME).exists():
                 self.add_points(_read_intact_points(damaged_path))
                 self.sync_file()
@@ -230,6 +241,12 @@ class HistoryStore:
             if not point.has_checksum(checksum):
                 raise DamagedPointError(f"point {point_id} does not match its checksum")
         return points
+
+
+def is_damage_error(error: Exception) -> bool:
+    """Return whether a store's `error` comes from the file's content, and not from the disk."""
+    code = getattr(error, "sqlite_errorcode", 0) & 0xFF
+    return isinstance(error, UnicodeDecodeError) or code in _DAMAGE_CODES
 
 
 def mark_history_damaged(data_directory: Path) -> None:

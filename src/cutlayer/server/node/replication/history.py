@@ -23,6 +23,7 @@ from cutlayer.storage.history import (
     NETWORK,
     HistoryPoint,
     HistoryStore,
+    is_damage_error,
     mark_history_damaged,
 )
 
@@ -33,7 +34,6 @@ PAGE_POINT_COUNT = 1000
 SLICE_CLIENT_COUNT = 200
 PUSH_TIMEOUT_SECONDS = 0.5
 PULL_TIMEOUT_SECONDS = 2.0
-_DAMAGE_CODES = (sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB)
 
 _Result = TypeVar("_Result")
 
@@ -196,7 +196,7 @@ class HistoryReplica:
             if problem != self.problem:
                 logger.error("%s", problem)
             self.problem = problem
-            if getattr(error, "sqlite_errorcode", 0) & 0xFF in _DAMAGE_CODES:
+            if is_damage_error(error):
                 self._discard_store()
             raise UnavailableError(f"not applied: {problem}") from None
 
