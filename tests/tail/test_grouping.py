@@ -1,8 +1,10 @@
 """Batches that share a pass get the results of separate passes on the same weights."""
 
 import json
+import logging
 import math
 import random
+import re
 from dataclasses import replace
 
 import numpy as np
@@ -177,6 +179,38 @@ def build_graph_that_mixes_later_rows():
     return build_linear(graph)
 
 
+def build_graph_with_threshold():
+    """Of the values that the probe gives to other rows, only NaN changes a row."""
+    graph = build_graph(
+        ("norm", "linalg_vector_norm.default", "<input>", 1),
+        ("shifted", "sub.Tensor", "norm", 1e20),
+        ("excess", "relu.default", "shifted"),
+        ("output", "add.Tensor", "<input>", "excess"),
+    )
+    return build_linear(graph)
+
+
+def build_size_dependent_graph():
+    return build_linear(build_graph(("output", "div.Tensor", "<input>", "<batch_size>")))
+
+
+def build_graph_with_zero_output():
+    """Its outputs depend on the row count only once it has been trained."""
+    tail = build_size_dependent_graph()
+    nn.init.zeros_(tail[-1].weight)
+    return tail
+
+
+def build_frozen_sequence_first_graph():
+    """In a pass of 36 rows, row clipping would take its tokens for rows."""
+    return build_linear(
+        nn.Flatten(2),
+        build_graph(("output", "permute.default", "<input>", [2, 0, 1])),
+        nn.Linear(4, 4).requires_grad_(False),
+        build_graph(("output", "permute.default", "<input>", [1, 2, 0])),
+    )
+
+
 def build_weighted_sum():
     tail = nn.Sequential(nn.Flatten(), nn.Linear(144, 1, bias=False))
     nn.init.zeros_(tail[1].weight)
@@ -205,10 +239,22 @@ GROUPED_TAILS = [
     *(f"sample_tails:build_{name}" for name in ("plain", "batch_norm", "in_place")),
     *(f"{__name__}:{name}" for name in ("build_mixed_layers", "build_row_wise_graph")),
 ]
+# These have only standard layers, so only the probe can reject them.
+PROBED_TAILS = [
+    f"{__name__}:build_{name}"
+    for name in (
+        "softmax_over_rows",
+        "graph_that_mixes_later_rows",
+        "graph_with_threshold",
+        "size_dependent_graph",
+        "graph_with_zero_output",
+        "frozen_sequence_first_graph",
+    )
+]
 UNGROUPED_TAILS = [
+    *PROBED_TAILS,
     "sample_tails:build_spectral_norm",
     *(f"{__name__}:build_{name}" for name in ("shared_statistics", "pruned_bias", "mixing_hook")),
-    *(f"{__name__}:build_{name}" for name in ("softmax_over_rows", "graph_that_mixes_later_rows")),
     *(f"sample_tails:{name}Tail" for name in ("RunningMaximum", "Irregular")),
     *(f"{__name__}:{tail.__name__}" for tail in LinearTail.__subclasses__()),
     HOOKED_TAILS[0],
@@ -322,6 +368,13 @@ def test_unsuitable_tail_computes_one_batch_per_pass(tail, precision, pass_sizes
     torch.manual_seed(0)
     for batch, actual in zip(batches, output.steps, strict=True):
         assert torch.equal(actual.gradient, separate.train(batch)[0].gradient)
+
+
+@pytest.mark.parametrize("tail", PROBED_TAILS)
+def test_tail_of_standard_layers_is_rejected_by_the_probe(tail, caplog):
+    with caplog.at_level(logging.INFO):
+        create_harness(tail)
+    assert re.search("one batch per pass: .* rows", caplog.text)
 
 
 def test_mean_rule_takes_one_local_step_for_each_batch(pass_sizes):
