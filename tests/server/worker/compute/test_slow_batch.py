@@ -89,7 +89,8 @@ def test_client_of_a_hung_pass_moves_to_another_worker(tmp_path, hang):
 
 
 def test_pass_that_always_blocks_for_long_is_applied_once(tmp_path):
+    """A new worker's first pass is killed after 14 s, unless earlier kills extend that timeout."""
     (tmp_path / "release").touch()
-    with connect_to_slow_tail(tmp_path, "time.sleep(7)", 1) as client:
+    with connect_to_slow_tail(tmp_path, "time.sleep(17)", 1) as client:
         result = client.train_step(*create_batch(7.0), timeout=180)
     assert (result.step_id, result.duplicate) == (2, False)
