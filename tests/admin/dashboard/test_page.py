@@ -286,3 +286,12 @@ def test_one_report_is_no_trend_and_a_resume_reloads_the_means(admin, page):
     set_scores("active", [(now - 60, 0.6)])
     expect(get_cells(page, "#clients", 0).first).to_have_text("active")
     expect(page.locator("#quality .answer")).to_contain_text("up 30.0 points")
+
+
+def test_two_equal_reports_are_shown_as_unchanged(admin, page):
+    now = time.time()
+    admin.history = HistoryReply({"accuracy": [(now - 120, 0.9), (now - 60, 0.9)]}, {})
+    quality = NetworkQuality(1, 50, now, now, {"accuracy": ScoreSummary(0.9, 0.9, 0.9, 1)}, {})
+    admin.status = create_status([create_client("clinic")], quality=quality)
+    admin.open_page(page)
+    expect(page.locator("#quality .answer")).to_have_text("Accuracy 90.0%, unchanged")

@@ -287,3 +287,12 @@ def test_direct_steps_that_a_recovery_lost_skip_no_sample(counting_cluster, clie
         client.train_step(torch.ones(8, 2), torch.full((8,), samples.stop))
         Trainer(client, torch.nn.Linear(1, 2)).train(dataset, 1, batch_size=8)
     assert read_counts(counting_cluster, samples) == [1] * len(samples)
+
+
+@pytest.mark.parametrize(
+    ("last_step_id", "sample_count", "expected_count"), [(1, 5, 0), (3, 14, 4), (9, 30, 8)]
+)
+def test_direct_steps_in_a_backup_survive_its_recovery(last_step_id, sample_count, expected_count):
+    steps = DirectSteps(first_sample_count=10, sent_sample_count=8, first_step_id=3, last_step_id=4)
+    session = Mock(last_step_id=last_step_id, sample_count=sample_count, recent_digests="")
+    assert steps.count_samples(session) == expected_count
