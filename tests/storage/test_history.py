@@ -178,15 +178,15 @@ def test_damaged_score_does_not_enter_the_mean(tmp_path):
         pytest.param(b"TABLE points", 0, 0x80, id="schema-not-utf-8"),
         pytest.param(b"checksum INTEGER", 0, 0x01, id="column-name"),
         pytest.param(b"SQLite format 3", 18, 0x40, id="write-version"),
-        pytest.param(b"scoresleaver", 6, 0x01, id="index-entry"),
+        pytest.param(b"scoresleaver", 6, 0x01, id="client-name"),
     ],
 )
-def test_flipped_bit_outside_the_points_does_not_prevent_an_erasure(tmp_path, text, offset, mask):
+def test_flipped_bit_does_not_prevent_an_erasure(tmp_path, text, offset, mask):
     with contextlib.closing(HistoryStore(tmp_path)) as store:
         store.add_points([create_score("leaver", 100, 0.7654321)])
     path = tmp_path / FILE_NAME
     content = bytearray(path.read_bytes())
-    content[content.rindex(text) + offset] ^= mask
+    content[content.index(text) + offset] ^= mask
     path.write_bytes(content)
 
     def erase_leaver():

@@ -146,7 +146,7 @@ class HistoryStore:
             [(format_version,)] = database.execute("PRAGMA user_version")
             check_format_version(path, format_version or FORMAT_VERSION, 1, FORMAT_VERSION)
             database.executescript(_SCHEMA)
-            # A row that a damaged index omits would survive its client's erasure.
+            # A row with a damaged client name would survive an erasure. It differs from its index.
             [(result,)] = database.execute("PRAGMA integrity_check(1)")
             if result != "ok":
                 raise DamagedPointError(f"PRAGMA integrity_check reports: {result}")
