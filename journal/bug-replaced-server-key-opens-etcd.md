@@ -19,7 +19,8 @@ That left open connections open, missed a certificate that no node had seen, as 
 Go accepts a leaf that is itself a root. etcd reads that file only at its start, so the supervisor restarts it when the set changes, which also closes all connections.
 A cluster in which every certificate predates 0.6.0 keeps the CA, so an upgrade restarts nothing. Only etcd 3.4.23 was run.
 
-**Cost.** When a successor first connects, all members restart together, and commits pause for about one election. A server with a new disk restarts its member once more
+**Cost.** When a successor first connects, all members restart together, and commits pause. The slowest step took 0.9 to 1.1 s in three replacements on three servers that 0.5.0 had created,
+and 6.2 s in one on nine servers that shared three cores. A server with a new disk restarts its member once more
 for each peer that it first sees later. The reads for each connection are gone.
 
 **Tests.** `test_etcd_refuses_the_old_key`, `test_etcd_refuses_an_old_key_that_no_node_has_seen` and `test_etcd_closes_the_connections_of_a_replaced_key` in `tests/admin/test_replaced_server.py`.
