@@ -59,3 +59,18 @@ and no head, and is restored after a reboot, trains its new head from epoch 1.
 `test_direct_steps_before_a_power_loss_skip_no_sample` (it restores the last synced file; no power was cut) and
 `test_direct_steps_do_not_hide_a_recovery_to_an_earlier_set`. `test_direct_steps_before_and_after_a_recovery_skip_no_sample` replaces
 `test_direct_steps_in_a_backup_survive_its_recovery`, which tested a removed method.
+
+## Direct steps that were still pending
+
+**Found by** an independent test of the clinic's fixes, run by a model.
+
+**Symptom.** A program submitted three steps and was killed. A `Trainer` that started before they committed skipped 24 of 64 images.
+
+**Cause.** It deleted the file at once, so the late steps counted as its own.
+
+**Fix.** While a direct step can still commit, `Trainer` keeps the rest of the record and plans one step, whose commit rules the others out.
+The digest of a direct step in the middle is unknown, so the file gets the digests of the `Trainer`'s attempts under that ID instead.
+
+**Cost.** Two synced writes, one commit without overlap and one session request, only after such a program.
+
+**Tests.** `test_pending_direct_steps_skip_no_sample`. `test_long_run_after_lost_direct_steps_repeats_no_sample` covers why one step is planned: the ledger keeps only 64 digests.

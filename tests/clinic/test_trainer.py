@@ -350,6 +350,41 @@ def test_direct_steps_before_and_after_a_recovery_skip_no_sample(
     assert_each_epoch_has_each_sample_once(ledger)
 
 
+@pytest.mark.parametrize("committed_count", [0, 1, 2])
+@pytest.mark.parametrize("late_count", [0, 1, 2])
+@pytest.mark.parametrize("fault", [None, "before commit", "after commit", "in flight"])
+@pytest.mark.parametrize("earlier_samples", [range(30), range(20)])
+def test_pending_direct_steps_skip_no_sample(
+    ledger, committed_count, late_count, fault, earlier_samples
+):
+    crash(ledger, 3, "before commit", samples=earlier_samples)
+    send_direct_steps(ledger, 4)
+    del ledger.batches[2 + committed_count :]
+    late_batches, submit_step = [[999] * 5] * late_count, ledger.submit_step
+
+    def submit_after_late_step(*arguments):
+        if late_batches:
+            ledger.batches.append(late_batches.pop())
+        return submit_step(*arguments)
+
+    ledger.submit_step = submit_after_late_step
+    if fault:
+        crash(ledger, 3 + committed_count + late_count, fault)
+    train(ledger)
+    assert StateDirectory(ledger.state_directory).read_direct_steps() is None
+    ledger.batches = [batch for batch in ledger.batches if 999 not in batch]
+    assert_each_epoch_has_each_sample_once(ledger)
+
+
+@pytest.mark.parametrize("committed_count", [0, 1])
+def test_long_run_after_lost_direct_steps_repeats_no_sample(ledger, committed_count):
+    send_direct_steps(ledger, 3)
+    del ledger.batches[committed_count:]
+    crash(ledger, 80, "after commit", samples=range(200), epochs=1, batch_size=2)
+    train(ledger, range(200), epochs=1, batch_size=16)
+    assert sorted(ledger.list_samples()[5 * committed_count :]) == list(range(200))
+
+
 def test_direct_steps_do_not_hide_a_recovery_to_an_earlier_set(ledger):
     train(ledger, range(20), epochs=3)
     train(ledger, epochs=4)

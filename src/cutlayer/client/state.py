@@ -46,6 +46,9 @@ class DirectSteps(ConfigFile, frozen=True, kw_only=True):
     still take the first ID, so `first_digests` are those of the attempts under it.
     `sent_sample_count` is needed only if the ledger has later steps, of another copy of the state
     directory. `boot_time` is set if updates of the file are not synced.
+
+    If a Trainer has started within these steps, the first digest is unknown. `scheduled_digests`
+    are then those of the Trainer's attempts under the first ID, and any other step is direct.
     """
 
     first_sample_count: int
@@ -54,12 +57,17 @@ class DirectSteps(ConfigFile, frozen=True, kw_only=True):
     last_step_id: int = 0
     first_digests: tuple[bytes, ...] = ()
     boot_time: float | None = None
+    scheduled_digests: tuple[bytes, ...] | None = None
 
     def count_samples(self, session: SessionReply) -> int:
         """Return how many of the ledger's samples are of these steps."""
         digests = bytes.fromhex(session.recent_digests)
         digest = find_short_digest(digests, session.last_step_id, self.first_step_id)
-        if session.last_step_id < self.first_step_id or digest not in (None, *self.first_digests):
+        if self.scheduled_digests is None:
+            is_direct = digest in (None, *self.first_digests)
+        else:
+            is_direct = digest not in self.scheduled_digests
+        if session.last_step_id < self.first_step_id or not is_direct:
             return 0
         sample_count = max(0, session.sample_count - self.first_sample_count)
         may_lack_steps = self.boot_time not in (None, psutil.boot_time())
@@ -73,16 +81,30 @@ class DirectSteps(ConfigFile, frozen=True, kw_only=True):
         if sample_count := self.count_samples(session):
             first_count = session.sample_count - sample_count
             return replace(self, first_sample_count=first_count, sent_sample_count=sample_count)
-        steps = DirectSteps(first_sample_count=session.sample_count, first_step_id=next_step_id)
         if self.first_step_id != next_step_id:
-            return steps
+            return DirectSteps(first_sample_count=session.sample_count, first_step_id=next_step_id)
         # The earlier attempts can still commit.
-        return replace(steps, last_step_id=self.last_step_id, first_digests=self.first_digests)
+        return replace(self, first_sample_count=session.sample_count, sent_sample_count=0)
+
+    def select_pending(self, session: SessionReply) -> "DirectSteps | None":
+        """Return the record of those steps that can still commit, if there are any."""
+        next_step_id = session.last_step_id + 1
+        if self.first_step_id == next_step_id:
+            return replace(self, first_sample_count=session.sample_count)
+        if self.last_step_id < next_step_id or not (sample_count := self.count_samples(session)):
+            return None
+        return DirectSteps(
+            first_sample_count=session.sample_count,
+            sent_sample_count=max(0, self.sent_sample_count - sample_count),
+            first_step_id=next_step_id,
+            last_step_id=self.last_step_id,
+            scheduled_digests=(),
+        )
 
     def add_step(self, step_id: int, digest: bytes, row_count: int) -> "DirectSteps":
         digests = self.first_digests
-        if step_id == self.first_step_id and digest[:SHORT_DIGEST_SIZE] not in digests:
-            digests = (*digests, digest[:SHORT_DIGEST_SIZE])[-_MAX_FIRST_DIGEST_COUNT:]
+        if step_id == self.first_step_id and self.scheduled_digests is None:
+            digests = _add_digest(digests, digest)
         return replace(
             self,
             sent_sample_count=self.sent_sample_count + row_count,
@@ -90,8 +112,19 @@ class DirectSteps(ConfigFile, frozen=True, kw_only=True):
             first_digests=digests,
         )
 
+    def add_scheduled_digest(self, digest: bytes) -> "DirectSteps":
+        if self.scheduled_digests is None:
+            return self
+        return replace(self, scheduled_digests=_add_digest(self.scheduled_digests, digest))
+
     def encode_padded(self) -> bytes:
         return encode_checked_config(self, indent=-1).ljust(_DIRECT_STEPS_FILE_SIZE)
+
+
+def _add_digest(digests: tuple[bytes, ...], digest: bytes) -> tuple[bytes, ...]:
+    if digest[:SHORT_DIGEST_SIZE] in digests:
+        return digests
+    return (*digests, digest[:SHORT_DIGEST_SIZE])[-_MAX_FIRST_DIGEST_COUNT:]
 
 
 class StateDirectory:

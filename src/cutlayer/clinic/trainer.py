@@ -65,6 +65,7 @@ class TrainingSummary(msgspec.Struct):
 class _Plan(msgspec.Struct, frozen=True):
     """`batches` has the rest of an epoch, or one step for a changed set: usually `fence`.
 
+    It also has one step if `has_pending_direct_steps`, which that step's commit rules out.
     The rows of a batch beyond its `sample_ids_by_batch` are padding, which is not sent.
     """
 
@@ -72,6 +73,7 @@ class _Plan(msgspec.Struct, frozen=True):
     batches: list[list[int]]
     sample_ids_by_batch: list[list[int]]
     fence: Fence | None
+    has_pending_direct_steps: bool
 
     def drop_padding_labels(
         self, batches: Iterable[tuple[Tensor, Tensor]]
@@ -312,6 +314,9 @@ class Trainer:
                 fence = Fence(
                     session.last_step_id + 1, session.sample_count, epoch, tuple(next_ids)
                 )
+        pending_steps = direct_steps.select_pending(session) if direct_steps else None
+        if pending_steps:
+            next_ids = split_into_batches(next_ids, batch_size)[0]
         planned_count = session.sample_count + (len(next_ids) if epoch < epochs else 0)
         if previous.recovery_number == session.recovery_number:
             planned_count = max(planned_count, previous.max_sample_count or 0)
@@ -319,7 +324,9 @@ class Trainer:
             stored, max_sample_count=planned_count, recovery_number=session.recovery_number
         )
         self._store.save_schedule(stored)
-        if direct_steps:
+        if pending_steps:
+            state.write_direct_steps(pending_steps)
+        elif direct_steps:
             state.direct_steps_file.unlink(missing_ok=True)
             sync_directory(state.path)
         index_by_id = {sample_id: index for index, sample_id in enumerate(sample_ids)}
@@ -328,11 +335,15 @@ class Trainer:
             split_into_batches(each, batch_size) for each in (indices, next_ids)
         )
         batches = [pad_single_index(each, len(sample_ids), batch_size) for each in batches]
-        return _Plan(stored, batches, ids_by_batch, fence)
+        return _Plan(stored, batches, ids_by_batch, fence, pending_steps is not None)
 
-    def _save_fence(self, plan: _Plan, digest: bytes) -> None:
-        assert plan.fence
-        self._store.save_schedule(plan.schedule.add_fence(plan.fence, digest))
+    def _save_digest(self, plan: _Plan, digest: bytes) -> None:
+        """Store the digest of `plan`'s one step, which competes with late steps for its ID."""
+        if plan.fence:
+            self._store.save_schedule(plan.schedule.add_fence(plan.fence, digest))
+        state = StateDirectory(self._client.state_directory)
+        if plan.has_pending_direct_steps and (steps := state.read_direct_steps()):
+            state.write_direct_steps(steps.add_scheduled_digest(digest))
 
     def _train_epoch(
         self,
@@ -350,7 +361,8 @@ class Trainer:
         first_step_id, started_at = summary.last_step_id + 1, time.monotonic()
         # Entry n has the row count and the loss sum of the first n steps.
         totals = [(0, 0.0)]
-        record_digest = functools.partial(self._save_fence, plan) if plan.fence else None
+        needs_digest = plan.fence or plan.has_pending_direct_steps
+        record_digest = functools.partial(self._save_digest, plan) if needs_digest else None
         with (
             torch.set_grad_enabled(is_trainable),
             discard_initial_statistics(self.head, self._checkpoint.update_count),
