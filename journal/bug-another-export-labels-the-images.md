@@ -17,7 +17,11 @@ export: with a year that the name of `--images` lacks, or like `--images` with a
 **Second fix.** The rule covered only flat directories, and a PACS export has `DICOM/ST01/IM1`. It now applies whenever every shared part of the path
 has at most a short serial number. It also compares the directories above `--images`, where only two different years count: `user1` and `user2` are no exports.
 
-**Still open.** Two exports match if no year or number tells their names apart. The product then gets the same table and the same file names as from a copied and renamed archive,
+**Third fix.** An independent test of the clinic's fixes, run by a model, labelled `export-2026-03/DICOM` with the rows of `export-2026-01/DICOM`.
+Names of one year are now compared by their other numbers and English month names, also in the form `2026/03`. A bare number above `--images` counts beside
+`export` or `batch`. So one date that is written in two orders counts as two.
+
+**Still open.** Two exports match if none of these rules tells their names apart. The product then gets the same table and the same file names as from a copied and renamed archive,
 and the table holds nothing of the pixels. Refusing both would stop most published data sets.
 
 **Tests.** `test_serial_number_of_another_export_is_no_match` and the two after it in `tests/clinic/scans/test_pacs_exports.py`, of which the last is an expected failure.

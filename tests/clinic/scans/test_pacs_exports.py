@@ -178,6 +178,16 @@ def test_serial_number_of_another_export_is_no_match(images, collect, name, cell
         ("E:/export-2025/DICOM", "export-2025/DICOM", True),
         ("E:/study-2025/images", "data/images", True),
         ("/home/user1/images", "user2/images", True),
+        ("E:/export-2026-01/DICOM", "export-2026-03/DICOM", False),
+        ("E:/20260112/DICOM", "20260312/DICOM", False),
+        ("E:/20260305/DICOM", "pacs 2026-03-12/DICOM", False),
+        ("E:/2026/01/DICOM", "2026/03/DICOM", False),
+        ("E:/January 2026/DICOM", "March 2026/DICOM", False),
+        ("E:/export-2026-01", "scans 2026-03", False),
+        ("E:/export1/DICOM", "export2/DICOM", False),
+        ("E:/20260312/DICOM", "pacs 2026-03/DICOM", True),
+        ("E:/Mar 2026/DICOM", "2026/03/DICOM", True),
+        ("E:/export-2026-01/DICOM", "marburg 2026/DICOM", True),
     ],
 )
 def test_serial_number_matches_unless_the_prefix_names_another_export(

@@ -14,6 +14,13 @@ Matches = dict[str, list[str] | RowError]
 YEAR = re.compile(r"19[89]\d|20[0-3]\d")
 
 _NUMBER = re.compile(r"\d+")
+_MONTHS = ("jan", "feb", "mar", "apr", "may", "jun", "jul", "aug", "sep", "oct", "nov", "dec")
+_DATE_FIELD = re.compile(
+    rf"\d+|(?<![a-z])(?:{'|'.join(_MONTHS)})"
+    r"(?=(?:r?uary|ch|il|[eyt]|ust|(?:t?em|o)ber)?(?![a-z]))"
+)
+_DATE_SEPARATOR = re.compile(r"(?<=\d)/(?=\d\d?(/|$))")
+_EXPORT_WORD = re.compile("export|batch")
 _SPLIT_NAMES = {"train", "training", "val", "valid", "validation", "test", "testing"}
 _SERIAL_NAME = re.compile(r"[^/\d]*0*\d{1,5}[^/\d]*")
 
@@ -74,17 +81,44 @@ def relocate_paths(
 def _find_other_export(prefix_parts: Sequence[str], roots: Sequence[Sequence[str]]) -> str | None:
     """Return the part of the prefix that names another export than the paths `roots` do.
 
-    Above the root only two different years count, since `user1` and `disk2` are no exports.
+    Above the root, a number counts only in a date or beside _EXPORT_WORD, since `user1` and
+    `disk2` are no exports.
     """
     if _is_other_export(prefix_parts[-1], {name for root in roots for name in root[-1:]}):
         return prefix_parts[-1]
     root_years = _find_years(" ".join(itertools.chain(*roots)))
+    prefix_parts, *roots = (
+        _DATE_SEPARATOR.sub("-", "/".join(parts)).split("/") for parts in (prefix_parts, *roots)
+    )
     for root in roots:
         pairs = zip(reversed(prefix_parts), reversed(root), strict=False)
         name, root_name = next((pair for pair in pairs if pair[0] != pair[1]), ("", ""))
         if _find_years(root_name) and _find_years(name) - root_years:
             return name
+        if name not in itertools.chain(*roots) and _has_other_number(name, root_name):
+            return name
     return None
+
+
+def _has_other_number(name: str, root_name: str) -> bool:
+    """Return whether two different names have other dates in one year, or number two exports."""
+    if _EXPORT_WORD.search(name) and _NUMBER.sub("0", name) == _NUMBER.sub("0", root_name):
+        return True
+    if not _find_years(name) & _find_years(root_name):
+        return False
+    fields = zip(_list_date_fields(name), _list_date_fields(root_name), strict=False)
+    return any(field != root_field for field, root_field in fields)
+
+
+def _list_date_fields(name: str) -> list[int]:
+    """Return the numbers beside the year: [3, 12] for `20260312`, and [3] for `march 2026`."""
+    fields = []
+    for text in _DATE_FIELD.findall(name):
+        if _find_years(text):
+            fields += [int(text[start : start + 2]) for start in range(4, len(text), 2)]
+        else:
+            fields.append(_MONTHS.index(text) + 1 if text in _MONTHS else int(text))
+    return fields
 
 
 def _is_other_export(name: str, root_names: set[str]) -> bool:
