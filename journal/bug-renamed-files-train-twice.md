@@ -18,3 +18,18 @@ independent test of the fix, run by a model, showed. The ID of its first name no
 
 **Tests.** `test_renamed_files_continue_the_epoch_and_keep_the_holdout`, `test_new_head_splits_renamed_files_by_their_first_names`
 and `test_holdout_of_release_0_5_0_survives_a_renaming`.
+
+## Without the image cache
+
+**Found by** an independent test of the clinic's fixes, run by a model.
+
+**Symptom.** After 0.5.0, deleting the cache and renaming files without patient IDs before the next `train` moved the holdout into training.
+
+**Cause.** The held-out files' earlier names were lost, and 0.5.0 stored only hashes of name and pixels together.
+
+**Fix.** If training files were renamed, as many unknown files are held out as the record has lost. Without new files, that is exactly the earlier holdout.
+
+**Limit.** Nothing stored tells files that were added at the same time from held-out ones, so the holdout then keeps only its size. No trained image enters it.
+Release 0.4.0 stored no holdout, so this rule does not cover its records.
+
+**Test.** `test_holdout_of_release_0_5_0_survives_a_renaming_without_the_image_cache`.

@@ -182,6 +182,27 @@ def test_holdout_of_release_0_5_0_survives_a_renaming(tmp_path, collect_rows):
     assert get_digests(later) == get_digests(held_out)
 
 
+@pytest.mark.parametrize("new_count", [0, 100])
+def test_holdout_of_release_0_5_0_survives_a_renaming_without_the_image_cache(tmp_path, new_count):
+    def rename_samples(count, prefix):
+        samples = create_anonymous_samples(count)
+        return [replace(each, path=Path(prefix + each.name)) for each in samples]
+
+    record, record_path = TrainingRecord(tmp_path), tmp_path / "related-ids.safetensors"
+    training, held_out = record.split_samples(rename_samples(200, ""), 0.2, set(), save=True)
+    by_sample_id = read_tensor_file(record_path, RelatedIds)[0].by_sample_id
+    write_tensor_file(record_path, RelatedIds(by_sample_id, {}, frozenset(get_ids(held_out))), {})
+    renamed = rename_samples(200 + new_count, "new-")
+    later_training, later = record.split_samples(renamed, 0.2, get_ids(training), save=True)
+    assert get_digests(training) <= get_digests(later_training)
+    assert len(later) == len(held_out)
+    # Further files are split as usual, whatever happens to the names and the holdout.
+    others = [s for s in rename_samples(400, "last-") if s.digest not in get_digests(later)]
+    added = [each for each in later_training if each.digest not in get_digests(training)]
+    _, last = record.split_samples(others, 0.2, get_ids(training + added), save=False)
+    assert last == split_by_patient(others[200 + new_count - len(later) :], 0.2)[1]
+
+
 def test_copies_of_an_image_keep_distinct_ids_after_a_renaming(tmp_path):
     def create_copies(names):
         return [Sample(name, Path(name), 0, "digest", "P1") for name in names]

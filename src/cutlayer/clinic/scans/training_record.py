@@ -32,11 +32,13 @@ class RelatedIds(msgspec.Struct, frozen=True):
     hashes of patients whose IDs have changed.
     `held_out_ids` has the hashes of every sample that was ever held out. Release 0.5.0 wrote only
     the sample IDs of the latest holdout there, and release 0.4.0 wrote neither field.
+    `has_held_out_pixels` is false until a later release has added to the record.
     """
 
     by_sample_id: dict[int, frozenset[int]]
     is_held_out: dict[int, bool] = {}
     held_out_ids: frozenset[int] = frozenset()
+    has_held_out_pixels: bool = False
 
     def merge(self, newer: "RelatedIds") -> "RelatedIds":
         by_sample_id = dict(self.by_sample_id)
@@ -46,6 +48,7 @@ class RelatedIds(msgspec.Struct, frozen=True):
             by_sample_id,
             self.is_held_out | newer.is_held_out,
             self.held_out_ids | newer.held_out_ids,
+            self.has_held_out_pixels or newer.has_held_out_pixels,
         )
 
     def identify_samples(self, samples: Sequence[Sample], *known_id_sets: Set[int]) -> list[int]:
@@ -94,18 +97,40 @@ class RelatedIds(msgspec.Struct, frozen=True):
             if _compute_pixel_id(sample) in self.held_out_ids and group_id not in self.held_out_ids:
                 overrides[group_id] = True
         sample_ids = self.identify_samples(samples, trained_ids)
-        if any(
-            self._is_regrouped(sample, sample_id)
+        if regrouped := {
+            sample_id: sample
             for sample, sample_id in zip(samples, sample_ids, strict=True)
-            if sample_id in trained_ids
-        ):
+            if sample_id in trained_ids and self._is_regrouped(sample, sample_id)
+        }:
             earlier_ids = self.held_out_ids or _find_holdout_of_files(samples, fraction)
             trained_groups = set(map(_compute_group_id, set(samples).difference(untrained)))
             overrides |= dict.fromkeys(trained_groups, False)
             for sample in untrained:
                 if not earlier_ids.isdisjoint(_compute_key_ids(sample)):
                     overrides[_compute_group_id(sample)] = True
+            if any(compute_sample_id(each.key) != i for i, each in regrouped.items()):
+                overrides |= dict.fromkeys(self._find_unnamed_holdout(samples, untrained), True)
         return overrides
+
+    def _find_unnamed_holdout(
+        self, samples: Sequence[Sample], untrained: Sequence[Sample]
+    ) -> list[int]:
+        """Return a group ID for each held-out file of release 0.5.0 whose earlier name is lost.
+
+        Such files are those whose pixels were never in training. New files look the same, so
+        among more of them the ranks of `split_by_patient` decide.
+        """
+        pixel_ids = map(_compute_pixel_id, samples)
+        if self.has_held_out_pixels or not self.held_out_ids.isdisjoint(pixel_ids):
+            return []
+        lost_ids = self.held_out_ids.difference(*map(_compute_key_ids, samples))
+        known_ids = self.held_out_ids.union(*self.by_sample_id.values())
+        group_ids = [
+            _compute_group_id(sample)
+            for sample in untrained
+            if known_ids.isdisjoint({_compute_pixel_id(sample), *_compute_key_ids(sample)})
+        ]
+        return sorted(group_ids)[: len(lost_ids)]
 
     def find_renamed_holdout(self, samples: Sequence[Sample], fraction: float) -> set[int]:
         """Return the group IDs of the files without a patient that their first names hold out."""
@@ -164,7 +189,8 @@ class TrainingRecord:
                     sample_ids = stored.identify_samples(training, known_ids)
                     by_sample_id.update(zip(sample_ids, related_ids, strict=True))
                 held_out_ids = frozenset[int]().union(*map(_compute_ids, held_out))
-                self._add_related_ids(stored, RelatedIds(by_sample_id, overrides, held_out_ids))
+                added = RelatedIds(by_sample_id, overrides, held_out_ids, has_held_out_pixels=True)
+                self._add_related_ids(stored, added)
         return training, held_out
 
     def identify_samples(self, samples: Sequence[Sample]) -> list[int]:
