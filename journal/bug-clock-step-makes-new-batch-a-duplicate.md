@@ -11,3 +11,13 @@
 **Cost.** After a reboot, a process with the same ID that started in the same hundredth of a second since the boot counts as the old one.
 
 **Test.** `test_reported_step_of_a_running_process_stays_finished_after_a_clock_step`, which replaces psutil's boot time. No real clock was set.
+
+## The fix let two boots collide
+
+**Found by** an independent test of the clinic's fixes, run by a model, as a lead.
+
+**Symptom.** A service with the same process ID and start time as in an earlier boot would take that run's steps for its own, and train a resent batch again.
+
+**Fix.** A hash of Linux's boot ID is added to the start time. The record's format is unchanged.
+
+**Test.** `test_process_of_an_earlier_boot_with_equal_id_and_start_time_is_not_running`, which replaces the boot ID. No machine was rebooted.

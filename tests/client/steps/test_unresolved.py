@@ -301,6 +301,16 @@ async def test_reported_step_of_a_running_process_stays_finished_after_a_clock_s
     assert await send_batch(mock.open_client()) == (2, False)
 
 
+@pytest.mark.skipif(not psutil.LINUX, reason="only Linux derives a start time from the boot time")
+async def test_process_of_an_earlier_boot_with_equal_id_and_start_time_is_not_running(
+    mock, monkeypatch, tmp_path
+):
+    assert await send_batch(await mock.join()) == (1, False)
+    (tmp_path / "boot_id").write_text("another boot")
+    monkeypatch.setattr(unresolved_steps, "_BOOT_ID_FILE", tmp_path / "boot_id", raising=False)
+    assert await send_batch(mock.open_client()) == (1, True)
+
+
 async def test_late_reply_does_not_lower_the_stored_receipt(mock):
     first_client, second_client = await mock.join(), mock.open_client()
     mock.version = 9

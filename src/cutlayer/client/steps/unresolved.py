@@ -9,7 +9,9 @@ import asyncio
 import contextlib
 import enum
 import os
+import zlib
 from collections.abc import Callable, Iterable, Iterator
+from pathlib import Path
 from typing import NamedTuple, TypeVar
 
 import psutil
@@ -67,6 +69,7 @@ _RULES = {
     _Status.UNKNOWN: _Rule(_REPEAT, _REPEAT, _REPEAT, _REPEAT),
 }
 _LISTED_STATUSES = (_Status.LISTED, _Status.AMBIGUOUS, _Status.UNKNOWN)
+_BOOT_ID_FILE = Path("/proc/sys/kernel/random/boot_id")
 _FLUSHED_STATUSES = (_Status.PENDING, _Status.LISTED, _Status.AMBIGUOUS)
 
 
@@ -348,9 +351,14 @@ class UnresolvedSteps:
 
 
 def _get_start_time(process: psutil.Process) -> float:
-    """On Linux it counts from the boot, because setting the clock moves the Unix time of both."""
-    boot_time = psutil.boot_time() if psutil.LINUX else 0
-    return round(process.create_time() - boot_time, 2)
+    """On Linux it counts from the boot, because setting the clock moves the Unix time of both.
+
+    A service can get the same ID and start time in every boot, so each boot has its own offset.
+    """
+    if not psutil.LINUX:
+        return round(process.create_time(), 2)
+    offset = zlib.crc32(_BOOT_ID_FILE.read_bytes())
+    return offset + round(process.create_time() - psutil.boot_time(), 2)
 
 
 def _store_answer(records: _Records, key: StepKey, answer: _Answer) -> None:
