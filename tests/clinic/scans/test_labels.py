@@ -7,8 +7,12 @@ import pytest
 from openpyxl.workbook.properties import CalcProperties
 
 from cutlayer.clinic.scans import table
+from cutlayer.clinic.scans.image_directory import ImageDirectory
 from cutlayer.clinic.scans.labels import LabelOptions, read_labels
+from cutlayer.clinic.scans.samples import collect_samples
 from cutlayer.protocol.errors import ConfigurationError
+from tests.clinic.scans.test_samples import cache, decoded_paths  # noqa: F401
+from tests.scan_files import write_png
 
 CLASSES = ("Edema", "Pleural_Thickening", "Épanchement")
 PLAIN = "image,label,patient\n001.png,Edema,007\nb.png,Épanchement,008\n"
@@ -380,7 +384,9 @@ def test_unrelated_column_beside_a_finding_is_ignored(read, content):
     assert list_labels(read(content, True)) == [(1, -1, -1), (0, -1, -1)]
 
 
-@pytest.mark.parametrize("mark", ['""""', "''", "〃", "\u201d", "Same", "same as above", "idem"])
+@pytest.mark.parametrize(
+    "mark", ['""""', "''", "〃", "\u201d", "Same", "same as above", "idem", "do.", "See above"]
+)
 @pytest.mark.parametrize(
     ("header", "first", "further"),
     [("label", "Edema", "Épanchement"), ("Edema,Épanchement", "1,0", "0,1")],
@@ -396,7 +402,87 @@ def test_finding_with_a_ditto_mark_belongs_to_the_image_above(read, mark, header
         assert [(row.image, row.class_indices) for row in label_file.rejected_rows] == [("a", {2})]
 
 
-def test_formula_without_a_stored_result_is_not_a_blank(read):
+@pytest.mark.parametrize(
+    ("header", "excluded", "included", "mark", "conditions"),
+    [
+        ("view", "LATERAL", "PA", "〃", []),
+        ("view", "LATERAL", "PA", "same", []),
+        ("orientation of film", "LATERAL", "PA", "〃", []),
+        ("modality", "CT", "DX", "〃", []),
+        ("qc", "bad", "ok", "〃", ["qc!=bad"]),
+        ("qc", "bad", "ok", "do.", ["qc=ok"]),
+        ("age", "7", "40", "〃", ["age>=18"]),
+    ],
+)
+def test_selection_resolves_ditto_marks(read, header, excluded, included, mark, conditions):
+    cells = [included, mark, excluded, mark, mark, included, mark]
+    content = "".join(f"{index},{CLASSES[index % 2]},{cell}\n" for index, cell in enumerate(cells))
+    label_file = read(f"image,label,{header}\n{content}", conditions=conditions)
+    assert [row.image for row in label_file.rows] == ["0", "1", "5", "6"]
+
+
+def test_ditto_mark_is_no_further_reader(read):
+    label_file = read("image,label,reader\na,Edema,R1\na,Edema,〃\nb,Edema,R2\nb,Edema,〃\n")
+    assert [row.reader for row in label_file.rows] == ["R1", "R1", "R2", "R2"]
+
+
+def test_condition_must_name_a_mark_that_may_be_a_value(read):
+    content = "image,label,change\na,Edema,worse\nb,Épanchement,same\nc,Edema,better\n"
+    with pytest.raises(ConfigurationError, match="row 3 has 'same' in column 'change'"):
+        read(content, conditions=["change!=worse"])
+    for conditions, expected in [
+        (["change=same"], "b"),
+        (["change=better"], "c"),
+        (["change!=worse", "change!=same"], "c"),
+        (["change!=worse", "change=*|same"], "bc"),
+    ]:
+        assert [row.image for row in read(content, conditions=conditions).rows] == list(expected)
+
+
+@pytest.fixture
+def collect_images(tmp_path, cache):  # noqa: F811
+    for name in ("a", "b", "0", "1"):
+        write_png(tmp_path / "images" / f"{name}.png")
+    return lambda label_file: collect_samples(
+        label_file, ImageDirectory(tmp_path / "images"), cache
+    )
+
+
+def create_workbook(*rows):
+    workbook = openpyxl.Workbook()
+    for row in rows:
+        workbook.active.append(row)
+    return workbook
+
+
+@pytest.mark.parametrize("condition", ["qc!=bad", "qc=ok"])
+def test_uncalculated_formula_in_the_column_of_a_condition_is_refused(
+    read, collect_images, condition
+):
+    workbook = create_workbook(["image", "Edema", "qc"], ["a", 1, "ok"], ["b", 0, "=Z1"])
+    assert len(collect_images(read(workbook, True)).samples) == 2
+    with pytest.raises(ConfigurationError, match=r"row 3 has a formula .* column 'qc'"):
+        collect_images(read(workbook, True, conditions=[condition]))
+
+
+@pytest.mark.parametrize("title", ["Total", None, "=COUNTA(A2:A3)"])
+def test_uncalculated_totals_row_is_skipped(read, collect_images, title):
+    workbook = create_workbook(
+        *(["image", "Edema", "Épanchement", "note"], ["a", 1], ["b", 0]),
+        [title, "=SUM(B2:B3)", "=SUM(C2:C3)", "positives"],
+    )
+    inventory = collect_images(read(workbook, True, blank=None, unreported="unknown"))
+    assert [sample.label for sample in inventory.samples] == [(1, -1, -1), (0, -1, -1)]
+    assert [problem.row for problem in inventory.problems] == [4]
+
+
+@pytest.mark.parametrize("image", [None, "〃"])
+def test_uncalculated_further_finding_skips_the_image_above(read, collect_images, image):
+    workbook = create_workbook(["image", "label"], ["a", "Edema"], [image, "=Z1"], ["b", "Edema"])
+    assert [sample.name for sample in collect_images(read(workbook, True)).samples] == ["b.png"]
+
+
+def test_formula_without_a_stored_result_is_not_a_blank(read, collect_images):
     workbook = openpyxl.Workbook()
     workbook.active.append(["=1+1"])
     sheet = workbook.create_sheet("Q1 & Q2")
@@ -405,7 +491,7 @@ def test_formula_without_a_stored_result_is_not_a_blank(read):
     assert list_labels(read(workbook, True)) == [(1, -1, -1), (0, -1, -1)]
     sheet["D4"] = "=1+0"
     with pytest.raises(ConfigurationError, match=r"row 4 has a formula .* column 'Edema'"):
-        read(workbook, True)
+        collect_images(read(workbook, True))
     # A spreadsheet program stores the result, which can be an empty string.
     workbook.save(saved := io.BytesIO())
     with zipfile.ZipFile(saved) as source, zipfile.ZipFile(output := io.BytesIO(), "w") as copy:
@@ -433,9 +519,9 @@ def write_formula_results(results, **calculation):
 @pytest.mark.parametrize(
     "calculation", [{"fullCalcOnLoad": True}, {"fullCalcOnLoad": None, "calcOnSave": False}]
 )
-def test_placeholder_result_of_a_formula_is_not_a_negative(read, calculation):
+def test_placeholder_result_of_a_formula_is_not_a_negative(read, collect_images, calculation):
     with pytest.raises(ConfigurationError, match=r"row 2 has a formula .* column 'Edema'"):
-        read(write_formula_results([0, 0], **calculation), True)
+        collect_images(read(write_formula_results([0, 0], **calculation), True))
     label_file = read(write_formula_results([0, 1], **calculation), True)
     assert list_labels(label_file) == [(0, 0, -1), (1, 0, -1)]
 

@@ -17,6 +17,7 @@ from cutlayer.clinic.scans.label_values import (
     compile_wildcards,
     normalize_text,
 )
+from cutlayer.clinic.scans.row_filter import parse_condition
 from cutlayer.clinic.scans.table import UNCALCULATED_CELL, Cells, Table
 from cutlayer.protocol.errors import ConfigurationError
 from cutlayer.protocol.views import normalize_view
@@ -122,15 +123,25 @@ class ColumnRoles:
                     "save the label file as CSV UTF-8 or XLSX, or pass --encoding (such as cp1252)"
                 )
 
-    def refuse_uncalculated_cells(self, table: Table) -> None:
-        for column in sorted(self._find_used_columns()):
-            if UNCALCULATED_CELL in (cells := table.get_column(column)):
-                raise ConfigurationError(
-                    f"row {list(table.rows)[cells.index(UNCALCULATED_CELL)]} has a formula without "
-                    f"a stored result in column {self.header[column]!r}; open the workbook in a "
-                    "spreadsheet program, recalculate all cells and save it, or write values "
-                    "instead of formulas"
-                )
+    def clear_uncalculated_cells(self, table: Table) -> dict[int, str]:
+        """Empty such cells in the used columns, and return an error message by row number."""
+        conditions = [parse_condition(each, self.header) for each in self._options.conditions]
+        messages = {}
+        for column in sorted(self._find_used_columns().union(each[0] for each in conditions)):
+            for number, cell in zip(table.rows, table.get_column(column), strict=True):
+                if cell == UNCALCULATED_CELL:
+                    table.rows[number][column] = ""
+                    messages[number] = (
+                        f"row {number} has a formula without a stored result in column "
+                        f"{self.header[column]!r}; open the workbook in a spreadsheet program, "
+                        "recalculate all cells and save it, or write values instead of formulas"
+                    )
+        return messages
+
+    def list_attribute_columns(self) -> list[int]:
+        """Return the columns of the patient, the reader, the modality and the view."""
+        columns = [self._role_columns[role] for role in ("patient", "reader", "modality")]
+        return [column for column in columns if column is not None] + self._view_columns
 
     def list_unused_columns(self) -> list[int]:
         used_columns = self._find_used_columns()

@@ -14,6 +14,7 @@ from cutlayer.clinic.scans.label_values import (
     POSITIVE,
     ClassNames,
     create_finding_values,
+    is_ditto_mark,
     normalize_text,
 )
 from cutlayer.clinic.scans.row_filter import parse_quantity
@@ -92,7 +93,8 @@ def holds_views(cells: Cells) -> bool:
     """Return whether a column distinguishes frontal from lateral films, whatever its header."""
     if len(texts := set(cells)) > _MAX_DISTINCT_LABEL_COUNT:
         return False
-    views = {text: normalize_view(text) for text in texts}
+    views = {text: normalize_view(text) for text in texts if not is_ditto_mark(text)}
+    cells = [cell for cell in cells if cell in views]
     has_both = "LATERAL" in views.values() and not FRONTAL_VIEWS.isdisjoint(views.values())
     return has_both and _has_mostly(cells, lambda cell: views[cell] in KNOWN_VIEWS)
 

@@ -64,6 +64,7 @@ class LabelFile:
     """The valid rows, the skipped rows, and notes on how the file was understood.
 
     `excluded_views` maps an image cell to the views outside the task's that any of its rows states.
+    `formula_errors` maps an image cell to the message for an uncalculated formula in its row.
     """
 
     rows: list[LabelRow]
@@ -74,6 +75,7 @@ class LabelFile:
     views: ViewSelection
     possible_patient_headers: list[str]
     excluded_views: Mapping[str, set[str]]
+    formula_errors: Mapping[str, str]
 
     @property
     def problems(self) -> list[Problem]:

@@ -28,7 +28,8 @@ PLACEHOLDER_KEYS = ("na", "n/a", "nan", "null", "unk", "unknown", "todo", "pendi
 
 _QUOTED_NAME = re.compile(r"""(['"])(.*?)\1""")
 _DITTO_MARK = re.compile(
-    r"-?[\"'\u2018-\u201f\u2032\u3003\u2191^]+-?|same|(same)?asabove|ditto|idem|dto\.?"
+    r"-?[\"'\u2018-\u201f\u2032\u3003\u2191^]+-?|same|do\.|-do-"
+    r"|((see|(same)?as)above|ditto|idem|dto)\.?"
 )
 _MIN_SIMILARITY = 0.75
 _MAX_LISTED_NAME_COUNT = 30

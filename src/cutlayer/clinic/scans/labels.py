@@ -8,7 +8,7 @@ from collections.abc import Iterator, Sequence
 from pathlib import Path
 
 from cutlayer.clinic.scans.column_roles import ColumnRoles
-from cutlayer.clinic.scans.ditto_marks import resolve_ditto_marks
+from cutlayer.clinic.scans.ditto_marks import resolve_condition_marks, resolve_ditto_marks
 from cutlayer.clinic.scans.label_rows import LabelFile, LabelOptions, RejectedRow
 from cutlayer.clinic.scans.problems import Problem, RowError
 from cutlayer.clinic.scans.row_filter import compile_condition
@@ -56,25 +56,37 @@ def _parse_table(
     roles, previous_image = parser.roles, ""
     truncated_number = max(table.rows, default=0) if table.may_be_truncated else 0
     roles.select_columns(table)
-    roles.refuse_uncalculated_cells(table)
+    formula_errors = roles.clear_uncalculated_cells(table)
     ditto_numbers = resolve_ditto_marks(table, roles)
+    errors_by_image = {roles.get_cell(table.rows[n], "image"): e for n, e in formula_errors.items()}
     excluded_views = _list_excluded_views(roles, table, views)
     table, notes = _select_rows(parser, table, options.conditions, views, ditto_numbers)
     notes += parser.inspect_labels(table)
     image_header = roles.get_cell(table.header, "image")
     patient_headers = roles.list_possible_patient_headers(table)
     label_file = LabelFile(
-        [], [], notes, image_header, options.reader_rule, views, patient_headers, excluded_views
+        rows=[],
+        rejected_rows=[],
+        notes=notes,
+        image_header=image_header,
+        reader_rule=options.reader_rule,
+        views=views,
+        possible_patient_headers=patient_headers,
+        excluded_views=excluded_views,
+        formula_errors=errors_by_image,
     )
     for number, cells in table.rows.items():
         image = roles.get_cell(cells, "image")
         previous_image = image or previous_image
         try:
+            if number in formula_errors:
+                raise RowError("invalid_label", formula_errors[number])
             label_file.rows.append(parser.parse_row(number, cells, number == truncated_number))
         except RowError as error:
             roles.refuse_other_header(number, cells)
             class_indices = parser.find_possible_classes(cells)
-            if class_indices and (parser.has_named_findings or number in ditto_numbers):
+            may_have_finding = class_indices or number in formula_errors
+            if may_have_finding and (parser.has_named_findings or number in ditto_numbers):
                 image = previous_image  # A further finding may leave the image cell empty.
             problem = Problem(number, error.reason, str(error))
             label_file.rejected_rows.append(RejectedRow(problem, image, class_indices))
@@ -101,7 +113,8 @@ def _select_rows(
     ditto_numbers: set[int],
 ) -> tuple[Table, list[str]]:
     roles = parser.roles
-    image_rows = _find_continued_rows(roles, table)
+    resolved = resolve_condition_marks(table, roles, conditions)
+    image_rows = _find_continued_rows(roles, resolved)
     if not parser.has_named_findings:
         image_rows = {number: image_rows[number] for number in image_rows.keys() & ditto_numbers}
     tests = {
@@ -114,7 +127,8 @@ def _select_rows(
     rows, notes = dict(table.rows), []
     for name, is_selected in tests.items():
         numbers = []
-        for number, cells in rows.items():
+        for number in rows:
+            cells = resolved.rows[number]
             if (above := image_rows.get(number)) is None:
                 is_kept = is_selected(cells)
             else:

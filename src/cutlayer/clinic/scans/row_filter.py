@@ -21,10 +21,8 @@ _AGE_UNIT = re.compile(r"y|yo|yrs?|(year|month|week|day)s?")
 _UNITS_PER_YEAR = {"y": 1, "m": 12, "w": 365.25 / 7, "d": 365.25}
 
 
-def compile_condition(
-    condition: str, header: Cells, check_encoding: Callable[[str, str], None]
-) -> Callable[[Cells], bool]:
-    """Return the test of a row. Both functions raise ConfigurationError."""
+def parse_condition(condition: str, header: Cells) -> tuple[int, str, str]:
+    """Return the column, the relation and the value. Raises ConfigurationError."""
     if not (match := _CONDITION.fullmatch(condition)):
         raise ConfigurationError(f"--where {condition!r} is not of the form COLUMN=VALUE")
     name, relation, value = match.groups()
@@ -33,6 +31,14 @@ def compile_condition(
         raise ConfigurationError(
             f"--where {condition!r}: {len(columns)} columns are named {name!r} among {header[:40]}"
         )
+    return columns[0], relation, value
+
+
+def compile_condition(
+    condition: str, header: Cells, check_encoding: Callable[[str, str], None]
+) -> Callable[[Cells], bool]:
+    """Return the test of a row. Both functions raise ConfigurationError."""
+    column, relation, value = parse_condition(condition, header)
     # A wildcard stands for characters, so it must see a code's leading zeros.
     patterns = [(compile_wildcards(each), "*" not in each) for each in value.split("|")]
 
@@ -43,7 +49,7 @@ def compile_condition(
         )
 
     def is_selected(cells: Cells) -> bool:
-        cell = cells[columns[0]] if columns[0] < len(cells) else ""
+        cell = cells[column] if column < len(cells) else ""
         if relation not in _COMPARISONS:
             # An undecodable byte can only equal a letter outside ASCII, or be a no-break space.
             readable_text = cell.replace("\N{REPLACEMENT CHARACTER}", "")

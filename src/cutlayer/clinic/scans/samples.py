@@ -90,7 +90,11 @@ def collect_samples(
 ) -> Inventory:
     """Find and decode the image of every row. An image whose rows disagree is skipped."""
     cells = {row.image for row in label_file.rows} | {r.image for r in label_file.rejected_rows}
+    cells.update(label_file.formula_errors)
     matches, notes = match_images(cells, label_file.image_header, directory, cache)
+    for cell, message in label_file.formula_errors.items():
+        if _list_names(matches[cell]):  # A row of totals names no file.
+            raise ConfigurationError(message)
     notes = label_file.notes + notes
     headers = cache.read_headers(
         {name: directory.paths[name] for match in matches.values() for name in _list_names(match)}
