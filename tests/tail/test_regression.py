@@ -7,6 +7,7 @@ import pytest
 import torch
 from torch.nn import functional
 
+from cutlayer.model.losses import CrossEntropyLoss, MultilabelLoss
 from cutlayer.tail.regression import RegressionTracker, damp_correct_gradients
 from tests.tail.harness import CLASS_COUNT, Harness, create_batch, create_replay_batch, create_task
 
@@ -21,12 +22,13 @@ def add_gains(tracker, gains, target=1.0, update_count=32):
 @pytest.mark.parametrize(("target", "expected"), [(1, [1, 0, 0]), (0, [0, 0, 1])])
 def test_only_an_output_that_moves_away_from_its_label_is_damped(target, expected):
     tracker = RegressionTracker()
+    add_gains(tracker, [0.0] * 3)
     add_gains(tracker, [-0.04, 0.0, 0.04], target)
     assert tracker.damping.tolist() == expected
 
 
-@pytest.mark.parametrize("target", [-1, 0.5])
-def test_unknown_and_undirected_targets_cause_no_damping(target):
+@pytest.mark.parametrize("target", [-1, 0.5, 0])
+def test_output_without_positives_is_not_damped(target):
     tracker = RegressionTracker()
     add_gains(tracker, [-0.3, 0.3], target)
     assert tracker.damping is None
@@ -63,11 +65,20 @@ def test_misclassified_finding_keeps_its_gradient():
     torch.testing.assert_close(damped, plain * torch.tensor([[0.25, 1], [0.25, 1], [1, 1]]))
 
 
-def test_damped_softmax_gradient_does_not_lower_a_class_by_raising_the_label():
-    logits, labels = [[2.0, 1, 0]] * 2, torch.tensor([0, 2])
-    plain, damped = compute_gradients(functional.cross_entropy, logits, labels, [0.0, 1, 0])
+def test_softmax_gradient_is_damped_between_regressed_classes_that_are_ranked_correctly():
+    logits, labels = [[2.0, 1, 0], [1, 2, 0], [0, 1, 2]], torch.tensor([0, 0, 2])
+    plain, damped = compute_gradients(functional.cross_entropy, logits, labels, [1.0, 1, 0])
     torch.testing.assert_close(damped[0], plain[0, 2] * torch.tensor([-1, 0, 1]))
-    torch.testing.assert_close(damped[1], plain[1])
+    torch.testing.assert_close(damped[1:], plain[1:])
+
+
+@pytest.mark.parametrize(
+    ("loss", "label_counts"),
+    [(CrossEntropyLoss(3, False), [5, 5, 0]), (MultilabelLoss(False), [5, 5, 0, 5, 5, 10])],
+)
+def test_rise_of_a_class_that_the_owner_lacks_is_no_regression(loss, label_counts):
+    outputs = torch.tensor([[1.0, 0, -9], [1, 0, 9]])
+    torch.testing.assert_close(*loss.compute_probabilities(outputs, torch.tensor([label_counts])))
 
 
 def test_head_gets_the_exact_gradient_while_the_tails_is_damped():

@@ -43,8 +43,8 @@ class Loss(ABC):
         return outputs
 
     def compute_probabilities(self, outputs: Tensor, label_counts: Tensor) -> Tensor:
-        """Return (rows, values) probabilities, in the sense in which the client trains them."""
-        return self.add_offset(outputs, label_counts).reshape(len(outputs), -1).sigmoid()
+        """Return (rows, values) probabilities, with 0 for a class that the client has not trained."""
+        return outputs.reshape(len(outputs), -1).sigmoid()
 
     @abstractmethod
     def count_labels(self, labels: Tensor) -> list[int]: ...
@@ -97,7 +97,8 @@ class CrossEntropyLoss(BuiltinLoss):
         return torch.bincount(labels, minlength=self._class_count).tolist()
 
     def compute_probabilities(self, outputs: Tensor, label_counts: Tensor) -> Tensor:
-        return self.add_offset(outputs, label_counts).softmax(dim=1)
+        logits = self.add_offset(outputs, label_counts)
+        return logits.masked_fill(label_counts == 0, _MASKED_LOGIT).softmax(dim=1)
 
     def compute(self, outputs: Tensor, labels: Tensor, label_counts: Tensor) -> Tensor:
         # A client's first batches lack classes that it holds, so they stay in the softmax here.
@@ -171,6 +172,10 @@ class MultilabelLoss(BuiltinLoss):
 
     def count_labels(self, labels: Tensor) -> list[int]:
         return torch.cat([labels == 1, labels == 0], dim=1).sum(dim=0).tolist()
+
+    def compute_probabilities(self, outputs: Tensor, label_counts: Tensor) -> Tensor:
+        probabilities = self.add_offset(outputs, label_counts).sigmoid()
+        return probabilities * _find_trained_findings(label_counts)
 
     def compute(self, outputs: Tensor, labels: Tensor, label_counts: Tensor) -> Tensor:
         known_count = (labels >= 0).sum().clamp(min=1)

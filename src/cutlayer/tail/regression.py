@@ -7,7 +7,7 @@ cancel that gradient, because the tail learns the few replayed rows as exception
 import torch
 from torch import Tensor
 
-FULL_DAMPING_REGRESSION = 0.02
+FULL_DAMPING_REGRESSION = 0.03
 """At this fall of the mean probability of the correct label, an output is damped entirely."""
 WINDOW_LABEL_COUNT = 64
 """The time constant of the mean, in positives or in negatives of an output."""
@@ -43,7 +43,8 @@ class RegressionTracker:
         mean_gains = self._gain_sums / (self._label_counts + PRIOR_LABEL_COUNT)
         self._peak_gains = torch.maximum(UPDATE_DECAY * self._peak_gains, mean_gains)
         regressions = (self._peak_gains - mean_gains).amax(dim=0)
-        damping = (regressions / FULL_DAMPING_REGRESSION).clamp(max=1)
+        has_positives = self._label_counts[1] > 0  # Others must be free to teach a new class.
+        damping = (regressions / FULL_DAMPING_REGRESSION).clamp(max=1) * has_positives
         self.damping = damping if damping.any() else None
 
 
@@ -69,8 +70,11 @@ def damp_correct_gradients(outputs: Tensor, logits: Tensor, damping: Tensor) -> 
 
 
 def _damp_softmax_gradient(gradient: Tensor, logits: Tensor, factors: Tensor) -> Tensor:
-    """Damp each pair of the label and another class by the lower factor, so rows still sum to 0."""
+    """Damp each class that ranks below the label by the larger of both factors. Rows sum to 0.
+
+    So a class that the absent clients lack is learned at full speed.
+    """
     labels = gradient.argmin(dim=1, keepdim=True)
-    damped = gradient * torch.minimum(factors, factors[labels])
-    damped = damped.scatter_add(1, labels, -damped.sum(dim=1, keepdim=True))
-    return torch.where(labels == logits.argmax(dim=1, keepdim=True), damped, gradient)
+    is_correct = logits < logits.gather(1, labels)
+    damped = torch.where(is_correct, gradient * torch.maximum(factors, factors[labels]), gradient)
+    return damped.scatter_add(1, labels, -damped.sum(dim=1, keepdim=True))
