@@ -174,13 +174,7 @@ def test_absent_third_with_other_label_mixes_gets_a_small_weight():
     assert get_drawn_fraction(plan, range(400, 600)) > 0.75
 
 
-def test_absent_clients_are_listed_only_while_few_others_train():
+def test_absent_clients_are_listed_only_at_the_full_weight():
     model = ShareModel(24)
     assert not model.train(range(4, 24), 2048).absent_clients
     assert model.train([22, 23], 512).absent_clients == set(map(str, range(22)))
-
-
-def test_absent_client_is_listed_beside_many_joiners_without_label_counts():
-    plan = ShareModel(1).train(range(1, 25), 2048)
-    assert plan.weight < MAX_WEIGHT
-    assert "0" in plan.absent_clients

@@ -5,7 +5,6 @@ from dataclasses import replace
 import numpy as np
 import pytest
 import torch
-from torch.nn import functional
 
 from cutlayer.model.losses import CrossEntropyLoss, MultilabelLoss
 from cutlayer.tail.regression import RegressionTracker, damp_correct_gradients
@@ -22,13 +21,12 @@ def add_gains(tracker, gains, target=1.0, update_count=32):
 @pytest.mark.parametrize(("target", "expected"), [(1, [1, 0, 0]), (0, [0, 0, 1])])
 def test_only_an_output_that_moves_away_from_its_label_is_damped(target, expected):
     tracker = RegressionTracker()
-    add_gains(tracker, [0.0] * 3)
     add_gains(tracker, [-0.04, 0.0, 0.04], target)
     assert tracker.damping.tolist() == expected
 
 
-@pytest.mark.parametrize("target", [-1, 0.5, 0])
-def test_output_without_positives_is_not_damped(target):
+@pytest.mark.parametrize("target", [-1, 0.5])
+def test_unknown_and_mixed_targets_cause_no_damping(target):
     tracker = RegressionTracker()
     add_gains(tracker, [-0.3, 0.3], target)
     assert tracker.damping is None
@@ -54,20 +52,22 @@ def test_damping_of_an_output_ends_when_no_rows_have_its_label():
 def compute_gradients(loss, logits, labels, damping):
     """Return the plain and the damped gradient."""
     outputs = torch.tensor(logits, requires_grad=True)
-    damped = damp_correct_gradients(outputs, outputs, torch.tensor(damping))
-    return [torch.autograd.grad(loss(each, labels), outputs)[0] for each in (outputs, damped)]
+    counts = torch.tensor(loss.count_labels(labels)).float()
+    damped = damp_correct_gradients(loss, outputs, labels, counts, torch.tensor(damping))
+    values = [loss.compute(each, labels, counts) for each in (outputs, damped)]
+    return [torch.autograd.grad(value, outputs)[0] for value in values]
 
 
 def test_misclassified_finding_keeps_its_gradient():
     logits, labels = [[1.0, 1], [-2, -2], [1, 1]], torch.tensor([[1.0, 1], [0, 0], [0, 0]])
-    loss = functional.binary_cross_entropy_with_logits
+    loss = MultilabelLoss(False)
     plain, damped = compute_gradients(loss, logits, labels, [0.75, 0])
     torch.testing.assert_close(damped, plain * torch.tensor([[0.25, 1], [0.25, 1], [1, 1]]))
 
 
 def test_softmax_gradient_is_damped_between_regressed_classes_that_are_ranked_correctly():
     logits, labels = [[2.0, 1, 0], [1, 2, 0], [0, 1, 2]], torch.tensor([0, 0, 2])
-    plain, damped = compute_gradients(functional.cross_entropy, logits, labels, [1.0, 1, 0])
+    plain, damped = compute_gradients(CrossEntropyLoss(3, False), logits, labels, [1.0, 1, 0])
     torch.testing.assert_close(damped[0], plain[0, 2] * torch.tensor([-1, 0, 1]))
     torch.testing.assert_close(damped[1:], plain[1:])
 
@@ -81,16 +81,26 @@ def test_rise_of_a_class_that_the_owner_lacks_is_no_regression(loss, label_count
     torch.testing.assert_close(*loss.compute_probabilities(outputs, torch.tensor([label_counts])))
 
 
+def train_after_regression(task, is_enabled):
+    """Return the step's output and the tail's gradient."""
+    harness, rows = Harness(task), create_replay_batch(64)
+    targets = torch.eye(CLASS_COUNT)[torch.arange(64) % CLASS_COUNT]
+    harness.replica.measure_regression(replace(rows, teacher_outputs=9 * targets, targets=targets))
+    harness.replica.is_damping_enabled = is_enabled
+    output, slot = harness.train(create_batch(64))
+    return output, slot[: harness.layout.parameter_count]
+
+
 def test_head_gets_the_exact_gradient_while_the_tails_is_damped():
-    results = []
-    for is_enabled in (False, True):
-        harness, rows = Harness(create_task()), create_replay_batch(64)
-        targets = torch.eye(CLASS_COUNT)[torch.arange(64) % CLASS_COUNT]
-        harness.replica.measure_regression(replace(rows, teacher_outputs=targets, targets=targets))
-        harness.replica.is_damping_enabled = is_enabled
-        results.append(harness.train(create_batch(64)))
-    (plain_output, plain_slot), (output, slot) = results
+    plain_output, plain_gradient = train_after_regression(create_task(), is_enabled=False)
+    output, gradient = train_after_regression(create_task(), is_enabled=True)
     assert output.loss == plain_output.loss
     torch.testing.assert_close(output.gradient, plain_output.gradient)
-    count = harness.layout.parameter_count
-    assert not np.allclose(slot[:count], plain_slot[:count], atol=1e-4)
+    assert not np.allclose(gradient, plain_gradient, atol=1e-4)
+
+
+def test_custom_loss_is_not_damped():
+    task = create_task(loss="torch.nn.functional:cross_entropy")
+    np.testing.assert_array_equal(
+        *(train_after_regression(task, each)[1] for each in (False, True))
+    )

@@ -42,10 +42,6 @@ class Loss(ABC):
         """Return the tail's `outputs` as the client with `label_counts` receives them."""
         return outputs
 
-    def compute_probabilities(self, outputs: Tensor, label_counts: Tensor) -> Tensor:
-        """Return (rows, values) probabilities, with 0 for a class that the client has not trained."""
-        return outputs.reshape(len(outputs), -1).sigmoid()
-
     @abstractmethod
     def count_labels(self, labels: Tensor) -> list[int]: ...
 
@@ -77,6 +73,10 @@ class BuiltinLoss(Loss):
 
     def __init__(self, class_weights: Sequence[float]) -> None:
         self.class_weights = torch.tensor(class_weights or 1.0, dtype=torch.float32)
+
+    @abstractmethod
+    def compute_probabilities(self, outputs: Tensor, label_counts: Tensor) -> Tensor:
+        """Return each row's probabilities, with 0 for a class that its owner has not trained."""
 
 
 class CrossEntropyLoss(BuiltinLoss):

@@ -44,7 +44,7 @@ class ReplayPlan(msgspec.Struct, frozen=True):
     """Replay weighs `weight` times the live rows, and draws clients by their `draw_weights`.
 
     Live gradients are damped in the outputs that regress for `absent_clients`. That costs a second
-    pass, so the set is empty below MAX_WEIGHT, unless they did most of the training.
+    pass, so the set is empty below MAX_WEIGHT, where the live clients cancel each other's bias.
     """
 
     weight: float = MIN_WEIGHT
@@ -105,9 +105,7 @@ class ShareTracker:
         )
         min_weight = MIN_WEIGHT * mean_count / FULL_SHARE_SAMPLE_COUNT
         weight = _compute_weight(max(self._excess, absent_fraction), min_weight)
-        is_absent = (absences >= MIN_MEASURED_ABSENCE) & (
-            weight == MAX_WEIGHT or absent_fraction > 0.5
-        )
+        is_absent = (absences >= MIN_MEASURED_ABSENCE) & (weight == MAX_WEIGHT)
         self.plan = ReplayPlan(
             weight,
             dict(zip(fair_shares, draw_weights.tolist(), strict=True)),

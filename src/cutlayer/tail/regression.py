@@ -2,10 +2,16 @@
 
 A loss keeps widening the margin of rows that are already classified correctly. Replay does not
 cancel that gradient, because the tail learns the few replayed rows as exceptions.
+
+A custom loss is never damped: its outputs may be probabilities or scores with any threshold.
 """
+
+from functools import partial
 
 import torch
 from torch import Tensor
+
+from cutlayer.model.losses import BuiltinLoss, MultilabelLoss
 
 FULL_DAMPING_REGRESSION = 0.03
 """At this fall of the mean probability of the correct label, an output is damped entirely."""
@@ -15,7 +21,6 @@ PRIOR_LABEL_COUNT = 4
 """The mean includes this many unchanged labels, so that a single row does not determine it."""
 UPDATE_DECAY = 0.999
 """Each update shrinks all values, so that neither a former peak nor a former client lasts."""
-_SOFTMAX_TOLERANCE = 1e-3
 
 
 class RegressionTracker:
@@ -43,38 +48,31 @@ class RegressionTracker:
         mean_gains = self._gain_sums / (self._label_counts + PRIOR_LABEL_COUNT)
         self._peak_gains = torch.maximum(UPDATE_DECAY * self._peak_gains, mean_gains)
         regressions = (self._peak_gains - mean_gains).amax(dim=0)
-        has_positives = self._label_counts[1] > 0  # Others must be free to teach a new class.
-        damping = (regressions / FULL_DAMPING_REGRESSION).clamp(max=1) * has_positives
+        damping = (regressions / FULL_DAMPING_REGRESSION).clamp(max=1)
         self.damping = damping if damping.any() else None
 
 
-def damp_correct_gradients(outputs: Tensor, logits: Tensor, damping: Tensor) -> Tensor:
-    """Return a copy of `outputs` whose gradient is multiplied by 1 - `damping` where it is correct.
-
-    `logits` are the outputs with the client's offset. The gradient's sign gives the label.
-    """
-    logits, factors = logits.detach().reshape(len(outputs), -1).clone(), 1 - damping.to(outputs)
-
-    def damp_gradient(gradient: Tensor) -> Tensor:
-        rows = gradient.reshape(logits.shape)
-        # Under a softmax, also within a custom loss, each row sums to 0.
-        if rows.sum(dim=1).norm() < _SOFTMAX_TOLERANCE * rows.norm():
-            damped = _damp_softmax_gradient(rows, logits, factors)
-        else:
-            damped = torch.where(rows * logits < 0, rows * factors, rows)
-        return damped.reshape(gradient.shape)
-
+def damp_correct_gradients(
+    loss: BuiltinLoss, outputs: Tensor, labels: Tensor, label_counts: Tensor, damping: Tensor
+) -> Tensor:
+    """Return a copy of `outputs` whose gradient is scaled by 1 - `damping` where it is correct."""
+    logits, factors = loss.add_offset(outputs.detach(), label_counts), 1 - damping.to(outputs)
     outputs = outputs.clone()
-    outputs.register_hook(damp_gradient)  # type: ignore[no-untyped-call]
+    if isinstance(loss, MultilabelLoss):
+        hook = partial(torch.mul, torch.where((logits > 0) == (labels == 1), factors, 1))
+    else:
+        hook = partial(_damp_softmax_gradient, logits, labels[:, None], factors)
+    outputs.register_hook(hook)  # type: ignore[no-untyped-call]
     return outputs
 
 
-def _damp_softmax_gradient(gradient: Tensor, logits: Tensor, factors: Tensor) -> Tensor:
-    """Damp each class that ranks below the label by the larger of both factors. Rows sum to 0.
+def _damp_softmax_gradient(
+    logits: Tensor, labels: Tensor, factors: Tensor, gradient: Tensor
+) -> Tensor:
+    """Scale each class that ranks below the label by the larger of both factors. Rows sum to 0.
 
     So a class that the absent clients lack is learned at full speed.
     """
-    labels = gradient.argmin(dim=1, keepdim=True)
     is_correct = logits < logits.gather(1, labels)
     damped = torch.where(is_correct, gradient * torch.maximum(factors, factors[labels]), gradient)
     return damped.scatter_add(1, labels, -damped.sum(dim=1, keepdim=True))

@@ -5,7 +5,7 @@ import math
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass, field, replace
-from functools import wraps
+from functools import partial, wraps
 from pathlib import Path
 from typing import Concatenate, ParamSpec, TypeVar
 
@@ -16,7 +16,7 @@ from torch.nn import functional
 
 from cutlayer.model.input_scaling import scale_activations
 from cutlayer.model.layout import FlatArray
-from cutlayer.model.losses import LabelCounts, create_loss
+from cutlayer.model.losses import BuiltinLoss, LabelCounts, create_loss
 from cutlayer.model.normalization import find_extreme_rows, uses_batch_statistics
 from cutlayer.protocol.bfloat16 import view_as_array
 from cutlayer.protocol.errors import ConfigurationError, InvalidBatchError
@@ -285,6 +285,8 @@ class Replica:
     @convert_allocation_failure()
     def measure_regression(self, rows: ReplayBatch) -> None:
         """Score absent clients' held-out `rows` on the local weights. Raises InvalidBatchError."""
+        if not isinstance(self._loss, BuiltinLoss):
+            return
         with self._local.preserve_buffers(), torch.no_grad(), reject_batch_on_error():
             outputs = self._local.forward(rows.activations, training=False).to("cpu", torch.float32)
             probabilities, stored_probabilities = (
@@ -400,13 +402,9 @@ class Replica:
                 for index, each in enumerate(outputs)
                 if self._task.task.has_custom_loss and self._task.replay.ratio and not is_duplicate
             }
-            if damping is not None:
-                outputs = [
-                    self._damp_outputs(each, row_count, counts, damping)
-                    for each, row_count, counts in zip(
-                        outputs, map(len, labels), count_tensors, strict=True
-                    )
-                ]
+            if damping is not None and isinstance(self._loss, BuiltinLoss):
+                damp_gradients = partial(damp_correct_gradients, self._loss, damping=damping)
+                outputs = list(map(damp_gradients, outputs, labels, count_tensors))
             losses = list(map(self._loss.compute, outputs, labels, count_tensors))
             gradients, stacks = model.differentiate(
                 losses + replay_losses, inputs * needs_gradient, None if is_duplicate else segments
@@ -428,18 +426,6 @@ class Replica:
             StepOutput(gradient, loss, False, counts, step.scaling, output, targets.get(index))
             for index, (step, gradient, loss, counts, output) in enumerate(columns)
         ], stacks
-
-    def _damp_outputs(
-        self, outputs: Tensor, row_count: int, label_counts: Tensor, damping: Tensor
-    ) -> Tensor:
-        """Under a custom loss, `outputs` may be a tuple or differ from the cached ones in size."""
-        if not (isinstance(outputs, Tensor) and outputs.requires_grad):
-            return outputs
-        if outputs.shape[:1] != (row_count,) or outputs[0].numel() != len(damping):
-            return outputs
-        return damp_correct_gradients(
-            outputs, self._loss.add_offset(outputs, label_counts), damping
-        )
 
     def _prepare_replay(self, replay: ReplayBatch) -> tuple[Tensor, Tensor]:
         """Return activations and row weights with which no extreme row affects the others."""

@@ -28,9 +28,6 @@ def build_tail(output_count=1):
 
 def build_softmax_tail():
     return build_tail(2)
-
-def compute_loss(outputs, labels):
-    return torch.nn.functional.binary_cross_entropy_with_logits(outputs, labels)
 """
 
 
@@ -49,7 +46,6 @@ def draw_rows(generator, row_count, is_joiner):
     [
         'loss = "multilabel"\nclass_count = 1',
         'loss = "multilabel"\nclass_count = 1\nbalance_labels = false',
-        'loss = "linear:compute_loss"\nclass_count = 1',
         'loss = "cross_entropy"\nclass_count = 2',
     ],
 )
