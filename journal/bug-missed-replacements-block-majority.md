@@ -8,7 +8,8 @@ and `replace-server` needs a majority too.
 **Cause.** A node refuses a peer at an unknown address, and learned addresses only from versions, which only an accepted peer can send.
 
 **Fix.** A hello carries the sender's address list with its revision, and a node adopts a later one. The same schedule commits after 9 s. A replaced key's list is ignored.
-So is one from the other side of a recovery: both clusters share a CA, and a survivor of the old one can have the higher revision.
+That includes the servers [from before a recovery](bug-recovered-server-overwrites-original-servers.md). The first version compared the number of the first commit record instead.
+An independent test, run by a model, found that a replacement in a recovered cluster lacks that record, so its list was ignored.
 
 **Cost.** One more field in the hello, which earlier releases ignore.
 

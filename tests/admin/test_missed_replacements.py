@@ -2,19 +2,22 @@
 
 import contextlib
 
-from msgspec.structs import replace
+import pytest
 
 from cutlayer.bench.cluster.local import LocalCluster, wait_until
 from cutlayer.bench.cluster.ports import reserve_port_block
 from cutlayer.bench.counting.tail import COUNTING_TASK_FILE
 from cutlayer.protocol.records import ServerAddress
-from cutlayer.server.node.replication.handshake import AddressList
-from tests.admin.harness import run_command
+from tests.admin.harness import recover_cluster, run_command
 
 
-def test_server_forms_a_majority_with_two_that_have_moved(tmp_path):
+@pytest.mark.parametrize("is_recovered", [False, True])
+def test_server_forms_a_majority_with_two_that_have_moved(tmp_path, is_recovered):
     with contextlib.ExitStack() as stack:
         cluster = stack.enter_context(LocalCluster(tmp_path, 5, COUNTING_TASK_FILE))
+        if is_recovered:
+            run_command(cluster, "backup", tmp_path / "backup")
+            recover_cluster(cluster, tmp_path / "backup", tmp_path / "recovered")
         cluster.kill(4)
         for index in (2, 3):
             cluster.kill(index)
@@ -29,10 +32,3 @@ def test_server_forms_a_majority_with_two_that_have_moved(tmp_path):
         cluster.kill(1)
         cluster.start(4)
         assert cluster.admin.invite("clinic", timeout=90)
-
-
-def test_addresses_from_before_a_recovery_are_not_adopted():
-    own = AddressList(first_version_number=50, revision=50, servers=(ServerAddress("a", 1),))
-    assert replace(own, revision=60).is_later_than(own)
-    assert not replace(own, first_version_number=0, revision=60).is_later_than(own)
-    assert not replace(own, revision=40).is_later_than(own)

@@ -10,10 +10,10 @@ from msgspec.structs import replace
 from cutlayer.bench.cluster.local import LocalCluster, wait_until
 from cutlayer.bench.cluster.ports import reserve_port_block
 from cutlayer.bench.counting.tail import COUNTING_TASK_FILE
+from cutlayer.deployment import generations
 from cutlayer.deployment.directories import ServerDirectory, write_config
 from cutlayer.etcd.gateway import EtcdError, EtcdGateway
 from cutlayer.protocol.records import ServerAddress
-from cutlayer.server.setup import initialize
 from tests.admin.harness import BackgroundLoad, run_command
 
 
@@ -31,7 +31,7 @@ def old_machine(cluster, tmp_path_factory):
     machine.admin_directory.parent.mkdir()
     new_directory = cluster.directory / "new"
     with pytest.MonkeyPatch.context() as patch:
-        patch.setattr(initialize, "time", types.SimpleNamespace(time_ns=lambda: 0), raising=False)
+        patch.setattr(generations, "time", types.SimpleNamespace(time_ns=lambda: 0))
         run_command(cluster, "replace-server", 2, cluster.addresses[2], new_directory)
     cluster.wait_until_healthy()
     cluster.kill(2)

@@ -65,13 +65,17 @@ class ConfigFile(msgspec.Struct, frozen=True, kw_only=True):
 
 
 class AdminConfig(ConfigFile, frozen=True, kw_only=True):
-    """admin.json"""
+    """admin.json
+
+    `recover` sets `min_server_generation`, which the certificates of the lost cluster are below.
+    """
 
     cluster_id: str
     servers: Annotated[tuple[ServerAddress, ...], msgspec.Meta(min_length=1)]
     servers_revision: int = 0
     client_certificate_days: Annotated[float, msgspec.Meta(gt=0, le=3650)] = 90.0
     failure_timeout_seconds: FailureSeconds = DEFAULT_FAILURE_SECONDS
+    min_server_generation: int | msgspec.UnsetType = msgspec.UNSET
 
 
 class ServerConfig(AdminConfig, frozen=True, kw_only=True, forbid_unknown_fields=True):

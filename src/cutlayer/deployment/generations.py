@@ -6,6 +6,7 @@ highest one that they have seen of each peer, pass it on, and refuse lower ones.
 
 import asyncio
 import ssl
+import time
 from collections.abc import Mapping
 from pathlib import Path
 from typing import NamedTuple, Self, TypeVar
@@ -24,6 +25,11 @@ _Table = TypeVar("_Table")
 
 def get_certificate_name(index: int) -> str:
     return f"server-{index}"
+
+
+def create_generation(min_generation: int) -> int:
+    """The time in milliseconds also orders directories that have never run."""
+    return max(time.time_ns() // 1_000_000, min_generation)
 
 
 class PeerIdentity(NamedTuple):

@@ -18,7 +18,7 @@ from cutlayer.commit.machine import CommitMachine
 from cutlayer.commit.messages import Message
 from cutlayer.commit.timeouts import create_timeouts
 from cutlayer.deployment.directories import ServerDirectory
-from cutlayer.deployment.generations import GenerationTable
+from cutlayer.deployment.generations import GenerationTable, get_certificate_name
 from cutlayer.etcd.disk_tracker import DiskReport
 from cutlayer.etcd.log import EtcdLog
 from cutlayer.etcd.member import EtcdMember
@@ -119,13 +119,17 @@ class Node:
         latest = version if version.servers_revision > config.servers_revision else config
         self._require_own_address(latest.servers)
         self.servers = latest.servers
-        self._address_list = AddressList(initial.number, latest.servers_revision, latest.servers)
+        self._address_list = AddressList(latest.servers_revision, latest.servers)
+        # The cluster from before a recovery has the same CA, and must get no message.
+        generations = GenerationTable(data_directory)
+        names = map(get_certificate_name, range(len(self.servers)))
+        generations.merge_generations(dict.fromkeys(names, config.min_server_generation or 0))
         self.peers = PeerNetwork(
             directory,
             self.servers,
             self._get_profile,
             self._receive_message,
-            GenerationTable(data_directory),
+            generations,
         )
         self.peers.address_list = self._address_list
         self.peers.on_address_list = self._set_address_list
@@ -275,10 +279,7 @@ class Node:
 
     def _update_servers(self, previous: Version, version: Version) -> None:
         if version.servers_revision > self._address_list.revision:
-            first_number = self._address_list.first_version_number
-            self._set_address_list(
-                AddressList(first_number, version.servers_revision, version.servers)
-            )
+            self._set_address_list(AddressList(version.servers_revision, version.servers))
 
     def _set_address_list(self, address_list: AddressList) -> None:
         self._require_own_address(address_list.servers)

@@ -4,7 +4,6 @@ import contextlib
 import itertools
 import secrets
 import tempfile
-import time
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from pathlib import Path
 
@@ -22,7 +21,7 @@ from cutlayer.deployment.directories import (
     check_addresses,
     write_config,
 )
-from cutlayer.deployment.generations import get_certificate_name
+from cutlayer.deployment.generations import create_generation, get_certificate_name
 from cutlayer.model.layout import Layout, build_tail
 from cutlayer.model.normalization import calibrate_statistics
 from cutlayer.model.safetensors_file import add_checksum, read_safetensors
@@ -193,13 +192,12 @@ def write_server_directory(
 ) -> ServerDirectory:
     """Create `path` for server `index`, with a new key. Of the CA keys it gets the clients'.
 
-    Its generation is the time in milliseconds, which also orders directories that have never run,
-    and is above `replaced_generation` whatever the clock says.
+    Its generation is above `replaced_generation` whatever the clock says.
     """
     server, config = ServerDirectory(path), admin.config
     copy_shared_files(admin, [admin.get_ca_key_file("client")], server.path)
     host = config.servers[index].host
-    generation = max(time.time_ns() // 1_000_000, replaced_generation + 1)
+    generation = create_generation(max(replaced_generation + 1, config.min_server_generation or 0))
     server.write_credentials(
         admin.load_authority("server"), get_certificate_name(index), host, generation
     )

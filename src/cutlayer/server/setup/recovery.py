@@ -14,6 +14,7 @@ from cutlayer.deployment.directories import (
     check_addresses,
     write_config,
 )
+from cutlayer.deployment.generations import create_generation
 from cutlayer.deployment.membership import (
     MIN_RECOVERED_VERSION,
     RegistrySnapshot,
@@ -68,7 +69,12 @@ def create_recovery_directory(
     backup = replace(backup, version=_apply_membership(saved, membership))
     backup = backup.prepare_recovery(servers, membership.version)
     encoded = replace(backup, release_files={}).encode()
-    config = replace(old_admin.config, servers=servers, servers_revision=backup.version.number)
+    config = replace(
+        old_admin.config,
+        servers=servers,
+        servers_revision=backup.version.number,
+        min_server_generation=create_generation((old_admin.config.min_server_generation or 0) + 1),
+    )
     with stage_cluster_directory(directory) as staging_directory:
         admin = AdminDirectory(staging_directory / "admin")
         keys = (old_admin.key_file, *map(old_admin.get_ca_key_file, ROLES))

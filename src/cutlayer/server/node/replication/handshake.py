@@ -25,22 +25,13 @@ logger = logging.getLogger(__name__)
 
 
 class AddressList(msgspec.Struct, frozen=True):
-    """The servers' addresses as version `revision` committed them.
+    """The servers' addresses as version `revision` committed them."""
 
-    `first_version_number` tells apart the clusters before and after a recovery, which share a CA.
-    """
-
-    first_version_number: int
     revision: int
     servers: tuple[ServerAddress, ...]
 
     def is_later_than(self, other: "AddressList") -> bool:
-        is_same_cluster = self.first_version_number == other.first_version_number
-        return (
-            is_same_cluster
-            and len(self.servers) == len(other.servers)
-            and self.revision > other.revision
-        )
+        return len(self.servers) == len(other.servers) and self.revision > other.revision
 
 
 class Hello(msgspec.Struct, frozen=True, tag="_Hello"):
