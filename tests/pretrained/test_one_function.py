@@ -20,11 +20,11 @@ from safetensors.torch import load_file, save_file
 from torch.nn import functional
 
 from cutlayer.bench.cluster.local import LocalCluster
-from cutlayer.cli.clinic import finetuning as clinic
 from cutlayer.client.steps import encoded_batch
 from cutlayer.clinic import head_rules, offline_model, trainer
 from cutlayer.clinic.checkpoint import CheckpointStore
 from cutlayer.clinic.models import build_head
+from cutlayer.clinic.offline_model import finetune_head
 from cutlayer.pretrained import hub
 from cutlayer.protocol.tensors import decode_gradient
 from cutlayer.reference import model as reference
@@ -251,12 +251,16 @@ def test_commands_compute_the_function_of_plain_pytorch(case_name):
     assert not find_violations(case_name)
 
 
+def finetune_without_stored_gain(*arguments, **options):
+    return finetune_head(*arguments, **options | {"input_scaling": None})
+
+
 @pytest.mark.parametrize(
     ("case_name", "planted_bug", "expected_violations"),
     [
         pytest.param(
             "scaled",
-            (clinic, "_find_input_scaling", lambda *_: None),
+            (offline_model, "finetune_head", finetune_without_stored_gain),
             {"offline probabilities", "finetune gradient"},
             id="finetune-refits-the-gain",
         ),

@@ -32,7 +32,7 @@ def fast_cluster(tmp_path):
 
 
 def prevent_cache_start(cluster):
-    (path := cluster.get_data_directory(0) / "cache/blocks/owner-block.v999").touch()
+    (path := cluster.get_data_directory(0) / "cache/blocks/00-00.v999").touch()
     return path
 
 

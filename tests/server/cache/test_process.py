@@ -199,7 +199,7 @@ def test_queued_blocks_survive_a_replacement_and_a_killed_process_is_restarted(
             wait_until(lambda: count_cached_rows() == 7 * 32)
 
             (cache,) = list_processes(cluster, "cache")
-            unreadable_file = cluster.get_data_directory(0) / "cache/blocks/owner-block.v999"
+            unreadable_file = cluster.get_data_directory(0) / "cache/blocks/00-00.v999"
             unreadable_file.touch()
             cache.kill()
             wait_until(lambda: "cannot restart" in cluster.get_log_file(0).read_text())
