@@ -181,12 +181,14 @@ def test_damaged_score_does_not_enter_the_mean(tmp_path):
         pytest.param(b"scoresleaver", 6, 0x01, id="client-name"),
     ],
 )
-def test_flipped_bit_does_not_prevent_an_erasure(tmp_path, text, offset, mask):
+@pytest.mark.parametrize("find_text", [bytearray.index, bytearray.rindex], ids=["first", "last"])
+def test_flipped_bit_does_not_prevent_an_erasure(tmp_path, find_text, text, offset, mask):
+    """A client's name occurs first in its point, and last in an index."""
     with contextlib.closing(HistoryStore(tmp_path)) as store:
         store.add_points([create_score("leaver", 100, 0.7654321)])
     path = tmp_path / FILE_NAME
     content = bytearray(path.read_bytes())
-    content[content.index(text) + offset] ^= mask
+    content[find_text(content, text) + offset] ^= mask
     path.write_bytes(content)
 
     def erase_leaver():
