@@ -142,6 +142,7 @@ def test_a_label_that_becomes_rare_is_harmful_unless_its_cases_do(
     outputs[-128:] -= 12 * noise[-128:].mean(axis=0)
     (conflict,) = find_missing(outputs, labels)
     assert not conflict.is_ambiguous
+    assert not find_missing(0.01 * outputs, labels)
     harms = list_harms(conflict, [OUTPUTS, OUTPUTS, harmed_outputs])
     assert any(harms) != are_labels_correct
 

@@ -19,6 +19,8 @@ MIN_LABEL_COUNT = 8
 """A class is judged only with this many positives and as many negatives."""
 MIN_DEVIATION = 0.75
 """With a lower standard deviation, an output that matches no labels may be that of a new head."""
+MIN_MISSING_DEVIATION = 0.4
+"""With a lower one, as on a young tail, a run of one label moves an output as far as cases do."""
 MAX_UNRELATED_EFFECT = 0.5
 MIN_RELATED_EFFECT = 0.75
 """An effect is a margin divided by the output's standard deviation. 0.75 is an AUROC of 0.7."""
@@ -248,12 +250,14 @@ def find_missing_labels(
         expected = frequencies * known_counts
         found = ((decisions[-row_count:] == value) & is_known).sum(axis=0)
         is_rare = counts < MAX_MISSING_FRACTION * expected
-        for index in np.flatnonzero(is_rare & (expected >= MIN_EXPECTED_LABEL_COUNT)).tolist():
+        is_rare &= expected >= MIN_EXPECTED_LABEL_COUNT
+        deviations = outputs[-row_count:].std(axis=0)
+        for index in np.flatnonzero(is_rare & (deviations >= MIN_MISSING_DEVIATION)).tolist():
             min_fraction = float((expected[index] + counts[index]) / 2 / known_counts[index])
             conflict = Conflict(
                 index,
                 None,
-                float(outputs[-row_count:, index].std()),
+                float(deviations[index]),
                 is_ambiguous=bool(found[index] < expected[index] / 2),
                 missing=MissingLabel(value, min_fraction, float(means[index])),
             )

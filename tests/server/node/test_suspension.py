@@ -179,8 +179,9 @@ async def test_sorted_batches_are_no_evidence(run_length):
         ([], (512, 0), []),
         ([0, 1, 1, 1] * 512, (1000, 1500), [1]),
         ([0] * 384 + [1] * 256, (1000, 1000), []),
+        ([1] * 512 + [0] * 128 + [1] * 256, (1000, 1000), []),
     ],
-    ids=["established", "screening", "mostly-positive", "sorted"],
+    ids=["established", "screening", "mostly-positive", "sorted", "sorted-mostly-positive"],
 )
 async def test_a_client_whose_labels_turn_to_zero_is_examined(
     earlier_labels, label_counts, expected

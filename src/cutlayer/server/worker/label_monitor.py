@@ -169,7 +169,8 @@ class LabelMonitor:
         for value in (1, 0) if is_multilabel else (1,):
             # Rows look sorted when a label vanishes too, but it never becomes more frequent.
             has_value = labels == value
-            is_rising = has_value[-CHECK_ROW_COUNT:].mean(axis=0) > 2 * has_value.mean(axis=0)
+            latest, overall = has_value[-CHECK_ROW_COUNT:].mean(axis=0), has_value.mean(axis=0)
+            is_rising = latest > np.minimum(2 * overall, (1 + overall) / 2)
             window.sorted_labels |= {(int(i), value) for i in np.flatnonzero(is_sorted & is_rising)}
             missing = find_missing_labels(
                 value, outputs, decisions, labels, rows.frequencies.numpy(), is_multilabel
