@@ -58,12 +58,12 @@ class Margins:
             MIN_RELATED_EFFECT, MIN_STANDARD_ERROR_COUNT * self.effect_errors
         )
 
-    def find_best_output(self, index: int) -> tuple[int, float]:
+    def find_best_output(self, index: int, is_trained: Mask) -> tuple[int, float]:
         """Return the output that best fits the labels of class `index`, and its effect.
 
         The output `index` itself competes with its sign inverted.
         """
-        effects = self._weights[:, index] @ self.outputs / self.deviations
+        effects = self._weights[:, index] @ self.outputs / self.deviations * is_trained
         effects[index] *= -1
         return int(effects.argmax()), float(effects.max())
 
@@ -134,8 +134,14 @@ class Conflict(NamedTuple):
         return self.matching_index is None and not self.missing
 
 
-def find_conflicts(outputs: Floats, labels: Floats, is_multilabel: bool) -> list[Conflict]:
-    """Return the conflicts in a client's latest rows, whose `outputs` precede their training."""
+def find_conflicts(
+    outputs: Floats, labels: Floats, is_multilabel: bool, is_trained: Mask | None = None
+) -> list[Conflict]:
+    """Return the conflicts in a client's latest rows, whose `outputs` precede their training.
+
+    `is_trained` masks the classes that any client has. Other outputs can fit any labels by chance.
+    """
+    is_trained = np.ones(labels.shape[1], np.bool_) if is_trained is None else is_trained
     windows = [
         Margins(outputs[-row_count:], labels[-row_count:], is_multilabel, MIN_LABEL_COUNT)
         for row_count, shorter_count in zip(
@@ -143,10 +149,12 @@ def find_conflicts(outputs: Floats, labels: Floats, is_multilabel: bool) -> list
         )
         if len(labels) > shorter_count
     ]
-    matches = _find_matches(windows)
+    matches = _find_matches(windows, is_trained)
     if not matches:
         return _find_misses(windows, is_full=len(labels) >= WINDOW_ROW_COUNTS[-1])
-    permuted = matches if is_multilabel else _filter_softmax_matches(matches, windows[:2][-1])
+    permuted = matches
+    if not is_multilabel:
+        permuted = _filter_softmax_matches(matches, windows[:2][-1], is_trained)
     return [
         Conflict(
             index,
@@ -159,7 +167,7 @@ def find_conflicts(outputs: Floats, labels: Floats, is_multilabel: bool) -> list
     ]
 
 
-def _find_matches(windows: Sequence[Margins]) -> dict[int, int]:
+def _find_matches(windows: Sequence[Margins], is_trained: Mask) -> dict[int, int]:
     """Map each class to the output that fits its labels significantly better than its own does.
 
     The shortest conclusive window decides, so a match ends once the tail has learned the rows.
@@ -168,7 +176,7 @@ def _find_matches(windows: Sequence[Margins]) -> dict[int, int]:
     is_undecided = np.ones(len(windows[0].effects), np.bool_)
     for margins in windows:
         for index in np.flatnonzero(is_undecided & margins.is_judged).tolist():
-            match, effect = margins.find_best_output(index)
+            match, effect = margins.find_best_output(index, is_trained)
             own_effect, error = margins.effects[index], margins.effect_errors[index]
             if effect >= max(margins.min_related_effects[index], own_effect + 3 * error):
                 matches[index], is_undecided[index] = match, False
@@ -177,7 +185,9 @@ def _find_matches(windows: Sequence[Margins]) -> dict[int, int]:
     return matches
 
 
-def _filter_softmax_matches(matches: Mapping[int, int], margins: Margins) -> dict[int, int]:
+def _filter_softmax_matches(
+    matches: Mapping[int, int], margins: Margins, is_trained: Mask
+) -> dict[int, int]:
     """Return the matches whose output is the largest on most positives of their class.
 
     If a confounder raises a wrong output on one class's rows, it lowers the right one, which then
@@ -185,7 +195,7 @@ def _filter_softmax_matches(matches: Mapping[int, int], margins: Margins) -> dic
     """
     if margins.is_judged.sum() <= 2:
         return {}
-    predictions = margins.outputs.argmax(axis=1)
+    predictions = np.where(is_trained, margins.outputs, -np.inf).argmax(axis=1)
     return {
         index: match
         for index, match in matches.items()

@@ -146,19 +146,40 @@ async def test_a_suspension_is_submitted_until_it_commits(feature_level, expecte
     assert command.suspension_reason == expected_reason
 
 
-async def list_examined_classes(batch_labels, compute_outputs, label_counts):
-    """Return the classes for whose conflicts a monitor measures the other clients' rows."""
+async def list_conflicts(batch_labels, compute_outputs, label_counts):
+    """Return the conflicts for which a monitor measures the other clients' rows."""
+    settings = msgspec.structs.replace(SETTINGS, class_count=len(label_counts))
     link = Mock(version=Mock(number=1, sample_count=0, restores=()), inactive_clients=())
     queue = Mock(run_committed=AsyncMock(return_value=(None, 0)))
     cache = Mock(get_readable_caches=dict)
-    monitor = LabelMonitor(Mock(task=SETTINGS, replay=Mock(ratio="auto")), link, queue, cache)
+    monitor = LabelMonitor(Mock(task=settings, replay=Mock(ratio="auto")), link, queue, cache)
     for index, labels in enumerate(batch_labels.split(32)):
         output = Mock(outputs=compute_outputs(labels), label_counts=label_counts)
         monitor.add_batch("client", Mock(labels=labels, digest=bytes([index])), output)
         if index % 4 == 3:
             await monitor._check_client("client", monitor._windows["client"])
-    calls = queue.run_committed.call_args_list
-    return sorted({each.class_index for call in calls for each in call.args[1].args[-1]})
+    return [each for call in queue.run_committed.call_args_list for each in call.args[1].args[-1]]
+
+
+async def list_examined_classes(*arguments):
+    return sorted({each.class_index for each in await list_conflicts(*arguments)})
+
+
+async def test_the_output_of_a_class_that_no_client_has_hides_no_swap():
+    """Output 3 has its initial weights, which happen to separate a class best and to be largest."""
+    generator = torch.Generator().manual_seed(0)
+
+    def compute_outputs(labels):
+        outputs = 4 * torch.eye(4)[torch.tensor(SWAPPED)[labels]]
+        outputs += torch.randn(len(labels), 4, generator=generator)
+        outputs[:, 3] = 20 * (labels == 1)
+        return outputs
+
+    conflicts = await list_conflicts(torch.arange(384) % 3, compute_outputs, (128, 128, 128, 0))
+    assert {(each.class_index, each.matching_index, each.is_permutation) for each in conflicts} == {
+        (1, 2, True),
+        (2, 1, True),
+    }
 
 
 @pytest.mark.parametrize("run_length", [32, 33, 50])

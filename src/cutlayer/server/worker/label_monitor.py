@@ -23,6 +23,7 @@ from cutlayer.replay.label_conflicts import (
     WINDOW_ROW_COUNTS,
     Conflict,
     Floats,
+    Mask,
     find_conflicts,
     find_missing_labels,
     find_sorted_classes,
@@ -177,8 +178,15 @@ class LabelMonitor:
             )
             conflicts += [c for c in missing if (c.class_index, value) not in window.sorted_labels]
         if is_multilabel or not is_sorted.any():  # In a softmax, one output moves all the others.
-            conflicts += find_conflicts(outputs, np.where(is_sorted, -1, labels), is_multilabel)
+            labels, is_trained = np.where(is_sorted, -1, labels), self._find_trained_classes(window)
+            conflicts += find_conflicts(outputs, labels, is_multilabel, is_trained)
         return conflicts
+
+    def _find_trained_classes(self, window: _ClientWindow) -> Mask:
+        caches = self._cache.get_readable_caches().values()
+        counts = [window.label_counts, *(each.label_counts for each in caches if each.label_counts)]
+        class_indices = range(self._settings.class_count)
+        return np.array([any(each[index] for each in counts) for index in class_indices])
 
     def _create_labeled_rows(self, labels: Floats, label_counts: LabelCounts) -> LabeledRows:
         loss = create_builtin_loss(self._settings)
