@@ -36,7 +36,7 @@ The first version of this fix suspended three correct joiners on the real server
 - **A confounder in a softmax formed a cycle.** Healthy children raised the pneumonia output and so lowered the normal one, which then matched the pneumonia labels by contrast. That output was
   the largest on only 29 to 42% of those rows, against 54 to 93% for a swap on a trained tail, so a cycle now needs a majority. Demanding consecutive evaluations instead
   delayed real swaps on a weak tail by up to 2,800 samples.
-- **A run of negatives in sorted rows looked like labels that turn to zero.** A class that has come in a run of positives is no longer examined for that.
+- **A run of negatives in sorted rows looked like labels that turn to zero.** A class that has come in a run of positives is no longer examined for that, nor is one whose output barely varies, as on a young tail.
 - **An established clinic that changed to healthy children alone** looked the same, and still does.
 
 **What remains.** A correct joiner that really costs the others is suspended: 3 of 88 in the records, which would have cost 21 to 58 points of sensitivity.

@@ -27,5 +27,14 @@ A second independent test, run by a model, found three more misses.
 | Softmax labels that turned to one class looked sorted. | Only a class that has itself come in a run is excused. | Stopped after 11,000 to 16,000 samples, at a loss of 8 to 13 points of sensitivity |
 | Columns shifted by one form no cycle, and cost mainly sensitivity. | Sensitivity counts for a class whose own output matches other labels. | Stopped after 736 samples |
 
+A review by a model then saw the cluster test miss a swap in 1 of 5 runs. The output of a class that no client had kept its initial weights, fitted a swapped class best, and broke the cycle.
+Such outputs no longer compete (`test_the_output_of_a_class_that_no_client_has_hides_no_swap`).
+
+## What remains
+
+The rule stopped 46 of the 57 recorded wrong clinics within 6,144 samples. The others had a wider definition, sorted rows, or errors that cost less than the limits on the held-out rows.
+Those rows have been trained on, so they can hide a loss: with the perceptron, labels that turned to zero cost 16 to 23 points of sensitivity on unseen films, and were not stopped in 25,600 samples.
+Measures that move earlier [also moved for harmless joiners](bug-honest-joiner-suspended-for-confounder.md#choosing-the-measure). `test_missing_labels_are_harmful_although_the_reference_rows_are_memorized` is expected to fail.
+
 **Tests.** `test_a_label_that_becomes_rare_is_harmful_unless_its_cases_do`, `test_swapped_labels_are_refused_beside_a_large_client_with_one_class`, `test_a_client_whose_labels_turn_to_zero_is_examined`,
 `test_small_outputs_conflict_only_if_they_match_other_labels` and `test_a_swap_conflicts_although_the_client_has_cases_of_only_one_of_the_classes`.

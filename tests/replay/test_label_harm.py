@@ -172,6 +172,12 @@ def test_shuffled_labels_of_a_small_client_are_harmful():
     assert count_rows_until_harm(outputs + 0.4 * epoch_indices * labels, labels)
 
 
+@pytest.mark.xfail(reason="memorized rows stay correct while unseen ones are lost", strict=True)
+def test_missing_labels_are_harmful_although_the_reference_rows_are_memorized():
+    memorized = OUTPUTS + 3 * LABELS
+    assert any(list_harms(MISSING._replace(deviation=4.0), [memorized, *[OUTPUTS] * 3]))
+
+
 def test_reference_rows_include_every_positive_of_a_rare_class():
     labels = np.zeros((96, 2), np.float32)
     labels[:40, 0] = labels[-6:, 1] = 1
