@@ -366,7 +366,8 @@ async def test_offline_check_finds_a_lost_swap_that_the_wal_cannot_prove(
         reply = await harness.gateway.call(0, "kv/range", {"key": RECORD_KEY}, timeout=30)
         tracker, revision = harness.members[0].disk, int(reply["kvs"][0]["mod_revision"])
         await wait_until(lambda: tracker.marker.record_watermark.revision == revision)
-        await harness.wait_until_stored(0)
+        for _ in range(2):  # The second call proves a commit past the watermark's raft index.
+            await harness.wait_until_stored(0)
         await harness.kill(0)
         data_directory, database = harness.data_directories[0], harness.get_database_file(0)
         assert not disk_identity.find_etcd_fault(data_directory, tracker.marker)
