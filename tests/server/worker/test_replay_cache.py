@@ -1,6 +1,7 @@
 """The replay batches that a worker builds from the sampler's rows."""
 
 import asyncio
+import socket
 from unittest.mock import Mock
 
 import msgspec
@@ -18,7 +19,10 @@ from cutlayer.replay.quota import Quota, get_quota
 from cutlayer.replay.sampling import ReadableBlock, ReplayRows, ReplaySampler
 from cutlayer.replay.shares import MAX_WEIGHT, ReplayPlan
 from cutlayer.server.ipc.cache_messages import CacheUpdate, ClientCache, PlanUpdate
+from cutlayer.server.ipc.channel import wait_until_readable
+from cutlayer.server.ipc.inbox import create_inbox, receive_connection
 from cutlayer.server.worker import replay_cache
+from cutlayer.server.worker.cache_link import CacheLink
 from cutlayer.server.worker.replay_cache import WorkerCache
 
 VALUES = np.zeros((32, 2), np.float32)
@@ -178,3 +182,26 @@ async def test_block_waits_for_a_worker_whose_loads_fail(tmp_path, monkeypatch, 
     blocks = [call.args[0] for call in cache._send_report.call_args_list]
     assert [(each.client, each.teacher_version) for each in blocks] == [("a", 7)] * (not has_left)
     assert len(failures) == 2 * has_left
+
+
+async def test_rows_queued_in_a_crashed_cache_process_are_collected_again(tmp_path):
+    cache, inbox = create_cache(tmp_path), create_inbox()
+    quota = get_quota(ReplaySettings(), {}).get_row_limit(1)
+    update_clients(cache, {"a": ClientCache(queued_row_count=quota), "b": None})
+    batch = Batch(torch.ones(32, 2), torch.zeros(32, dtype=torch.int64), "float32", b"")
+
+    def count_selected_rows():
+        return len(cache.select_rows("a", batch, LedgerEntry(sample_count=100_000)).rows)
+
+    async def accept_connection():
+        await wait_until_readable(inbox.receiving_end)
+        return socket.socket(fileno=receive_connection(inbox.receiving_end)[1][0])
+
+    link = CacheLink(inbox.sending_end)
+    running = asyncio.create_task(link.run(1, Mock(), cache.reset_queued_counts))
+    with inbox.sending_end, inbox.receiving_end:
+        with await accept_connection():
+            assert count_selected_rows() < 32
+        with await accept_connection():
+            assert count_selected_rows() == 32
+            running.cancel()

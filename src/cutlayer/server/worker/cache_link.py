@@ -32,7 +32,12 @@ class CacheLink:
         self._is_closing = True
         self._flush_reports()
 
-    async def run(self, version_number: int, on_message: Callable[[bytes], None]) -> None:
+    async def run(
+        self,
+        version_number: int,
+        on_message: Callable[[bytes], None],
+        on_disconnect: Callable[[], None] = lambda: None,
+    ) -> None:
         """The worker gets no key of a client that has left in version `version_number`."""
         while self._unsent_payloads or not self._is_closing:
             with contextlib.closing(await self._open_channel(version_number)) as channel:
@@ -41,6 +46,7 @@ class CacheLink:
                 while payload := await channel.receive():
                     on_message(payload)
                 self._channel = None
+                on_disconnect()
                 await channel.flush_and_close()
 
     async def _open_channel(self, version_number: int) -> MessageChannel[bytes]:

@@ -124,7 +124,11 @@ class Worker:
         self._tasks.create_task(self._scorer.run())
         self._tasks.create_task(self._label_monitor.run())
         link_task = self._tasks.create_task(
-            self._cache_link.run(self._link.version.number, self._cache.handle_instruction)
+            self._cache_link.run(
+                self._link.version.number,
+                self._cache.handle_instruction,
+                self._cache.reset_queued_counts,
+            )
         )
         await self._cache.run(self._tasks.create_task(self._drain_requests()).done)
         self._cache_link.close()

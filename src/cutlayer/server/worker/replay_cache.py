@@ -262,6 +262,12 @@ class WorkerCache:
             for client in self._collector.list_clients():
                 self._collector.discard_client(client)
 
+    def reset_queued_counts(self) -> None:
+        """A cache process's queue is lost if it crashes. Its successor reports the real counts."""
+        for client, cache in self._clients.items():
+            if cache:
+                self._clients[client] = replace(cache, queued_row_count=0)
+
     def _get_demand(self, client: str) -> Demand:
         cache = self._clients.get(client, ClientCache())
         if cache is None:
