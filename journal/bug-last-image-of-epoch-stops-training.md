@@ -10,7 +10,7 @@ then rejected that batch.
 
 **Fix.** A last batch of one image takes a second from the preceding batch. Where it cannot, `Trainer` fills it with other training
 images for the head's forward pass, and sends only the first row. With a built-in loss, the servers restore the axis that `squeeze()`
-drops, and `init` refuses a tail that fails on one row in another way.
+drops, and `init` warns of a tail that fails on one row in another way.
 `finetune` shuffles and has no ledger, so it omits a last batch of one image; it still counts that image's label.
 
 **Not enough.** Moving one image alone leaves a ledger that already stands at the last image stuck, and fails at
@@ -21,7 +21,10 @@ batch size 2 and for a single new image. Evaluation mode for that pass does not 
 **A custom loss** with `squeeze()` or a deviation over rows still passed `init`. It is now called on one row too, with the labels that it
 accepted for three. The servers do not repeat the row instead, because they cannot know whether the loss is a mean or a sum.
 
-**Limit.** A custom loss with other labels than class indices or float targets, or the task of an existing cluster, can still reject one row. With `Trainer`, that batch then arises only at a
+**A refusal that was undone.** `init` first refused such tails and losses. An independent test found that it then refused 10 of 57 that 0.5.0 accepts, among them
+contrastive losses, which have no meaning for one row and work with larger batches.
+
+**Limit.** Such a tail or loss rejects a batch of one row. With `Trainer`, that batch then arises only at a
 batch size of 1 or 2, or if a run starts with one image left in its epoch. Adding or removing an image gets past it.
 
 **Tests.** `tests/clinic/test_one_row_gradients.py` and `tests/tail/test_validation.py`.

@@ -10,4 +10,7 @@ it alone had the file's seed. Workers built the tail again after the mismatch, a
 
 **Fix.** The import and the call are seeded separately. This gives the constants that the servers already used. There is no cost.
 
+**A second case,** found by an independent test of this fix. A constant that the file draws at its top level was unseeded if the file was first imported for
+the custom loss or for `--head`. After a server's restart, accuracy fell from 0.99 to 0.52. Workers and offline models now import the tail first.
+
 **Test.** `tests/tail/test_seed_at_import.py`.

@@ -1,5 +1,7 @@
 """`init` refuses tasks that could not train, and accepts unusual ones that can."""
 
+import re
+
 import pytest
 import torch
 
@@ -58,7 +60,6 @@ def initialize_cluster(directory, outputs="logits", tail="Tail(5, 2)", loss="cro
         ({"outputs": "(logits, logits) if self.training else logits"}, "tuple .* training mode"),
         ({"outputs": "{'logits': logits}"}, "a dict"),
         ({"outputs": "logits / 0"}, "NaN or infinity"),
-        ({"outputs": "logits.squeeze().log_softmax(1)"}, "batch of one row.*IndexError"),
         ({"outputs": "logits.long()"}, "torch.int64"),
         ({"outputs": "checkpoint(layer, inputs, use_reentrant=True)"}, "backward .*use_reentrant"),
         ({"outputs": "logits.sigmoid().mul_(2)"}, "backward .*inplace"),
@@ -69,12 +70,6 @@ def initialize_cluster(directory, outputs="logits", tail="Tail(5, 2)", loss="cro
         ({"loss": "checked_tail:build_tail"}, "two arguments"),
         ({"loss": "checked_tail:compute_row_losses"}, r"shape \(3,\)"),
         ({"loss": "checked_tail:compute_float"}, "returns a float"),
-        ({"loss": "checked_tail:compute_squeezed_loss"}, "batch of one row.*ValueError"),
-        ({"loss": "checked_tail:compute_spread_loss"}, "batch of one row.*the result is nan"),
-        (
-            {"outputs": "logits.squeeze().log_softmax(1)", "loss": "torch.nn.functional:nll_loss"},
-            "batch of one row.*IndexError",
-        ),
     ],
 )
 @pytest.mark.filterwarnings("ignore:.*torch.jit.script", "ignore:None of the inputs")
@@ -109,3 +104,23 @@ def test_tail_that_squeezes_is_accepted_and_trains_one_row(tmp_path, loss):
         outputs = model.forward(torch.ones(1, 5), training=training)
         assert outputs.shape == (1, 2)
         assert criterion.compute(outputs, labels, counts).isfinite()
+
+
+@pytest.mark.parametrize(
+    ("options", "expected_message"),
+    [
+        ({"outputs": "logits.squeeze().log_softmax(1)"}, "batch of one row.*IndexError"),
+        ({"loss": "checked_tail:compute_squeezed_loss"}, "batch of one row.*ValueError"),
+        ({"loss": "checked_tail:compute_spread_loss"}, "batch of one row.*the result is nan"),
+        (
+            {"outputs": "logits.squeeze().log_softmax(1)", "loss": "torch.nn.functional:nll_loss"},
+            "batch of one row.*IndexError",
+        ),
+    ],
+)
+def test_task_that_needs_two_rows_is_accepted_with_a_warning(
+    tmp_path, caplog, options, expected_message
+):
+    initialize_cluster(tmp_path, **options)
+    assert (tmp_path / "cluster" / "server-0").is_dir()
+    assert re.search(f"will reject each batch of one row.*{expected_message}", caplog.text)

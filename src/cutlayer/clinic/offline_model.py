@@ -81,8 +81,9 @@ class OfflineModel:
         except FormatVersionError as error:
             hint = "a model file is the --output of `cutlayer finetune`, not an exported tail"
             raise FormatVersionError(f"{error}; {hint}") from error
-        head = build_head(header.description, head_function, header.layer_types)
+        # The tail's seeded import comes first, since the head can share its file.
         tail = build_tail(header.description, tail_function)
+        head = build_head(header.description, head_function, header.layer_types)
         head.eval()  # A model file has the weights of evaluation mode.
         load_weights(head, sections.get("head", {}), "head", path)
         load_weights(tail, sections.get("tail", {}), "tail", path)

@@ -131,7 +131,6 @@ class Replica:
         self._device = _parse_device(device)
         self._predicts_in_float32 = task.task.precision != "bfloat16"
         self._task_directory = task_directory
-        self.set_task(task)
         self.live_weight = 1.0  # See ReplayPlan. It takes effect at the next `rebase`.
         self._merge_weight = 1.0
         self.is_damping_enabled = False  # See `ReplayPlan.absent_clients`.
@@ -141,6 +140,7 @@ class Replica:
         self._local, self._mismatch = bind_verified_tail(
             task, task_directory, self._device, initial_state
         )
+        self.set_task(task)  # After the tail's seeded import, since the loss can share its file.
         flat = self._local.flat
         self.has_one_instance = flat.is_cpu and flat.nbytes > MAX_DUPLICATED_BYTES
         self.committed = self._local

@@ -24,7 +24,7 @@ from cutlayer.tail.segments import Segments
 ROW_COUNT = 3
 COUNTED_PASS_COUNT = 128
 """A tail that counts its passes runs this many. Workers report a cache that it fills later."""
-_ONE_ROW_STAGE = "on a batch of one row, which a clinic's last image can be"
+_ONE_ROW_STAGE = "on a batch of one row"
 
 logger = logging.getLogger(__name__)
 
@@ -68,14 +68,10 @@ def validate_task(task: Task, task_directory: Path, state: Mapping[str, Tensor])
         cause = _follow_stored_counts(task, task_directory, state, tail, activations.detach())
     if cause:
         raise ConfigurationError(format_problem(task, cause))
-    for mode in ("training",) if settings.has_custom_loss else ("evaluation", "training"):
-        stage = f"{_ONE_ROW_STAGE}, in {mode} mode"
-        with report_tail_failure(settings, stage), tail.preserve_buffers():
-            outputs = tail.forward(activations[:1], training=mode == "training")
-        if not settings.has_custom_loss:
-            _check_logits(settings, outputs, 1, mode)
-        elif labels is not None:
-            _check_one_row_loss(settings, task_directory, outputs, labels[:1])
+    try:
+        _check_one_row(settings, task_directory, tail, activations, labels)
+    except ConfigurationError as error:
+        logger.warning("the servers will reject each batch of one row, because %s", error)
     _warn_of_leading_normalization(tail)
 
 
@@ -109,6 +105,23 @@ def _follow_stored_counts(
     for _ in range(COUNTED_PASS_COUNT):
         detector.run_pass()
     return detector.problem
+
+
+def _check_one_row(
+    settings: TaskSettings,
+    task_directory: Path,
+    tail: BoundModule,
+    activations: Tensor,
+    labels: Tensor | None,
+) -> None:
+    for mode in ("training",) if settings.has_custom_loss else ("evaluation", "training"):
+        stage = f"{_ONE_ROW_STAGE}, in {mode} mode"
+        with report_tail_failure(settings, stage), tail.preserve_buffers():
+            outputs = tail.forward(activations[:1], training=mode == "training")
+        if not settings.has_custom_loss:
+            _check_logits(settings, outputs, 1, mode)
+        elif labels is not None:
+            _check_one_row_loss(settings, task_directory, outputs, labels[:1])
 
 
 def _warn_of_leading_normalization(tail: BoundModule) -> None:
