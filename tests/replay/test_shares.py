@@ -174,7 +174,14 @@ def test_absent_third_with_other_label_mixes_gets_a_small_weight():
     assert get_drawn_fraction(plan, range(400, 600)) > 0.75
 
 
-def test_absent_clients_are_listed_only_at_the_full_weight():
+def test_absent_clients_are_not_listed_while_most_others_train():
     model = ShareModel(24)
     assert not model.train(range(4, 24), 2048).absent_clients
     assert model.train([22, 23], 512).absent_clients == set(map(str, range(22)))
+
+
+def test_absent_teacher_is_listed_beside_a_joiner_with_as_many_positives():
+    model = ShareModel(3, lambda client: (0.5 * (client in (0, 3)),))
+    plan = model.train([1, 2, 3], 1024)
+    assert plan.weight < MAX_WEIGHT
+    assert plan.absent_clients == {"0"}

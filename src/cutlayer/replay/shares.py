@@ -44,7 +44,7 @@ class ReplayPlan(msgspec.Struct, frozen=True):
     """Replay weighs `weight` times the live rows, and draws clients by their `draw_weights`.
 
     Live gradients are damped in the outputs that regress for `absent_clients`. That costs a second
-    pass, so the set is empty below MAX_WEIGHT, where the live clients cancel each other's bias.
+    pass, so the set is empty unless their absence raises the weight, or that is MAX_WEIGHT.
     """
 
     weight: float = MIN_WEIGHT
@@ -105,7 +105,8 @@ class ShareTracker:
         )
         min_weight = MIN_WEIGHT * mean_count / FULL_SHARE_SAMPLE_COUNT
         weight = _compute_weight(max(self._excess, absent_fraction), min_weight)
-        is_absent = (absences >= MIN_MEASURED_ABSENCE) & (weight == MAX_WEIGHT)
+        is_measured = weight == MAX_WEIGHT or _compute_weight(absent_fraction, 0) > MIN_WEIGHT
+        is_absent = (absences >= MIN_MEASURED_ABSENCE) & is_measured
         self.plan = ReplayPlan(
             weight,
             dict(zip(fair_shares, draw_weights.tolist(), strict=True)),
