@@ -35,6 +35,9 @@ depends on, and for their direction. Its rows have payload version 3, which rele
 
 ## A joiner's negatives without offsets (open)
 
+[Damping](bug-joiner-with-other-cases-erases-sensitivity.md) now covers the built-in losses. In one run each with the small tail, one joiner then cost 20 points with
+`balance_labels = false`, 3 with `cross_entropy` too, and 12 with `finding_offsets = false`. The rest of this section precedes it.
+
 **A mask on the live gradient helps, and is not merged.** If a client has no positives of a class, and absent clients hold most of them, that output
 gave the tail a gradient only on rows that predict it. The client still got the gradient of its whole loss, from a second pass. Under a softmax the
 label's logit must lose the same amount, or it lowers the class anyway. A custom loss's counts came from the targets of live and replayed rows.
