@@ -24,7 +24,12 @@ from cutlayer.deployment.directories import (
     store_addresses,
     write_config,
 )
-from cutlayer.deployment.membership import RegistrySnapshot, get_membership_file, read_membership
+from cutlayer.deployment.membership import (
+    RegistrySnapshot,
+    get_membership_file,
+    may_span_recovery,
+    read_membership,
+)
 from cutlayer.protocol.api import InviteReply, InviteRequest, Route, ServerStatus, StatusReply
 from cutlayer.protocol.errors import CutlayerError, InvalidRequestError, UnavailableError
 from cutlayer.protocol.invitation import (
@@ -101,7 +106,10 @@ class AsyncAdmin(Channel):
         if could_commit and not status.can_commit:  # Only this server may have lost its majority.
             with contextlib.suppress(UnavailableError):
                 status = await self._request_status(get_remaining_timeout(timeout, started_at))
-        if status.servers_revision > self.directory.config.servers_revision:
+        stored, revision = self.directory.config.servers_revision, status.servers_revision
+        # A recovery can be abandoned, so only a majority decides which side of it is in use.
+        is_later = revision > stored and not may_span_recovery(stored, revision)
+        if is_later or (status.can_commit and revision != stored):
             self._store_addresses(status)
         warnings = list_expiry_warnings("the admin", self._certificate_expires_at)
         return replace(status, warnings=(*warnings, *status.warnings))

@@ -6,7 +6,7 @@ from typing import Literal
 from cutlayer.admin.client import COMMAND_TIMEOUT_SECONDS, AsyncAdmin
 from cutlayer.deployment.membership import get_membership_file, read_membership
 from cutlayer.protocol import operations
-from cutlayer.protocol.errors import ConfigurationError, InvalidRequestError
+from cutlayer.protocol.errors import ConfigurationError, InvalidRequestError, OutcomeUnknownError
 from cutlayer.protocol.invitation import check_client_name
 from cutlayer.protocol.records import InvitationRecord, ServerAddress
 
@@ -52,18 +52,21 @@ async def set_server_address(admin: AsyncAdmin, index: int, address: ServerAddre
     request = operations.ServerAddressRequest(index, address, await admin.read_version())
     await admin.call("POST", "/admin/server-address", request, int, COMMAND_TIMEOUT_SECONDS)
     await admin.get_status(timeout=COMMAND_TIMEOUT_SECONDS)
+    if admin.directory.config.servers[index] != address:
+        raise OutcomeUnknownError(
+            f"no majority confirmed that server {index} has address {address}; repeat the command"
+        )
 
 
-async def read_server_generation(admin: AsyncAdmin, index: int) -> int:
-    """Return the generation of the latest directory with which server `index` has run."""
-    reply = await admin.call(
+async def read_server_generations(admin: AsyncAdmin) -> operations.GenerationsReply:
+    """Return the generation of the latest directory with which each server has run."""
+    return await admin.call(
         "GET",
         "/admin/server-generations",
         None,
         operations.GenerationsReply,
         COMMAND_TIMEOUT_SECONDS,
     )
-    return reply.generations[index]
 
 
 async def create_backup(admin: AsyncAdmin, timeout: float = COMMAND_TIMEOUT_SECONDS) -> bytes:

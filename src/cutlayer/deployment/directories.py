@@ -126,11 +126,12 @@ def store_addresses(
     """Return `config` with new addresses, and put them in `path` unless that is read-only.
 
     The file is read again, because the operator may have edited it for the next start.
+    It keeps a later revision that another process has stored since `config` was read.
     """
     addresses = {"servers": servers, "servers_revision": servers_revision}
     with contextlib.suppress(OSError, ConfigurationError, FormatVersionError):
         stored = read_config(path, type(config), "")
-        if stored.servers_revision < servers_revision:
+        if stored.servers_revision <= max(config.servers_revision, servers_revision):
             write_config(path, msgspec.structs.replace(stored, **addresses))
     return msgspec.structs.replace(config, **addresses)
 

@@ -52,6 +52,7 @@ class GenerationsReply(msgspec.Struct, frozen=True):
     """Reply of GET /v1/admin/server-generations: each server's highest known generation."""
 
     generations: list[int]
+    min_server_generation: int | msgspec.UnsetType = msgspec.UNSET
 
 
 class RestoreRequest(msgspec.Struct, frozen=True):

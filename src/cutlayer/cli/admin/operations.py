@@ -171,8 +171,8 @@ def replace_server_command(
         raise click.BadParameter(f"{directory} must be a new path in an existing directory")
     with Admin(admin_directory) as admin:
         run_blocking(operations.set_server_address(admin.async_admin, index, new_address))
-        generation = run_blocking(operations.read_server_generation(admin.async_admin, index))
-        write_server_directory(directory, admin.async_admin.directory, index, generation)
+        reply = run_blocking(operations.read_server_generations(admin.async_admin))
+        write_server_directory(directory, admin.async_admin.directory, index, reply)
     click.echo(f"{directory}: run it at {new_address}")
 
 

@@ -27,6 +27,7 @@ from cutlayer.model.normalization import calibrate_statistics
 from cutlayer.model.safetensors_file import add_checksum, read_safetensors
 from cutlayer.protocol.api import DEFAULT_FAILURE_SECONDS, MAX_FAILURE_SECONDS
 from cutlayer.protocol.errors import ConfigurationError
+from cutlayer.protocol.operations import GenerationsReply
 from cutlayer.protocol.public_files import MANIFEST_NAME, PublicFiles, compute_file_digest
 from cutlayer.protocol.records import ServerAddress
 from cutlayer.protocol.task import REFERENCE_TASK_FILE, Task, load_task
@@ -188,13 +189,19 @@ def _write_admin_directory(
 
 
 def write_server_directory(
-    path: Path, admin: AdminDirectory, index: int, replaced_generation: int = 0
+    path: Path, admin: AdminDirectory, index: int, cluster: GenerationsReply | None = None
 ) -> ServerDirectory:
     """Create `path` for server `index`, with a new key. Of the CA keys it gets the clients'.
 
-    Its generation is above `replaced_generation` whatever the clock says.
+    For a running `cluster`, its generation is above the replaced one whatever the clock says, and
+    its `min_server_generation` is the cluster's, even if `admin` is from another recovery.
     """
-    server, config = ServerDirectory(path), admin.config
+    server, config, replaced_generation = ServerDirectory(path), admin.config, 0
+    if cluster:
+        replaced_generation = cluster.generations[index]
+        config = msgspec.structs.replace(
+            config, min_server_generation=cluster.min_server_generation
+        )
     copy_shared_files(admin, [admin.get_ca_key_file("client")], server.path)
     host = config.servers[index].host
     generation = create_generation(max(replaced_generation + 1, config.min_server_generation or 0))

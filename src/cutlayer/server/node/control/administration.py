@@ -83,7 +83,8 @@ class Administration:
     ) -> operations.GenerationsReply:
         latest, indexes = self._node.peers.generations.latest, range(len(self._node.servers))
         return operations.GenerationsReply(
-            [latest.get(get_certificate_name(index), 0) for index in indexes]
+            [latest.get(get_certificate_name(index), 0) for index in indexes],
+            self._node.directory.config.min_server_generation,
         )
 
     async def _list_invitations(

@@ -38,7 +38,8 @@ class Hello(msgspec.Struct, frozen=True, tag="_Hello"):
     """Every release decodes this, so unknown fields are ignored and the tag stays.
 
     A sender with an `exit_reason` only reports why it stops. A sender repeats its hello whenever
-    its `generations`, those of its GenerationTable, change.
+    its `generations`, those of its GenerationTable, change. `min_server_generation` is equal
+    for the servers of one `recover`, and 0 before any.
     """
 
     sender: int
@@ -51,6 +52,7 @@ class Hello(msgspec.Struct, frozen=True, tag="_Hello"):
     protocol_version: int = PEER_PROTOCOL_VERSION
     generations: dict[str, int] = {}
     address_list: AddressList | None = None
+    min_server_generation: int = 0
 
 
 class Handshake:
@@ -90,7 +92,14 @@ def announce_exit(directory: ServerDirectory, reason: str) -> None:
     context = directory.create_peer_client_context()
 
     def notify_peer(peer: int) -> None:
-        hello = Hello(index, peer, "control", servers[index], exit_reason=reason)
+        hello = Hello(
+            index,
+            peer,
+            "control",
+            servers[index],
+            exit_reason=reason,
+            min_server_generation=directory.config.min_server_generation or 0,
+        )
         address = (servers[peer].host, servers[peer].peer_port)
         with (
             contextlib.suppress(OSError),

@@ -55,6 +55,10 @@ _REPLACED_REASON = (
     "it runs a directory that a later one has replaced; "
     "run the latest one, or write a new one with `cutlayer replace-server`"
 )
+_OTHER_RECOVERY_REASON = (
+    "its min_server_generation differs, so a `cutlayer recover` separates the two servers; "
+    "stop the one whose cluster is not in use"
+)
 
 ReplyT = TypeVar("ReplyT")
 _QUEUE_LENGTHS: dict[Lane, int] = {
@@ -114,6 +118,7 @@ class PeerNetwork:
         self.handshake = Handshake(get_profile)
         self._directory = directory
         self._index = directory.config.index
+        self._min_generation = directory.config.min_server_generation or 0
         self._servers = servers
         self._client_context = directory.create_peer_client_context()
         self._outboxes = {
@@ -249,6 +254,7 @@ class PeerNetwork:
             profile,
             generations=self.generations.latest,
             address_list=self.address_list,
+            min_server_generation=self._min_generation,
         )
 
     async def _send_frames(self, outbox: _Outbox, writer: asyncio.StreamWriter) -> None:
@@ -297,14 +303,18 @@ class PeerNetwork:
     ) -> bool:
         if hello.recipient != self._index or (hello.sender, hello.lane) not in self._outboxes:
             return False
-        is_replaced = identity.is_replaced(self.generations.latest)
+        refusal = ""
+        if identity.is_replaced(self.generations.latest):
+            refusal = _REPLACED_REASON
+        elif hello.min_server_generation != self._min_generation:
+            refusal = _OTHER_RECOVERY_REASON
         own_list, peer_list = self.address_list, hello.address_list
-        if own_list and peer_list and peer_list.is_later_than(own_list) and not is_replaced:
+        if own_list and peer_list and peer_list.is_later_than(own_list) and not refusal:
             self.on_address_list(peer_list)
         if hello.address != self._servers[hello.sender]:
             return False  # The sender was replaced, or this node has yet to learn its address.
-        if is_replaced:
-            self._report_replaced_peer(hello.sender, identity)
+        if refusal:
+            self._report_replaced_peer(hello.sender, identity, refusal)
             return False
         if not self.handshake.accept_hello(hello):
             return False
@@ -313,14 +323,14 @@ class PeerNetwork:
         self._inbound[hello.sender, hello.lane] = channel
         return True
 
-    def _report_replaced_peer(self, sender: int, identity: PeerIdentity) -> None:
+    def _report_replaced_peer(self, sender: int, identity: PeerIdentity, reason: str) -> None:
         """`status` shows the refusal only while no successor is connected."""
         if identity not in self._refused_identities:
             self._refused_identities.add(identity)
-            logger.warning("a machine is refused as server %d: %s", sender, _REPLACED_REASON)
+            logger.warning("a machine is refused as server %d: %s", sender, reason)
         successor = self._inbound.get((sender, "control"))
         if not (successor and successor.is_open):
-            self.handshake.refusals[sender] = _REPLACED_REASON
+            self.handshake.refusals[sender] = reason
 
     def _merge_generations(self, generations: dict[str, int]) -> None:
         if self.generations.merge_generations(generations):
