@@ -37,7 +37,9 @@ still lost 3.5 and 4.4 points of AUROC, and 9 and 35 of sensitivity, against abo
 - Damping a custom loss by the sign of its outputs broke losses on probabilities, as that second test found: the joiner's sensitivity fell to 5. With logits,
   24 joiners still took a sole teacher from 88 to 55. So it was removed.
 
-**Cost.** A damped step with a trained head takes two passes, and a replay pass scores 16 more rows. Throughput was not measured. The joiner of `foreign-synthetic` reached 76.5 instead of 77.4.
+**Cost.** A damped step with a trained head takes two passes, and a replay pass scores 16 more rows. The joiner of `foreign-synthetic` reached 76.5 instead of 77.4.
+With the other fixes of 0.6.0 included, `cutlayer bench --servers 3 --clients 32 --absent-clients 16 --duration 15` on 32 cores gave 16,309, 16,792 and 16,849 samples/s,
+against 17,569, 17,353 and 16,792 for 0.5.0 in alternating runs. Only a third of its clients are absent, so it probably damps nothing. A damped step was not timed.
 
 **Tests.** `tests/server/worker/test_joiner_with_other_cases.py`, whose `overlapping_cases` is expected to fail, `tests/tail/test_regression.py`, and
 `test_heavy_replay_lowers_the_local_rate_like_the_merge_rate`.
