@@ -38,3 +38,7 @@ Measures that move earlier [also moved for harmless joiners](bug-honest-joiner-s
 
 **Tests.** `test_a_label_that_becomes_rare_is_harmful_unless_its_cases_do`, `test_swapped_labels_are_refused_beside_a_large_client_with_one_class`, `test_a_client_whose_labels_turn_to_zero_is_examined`,
 `test_small_outputs_conflict_only_if_they_match_other_labels` and `test_a_swap_conflicts_although_the_client_has_cases_of_only_one_of_the_classes`.
+
+**Also open.** On new seeds, a swap at a clinic without COVID-19 cases was stopped in 3 of 9 runs. Most misses cost the others under 10 points, and one cost 23.
+By the rule itself, a clinic with a conflict can be suspended for another's simultaneous harm to the same class; that was not run on servers.
+Each has an expected failure in `tests/replay/test_label_harm.py`.

@@ -178,6 +178,21 @@ def test_missing_labels_are_harmful_although_the_reference_rows_are_memorized():
     assert any(list_harms(MISSING._replace(deviation=4.0), [memorized, *[OUTPUTS] * 3]))
 
 
+@pytest.mark.xfail(reason="a lower sensitivity alone does not show a swap", strict=True)
+def test_swap_at_a_client_that_lacks_one_of_the_classes_is_harmful():
+    """It gives one match and no cycle, as correct labels of unusual films can."""
+    assert any(list_harms(MATCH, [OUTPUTS, LOWER_SENSITIVITY, LOWER_SENSITIVITY]))
+
+
+@pytest.mark.xfail(reason="the tracker does not know whose steps caused a loss", strict=True)
+def test_loss_that_another_client_causes_is_no_harm():
+    """The loss begins at the same rate before this client's labels conflict with the tail."""
+    tracker = HarmTracker(LABELS, is_multilabel=True, has_public_head=True)
+    for index in range(8):
+        outputs = OUTPUTS - 0.25 * index * LABELS
+        assert not tracker.find_harm(outputs, outputs > THRESHOLD, [INVERSION] * (index >= 4))
+
+
 def test_reference_rows_include_every_positive_of_a_rare_class():
     labels = np.zeros((96, 2), np.float32)
     labels[:40, 0] = labels[-6:, 1] = 1
