@@ -14,3 +14,7 @@ but wrote the old address with revision 1.8e14, which the peers adopted from its
 it cannot tell that from a cluster that has lost versions.
 
 **Test.** The two `test_admin_` tests of `tests/admin/test_unfinished_recovery.py`.
+
+**A regression of the first fix,** found by another independent test, run by a model. Any majority could lower the stored revision, also one that had started over
+on empty disks. `recover` then used the backup's older addresses. The revision now falls only across a recovery
+(`test_admin_keeps_its_addresses_if_the_servers_start_over_on_empty_disks`).

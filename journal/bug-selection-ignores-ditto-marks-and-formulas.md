@@ -16,3 +16,6 @@ and `↑` stop the command if the two readings select differently.
 
 **Tests.** `test_selection_resolves_ditto_marks`, `test_ditto_mark_is_no_further_reader`, `test_condition_must_name_a_mark_that_may_be_a_value`
 and `test_uncalculated_formula_in_the_column_of_a_condition_is_refused`.
+
+**A false refusal,** found by an independent test of this fix, run by a model. The selected rows kept their marks, so a `--where` column seemed to grade each row's finding.
+Columns without a role now get the resolved values (`test_ditto_mark_in_a_condition_column_is_no_grade_of_a_finding`).

@@ -88,6 +88,14 @@ def test_admin_that_stored_a_recovered_revision_moves_an_original_server(tmp_pat
         assert AdminDirectory(admin.path).config.servers == config.servers
 
 
+def test_admin_keeps_its_addresses_if_the_servers_start_over_on_empty_disks(tmp_path):
+    with LocalCluster(tmp_path, 1, COUNTING_TASK_FILE) as cluster:
+        admin = AdminDirectory(cluster.admin_directory)
+        write_config(admin.config_file, replace(admin.config, servers_revision=11))
+        run_command(cluster, "status")
+        assert AdminDirectory(admin.path).config.servers_revision == 11
+
+
 def test_replacement_of_an_original_server_refuses_a_recovered_server(tmp_path):
     with contextlib.ExitStack() as stack:
         cluster = stack.enter_context(LocalCluster(tmp_path / "original", 3, COUNTING_TASK_FILE))

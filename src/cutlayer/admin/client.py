@@ -108,8 +108,8 @@ class AsyncAdmin(Channel):
                 status = await self._request_status(get_remaining_timeout(timeout, started_at))
         stored, revision = self.directory.config.servers_revision, status.servers_revision
         # A recovery can be abandoned, so only a majority decides which side of it is in use.
-        is_later = revision > stored and not may_span_recovery(stored, revision)
-        if is_later or (status.can_commit and revision != stored):
+        spans_recovery = may_span_recovery(*sorted((stored, revision)))
+        if status.can_commit if spans_recovery else revision > stored:
             self._store_addresses(status)
         warnings = list_expiry_warnings("the admin", self._certificate_expires_at)
         return replace(status, warnings=(*warnings, *status.warnings))

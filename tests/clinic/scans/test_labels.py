@@ -421,6 +421,13 @@ def test_selection_resolves_ditto_marks(read, header, excluded, included, mark, 
     assert [row.image for row in label_file.rows] == ["0", "1", "5", "6"]
 
 
+def test_ditto_mark_in_a_condition_column_is_no_grade_of_a_finding(read):
+    cells = ["ok", "〃", "bad", "〃"] * 6
+    content = "".join(f"{index},{CLASSES[index % 3]},{cell}\n" for index, cell in enumerate(cells))
+    label_file = read(f"image,label,qc\n{content}", True, conditions=["qc=ok"])
+    assert [int(row.image) for row in label_file.rows] == [i for i in range(24) if i % 4 < 2]
+
+
 def test_ditto_mark_is_no_further_reader(read):
     label_file = read("image,label,reader\na,Edema,R1\na,Edema,〃\nb,Edema,R2\nb,Edema,〃\n")
     assert [row.reader for row in label_file.rows] == ["R1", "R1", "R2", "R2"]

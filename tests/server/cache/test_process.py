@@ -132,7 +132,7 @@ async def test_a_worker_gets_no_keys_from_a_version_before_its_own(directories):
     async with run_background_tasks() as tasks:
         cache = await EchoCache().start(directories[0], inbox, tasks)
         link = CacheLink(inbox.sending_end)
-        tasks.create_task(link.run(6, messages.put_nowait))
+        tasks.create_task(link.run(6, messages.put_nowait, lambda: None))
         await asyncio.sleep(0.1)
         cache.node.send(cache.create_update(6))
         assert await messages.get() == b"keys of version 6"
@@ -141,7 +141,7 @@ async def test_a_worker_gets_no_keys_from_a_version_before_its_own(directories):
 async def test_no_row_file_waits_in_the_inbox_where_it_would_outlive_its_worker():
     inbox = create_inbox()
     async with run_background_tasks() as tasks:
-        tasks.create_task(CacheLink(inbox.sending_end).run(5, lambda payload: None))
+        tasks.create_task(CacheLink(inbox.sending_end).run(5, lambda payload: None, lambda: None))
         await asyncio.sleep(0)
         _, descriptors, _, _ = socket.recv_fds(inbox.receiving_end, 256, 8)
     assert [stat.S_IFMT(os.fstat(each).st_mode) for each in descriptors] == [stat.S_IFSOCK]
@@ -161,7 +161,7 @@ def test_no_report_of_a_worker_is_lost_in_a_replacement(directories):
         async with run_background_tasks() as tasks:
             old = await EchoCache().start(directories[0], inbox, tasks)
             link = CacheLink(inbox.sending_end)
-            link_task = tasks.create_task(link.run(5, lambda payload: None))
+            link_task = tasks.create_task(link.run(5, lambda payload: None, lambda: None))
             tasks.create_task(send_reports(link))
             while not old.received:
                 await asyncio.sleep(0)

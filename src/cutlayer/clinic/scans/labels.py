@@ -140,6 +140,13 @@ def _select_rows(
             notes.append(f"{len(numbers)} rows, such as {numbers[:3]}, are left out by {name}.")
         for number in numbers:
             roles.refuse_other_header(number, rows.pop(number))
+    # A mark in a column without a role must not look like a second value of that column.
+    unused_columns = set(roles.list_unused_columns())
+    for number, cells in rows.items():
+        if (resolved_cells := resolved.rows[number]) is not cells:
+            rows[number] = [
+                resolved_cells[i] if i in unused_columns else cell for i, cell in enumerate(cells)
+            ]
     return Table(table.header, rows), notes
 
 

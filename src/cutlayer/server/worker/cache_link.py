@@ -36,7 +36,7 @@ class CacheLink:
         self,
         version_number: int,
         on_message: Callable[[bytes], None],
-        on_disconnect: Callable[[], None] = lambda: None,
+        on_disconnect: Callable[[], None],
     ) -> None:
         """The worker gets no key of a client that has left in version `version_number`."""
         while self._unsent_payloads or not self._is_closing:
