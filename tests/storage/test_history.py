@@ -141,9 +141,7 @@ def test_newer_format_is_refused(tmp_path):
         HistoryStore(tmp_path)
 
 
-@pytest.mark.parametrize(
-    ("damage", "min_count"), [("page", 2850), ("truncation", 2700), ("header", 0)]
-)
+@pytest.mark.parametrize(("damage", "min_count"), [("page", 2850), ("truncation", 2700)])
 def test_intact_points_of_a_damaged_file_are_kept(tmp_path, damage, min_count):
     points = [create_score(f"client-{index}", 100.0, index) for index in range(3000)]
     with contextlib.closing(HistoryStore(tmp_path)) as store:
@@ -153,7 +151,7 @@ def test_intact_points_of_a_damaged_file_are_kept(tmp_path, damage, min_count):
     if damage == "truncation":
         del content[-2 * 4096 :]
     else:
-        start = content.index(b": 1000}") // 4096 * 4096 if damage == "page" else 0
+        start = content.index(b": 1000}") // 4096 * 4096
         content[start : start + 4096] = bytes(4096)
     path.write_bytes(content)
     mark_history_damaged(tmp_path)
@@ -161,6 +159,26 @@ def test_intact_points_of_a_damaged_file_are_kept(tmp_path, damage, min_count):
         _, kept_points = store.list_changes(0, len(points))
     assert min_count <= len(kept_points) < len(points) and set(kept_points) <= set(points)
     assert list(tmp_path.iterdir()) == [path]
+
+
+@pytest.mark.parametrize("page_index", [0, 1], ids=["schema", "root"])
+@pytest.mark.parametrize("wal_count", [0, 300])
+def test_lost_page_without_points_loses_no_point(store, tmp_path, page_index, wal_count):
+    """The files are those of a crash. The reports need up to three overflow pages."""
+    points = [create_score(f"clínica-{index}", index / 2, index) for index in range(3000)]
+    points += [HistoryPoint("report", str(size), 1.8e9, "x" * size) for size in range(1, 15000, 97)]
+    random.Random(0).shuffle(points)
+    store.add_points(points[wal_count:])
+    store.sync_file()
+    store.add_points(points[:wal_count])
+    files = {path.name: bytearray(path.read_bytes()) for path in tmp_path.iterdir()}
+    files[FILE_NAME][4096 * page_index : 4096 * (page_index + 1)] = bytes(4096)
+    (data_directory := tmp_path / "crashed").mkdir()
+    for name, content in files.items():
+        (data_directory / name).write_bytes(content)
+    mark_history_damaged(data_directory)
+    with contextlib.closing(HistoryStore(data_directory)) as rebuilt_store:
+        assert set(rebuilt_store.list_changes(0, 2 * len(points))[1]) == set(points)
 
 
 def test_damaged_score_does_not_enter_the_mean(tmp_path):

@@ -7,13 +7,14 @@ converge in whatever order points arrive.
 import contextlib
 import itertools
 import json
+import logging
 import math
 import operator
 import sqlite3
 import zlib
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from pathlib import Path
-from typing import Literal, NamedTuple
+from typing import Literal, NamedTuple, cast
 
 import msgspec
 import numpy as np
@@ -21,6 +22,7 @@ from msgspec.structs import astuple
 
 from cutlayer.protocol.checked_format import check_format_version
 from cutlayer.protocol.quality import SCORE_METRICS, Series
+from cutlayer.storage.sqlite_pages import read_leaf_rows
 
 FORMAT_VERSION = 2
 FILE_NAME = "history.sqlite"
@@ -38,6 +40,8 @@ _HOUR, _DAY = 3600, 86400
 RETENTION_SECONDS = 371 * _DAY
 
 Kind = Literal["totals", "loss", "status", "scores", "first_scores", "report"]
+
+logger = logging.getLogger(__name__)
 
 
 class _Tier(NamedTuple):
@@ -141,8 +145,9 @@ class HistoryStore:
         path = data_directory / FILE_NAME
         path.touch(mode=0o600)
         with contextlib.ExitStack() as stack:
-            self._database = database = _open_database(path)
+            self._database = database = sqlite3.connect(path, check_same_thread=False)
             stack.callback(database.close)
+            database.text_factory = lambda text: text.decode(errors="replace")
             [(format_version,)] = database.execute("PRAGMA user_version")
             check_format_version(path, format_version or FORMAT_VERSION, 1, FORMAT_VERSION)
             database.executescript(_SCHEMA)
@@ -151,8 +156,11 @@ class HistoryStore:
             if result != "ok":
                 raise DamagedPointError(f"PRAGMA integrity_check reports: {result}")
             if (damaged_path := data_directory / _DAMAGED_FILE_NAME).exists():
-                self.add_points(_read_intact_points(damaged_path))
+                [(page_size,)] = database.execute("PRAGMA page_size")  # Its header may be lost.
+                self.add_points(_read_intact_points(damaged_path, page_size))
                 self.sync_file()
+                [(count,)] = database.execute("SELECT count(*) FROM points")
+                logger.warning("recovered %d intact points from %s", count, damaged_path)
             for damaged_path in data_directory.glob(f"{_DAMAGED_FILE_NAME}*"):
                 damaged_path.unlink()
             stack.pop_all()
@@ -257,29 +265,14 @@ def mark_history_damaged(data_directory: Path) -> None:
             path.replace(data_directory / f"{_DAMAGED_FILE_NAME}{suffix}")
 
 
-def _open_database(path: Path) -> sqlite3.Connection:
-    database = sqlite3.connect(path, check_same_thread=False)
-    database.text_factory = lambda text: text.decode(errors="replace")
-    return database
-
-
-def _read_intact_points(path: Path) -> Iterator[HistoryPoint]:
-    """After an unreadable page, skip a range of IDs that grows until a row can be read."""
-    last_id, skipped_count = 0, 1
-    with contextlib.closing(_open_database(path)) as database:
-        while last_id + skipped_count < 1 << 63:
-            try:
-                # Without this, SQLite reads no page of a truncated file.
-                database.execute("PRAGMA writable_schema = ON")
-                query, first_id = f"{_SELECT} WHERE id >= ? ORDER BY id", last_id + skipped_count
-                for point_id, checksum, *fields in database.execute(query, [first_id]):
-                    if (point := HistoryPoint(*fields)).has_checksum(checksum):
-                        yield point
-                        if point_id > last_id:
-                            last_id, skipped_count = point_id, 1
-                return
-            except (sqlite3.DatabaseError, UnicodeDecodeError):
-                skipped_count += 1 + skipped_count // 4
+def _read_intact_points(path: Path, page_size: int) -> Iterator[HistoryPoint]:
+    for row in read_leaf_rows(path, page_size):
+        match row:
+            # SQLite stores a REAL without a fraction as an integer.
+            case [_, str(kind), str(client), _, int(time) | float(time), str(content), checksum]:
+                point = HistoryPoint(cast(Kind, kind), client, float(time), content)
+                if point.has_checksum(checksum):
+                    yield point
 
 
 def _get_tier_ends(tiers: Sequence[_Tier], now: float) -> dict[int, float]:

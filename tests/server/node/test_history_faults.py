@@ -65,6 +65,20 @@ def test_single_server_loses_only_its_damaged_point(tmp_path):
         assert b"0.125" not in read_history_files(cluster, 0)
 
 
+def test_single_server_keeps_its_history_without_the_schema_page(tmp_path):
+    with LocalCluster(tmp_path) as cluster:
+        with Client(*cluster.join_clients(["clinic"])) as client:
+            report_accuracy(client, 0.625)
+        cluster.kill(0)
+        HistoryStore(cluster.get_data_directory(0)).close()  # Checkpoints the WAL's schema page.
+        with (cluster.get_data_directory(0) / FILE_NAME).open("r+b") as file:
+            file.write(bytes(4096))
+        cluster.start(0)
+        cluster.wait_until_healthy(60)
+        series = cluster.admin.get_history("clinic").clients["clinic"]
+        assert [value for _, value in series.get("accuracy", ())] == [0.625]
+
+
 def test_unusable_file_is_a_warning(cluster, client, make_batch):
     def list_warnings():
         return [each for each in cluster.admin.get_status().warnings if FILE_NAME in each]
