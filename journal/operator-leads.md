@@ -9,6 +9,5 @@ Independent tests and reviews, run by models, listed these. Each was examined by
 | A suspended clinic can still hold a pool with uploads | It is bound by the same [limits](bug-slow-transfers-block-other-clinics.md) as an active one. |
 | With slow transfers and frequent leaves, six generations of a worker can live at once | Ending them sooner would abort other clinics' transfers again and again, and replacing them less often would delay erasure. |
 | At 10,000 clinics, erasing a leaver's history takes longer than a score report's timeout | The node does not cancel the request, so the report is stored after the erasure. |
-| After a majority's clocks were ahead, a clinic's reports keep the future time | Copies converge because the latest time wins. An earlier time would lose to the stored report on every server. |
 | A changed comment in the tail's code stops a server | The server cannot know that an edit is harmless. It warns while it runs, and names the remedy. |
 | `backup` and `restore` hold the whole file in memory | True, and [documented](../docs/releases.md). |

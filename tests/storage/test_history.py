@@ -134,6 +134,32 @@ def test_erasure_leaves_no_bytes_and_ignores_late_points(store, tmp_path):
     assert store.read_series("a")["accuracy"][-1] == (60 * 199, 0.25)
 
 
+def add_report(store, now, accuracy):
+    reported_at = store.find_next_time("scores", "a", now)
+    order_time = store.find_next_time("report", "a", reported_at)
+    report = HistoryPoint("report", "a", order_time, json.dumps({"reported_at": reported_at}))
+    store.add_points([report, create_score("a", reported_at, accuracy)])
+
+
+@pytest.mark.parametrize("offset", [5, 600, 30 * DAY])
+def test_scores_end_with_the_latest_report_after_the_clocks_were_ahead(store, offset):
+    for now, accuracy in ((1000 + offset, 0.25), (1010, 0.5), (1000, 0.75)):
+        add_report(store, now, accuracy)
+    for now in (1000, 60 * DAY):
+        store.downsample_points(["a"], now)
+        [(time, accuracy)] = store.read_series("a")["accuracy"]
+        assert 1000 <= time < 1060 and accuracy == 0.75
+        means = compute_mean_scores(store.list_score_changes(["a"], now))
+        assert means["accuracy"] == [(time, 0.75)]
+
+
+def test_report_under_clocks_that_are_behind_deletes_no_score(store):
+    for now, accuracy in ((2000, 0.5), (1000, 0.25), (2500, 0.75)):
+        add_report(store, now, accuracy)
+        store.downsample_points(["a"], now)
+    assert store.read_series("a")["accuracy"] == [(1000, 0.25), (2000, 0.5), (2500, 0.75)]
+
+
 def test_newer_format_is_refused(tmp_path):
     with contextlib.closing(sqlite3.connect(tmp_path / FILE_NAME)) as database:
         database.execute("PRAGMA user_version = 99")

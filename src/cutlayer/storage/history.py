@@ -38,6 +38,7 @@ NETWORK = ""
 """The `client` of the network's points. No client has this name."""
 _HOUR, _DAY = 3600, 86400
 RETENTION_SECONDS = 371 * _DAY
+_TIME_INCREMENT = 0.001
 
 Kind = Literal["totals", "loss", "status", "scores", "first_scores", "report"]
 
@@ -82,11 +83,17 @@ WHERE NOT EXISTS (
 )"""
 _SELECT = "SELECT id, checksum, kind, client, time, content FROM points"
 _HAS_CLIENT = "client IN (SELECT value FROM json_each(:clients))"
+# After the clocks were set back, older scores can have later times than the latest report. They
+# are not deleted, because the clocks may now be behind. The tolerance covers JSON's rounding.
+_IS_VISIBLE = f"""(kind != 'scores' OR NOT EXISTS (
+    SELECT 1 FROM points AS report WHERE report.kind = 'report' AND report.client = points.client
+    AND json_extract(report.content, '$.reported_at') < points.time - {_TIME_INCREMENT / 2}
+))"""
 _EXPIRE = f"DELETE FROM points WHERE kind = :kind AND {_HAS_CLIENT} AND time < :start"
 _DOWNSAMPLE = f"""
 DELETE FROM points AS old WHERE kind = :kind AND {_HAS_CLIENT} AND bucket < :end AND EXISTS (
     SELECT 1 FROM points WHERE kind = :kind AND client = old.client AND bucket > old.bucket
-    AND bucket < min(:end, (old.bucket / :width + 1) * :width)
+    AND bucket < min(:end, (old.bucket / :width + 1) * :width) AND {_IS_VISIBLE}
 )"""
 # Every client's latest score is known only at the end of an interval of the clients' own tiers.
 _INTERVAL_CASES = " ".join(
@@ -107,7 +114,7 @@ SELECT CASE {_INTERVAL_CASES} END, max(time), {_SCORE_SUMS}
 FROM (
     SELECT time, {_SCORE_COLUMNS} FROM (
         SELECT time, content, lag(content) OVER (PARTITION BY client ORDER BY bucket) AS previous
-        FROM points WHERE kind = 'scores' AND {_HAS_CLIENT}
+        FROM points WHERE kind = 'scores' AND {_HAS_CLIENT} AND {_IS_VISIBLE}
     )
 ) GROUP BY 1"""
 _EARLIER_SCORES = f"SELECT 1 FROM points WHERE kind = 'scores' AND {_HAS_CLIENT} AND bucket < :end"
@@ -117,7 +124,10 @@ ScoreChange = tuple[float, ...]
 
 
 class HistoryPoint(msgspec.Struct, frozen=True, array_like=True, gc=False):
-    """`content` is a JSON object: a ClientQuality for a "report", else numbers by metric."""
+    """`content` is a JSON object: a ClientQuality for a "report", else numbers by metric.
+
+    A report's `time` only orders it among the client's reports. Its date is in `content`.
+    """
 
     kind: Kind
     client: str
@@ -182,13 +192,22 @@ class HistoryStore:
         points = self._select_points("id > ? ORDER BY id LIMIT ?", (last_id, max_count))
         return max(points, default=last_id), list(points.values())
 
-    def list_reports(self) -> list[HistoryPoint]:
-        return list(self._select_points("kind = 'report'").values())
+    def list_reports(self, clients: Sequence[str] | None = None) -> list[HistoryPoint]:
+        condition = "kind = 'report'" + ("" if clients is None else f" AND {_HAS_CLIENT}")
+        return list(self._select_points(condition, {"clients": json.dumps(clients)}).values())
+
+    def find_next_time(self, kind: Kind, client: str, now: float) -> float:
+        """Return `now`, or a time just after the stored point that would win against it."""
+        parameters = (kind, client, now // _TIERS[kind][0].interval)
+        points = self._select_points("kind = ? AND client = ? AND bucket = ?", parameters)
+        return max([now, *(point.time + _TIME_INCREMENT for point in points.values())])
 
     def read_series(self, client: str) -> dict[str, Series]:
         """Return the values of `client` or of NETWORK, by metric."""
         series: dict[str, Series] = {}
-        condition = "kind IN ('totals', 'loss', 'status', 'scores') AND client = ? ORDER BY time"
+        self.list_reports([client])  # Verifies the checksum.
+        kinds = "('totals', 'loss', 'status', 'scores')"
+        condition = f"kind IN {kinds} AND client = ? AND {_IS_VISIBLE} ORDER BY time"
         for point in self._select_points(condition, (client,)).values():
             for metric, value in msgspec.json.decode(point.content, type=dict[str, float]).items():
                 series.setdefault(metric, []).append((point.time, value))
@@ -197,7 +216,8 @@ class HistoryStore:
     def list_score_changes(self, clients: Sequence[str], now: float) -> list[ScoreChange]:
         """Return how the sums of the latest scores of `clients` changed in each interval."""
         names = {"clients": json.dumps(clients)}
-        self._select_points(f"kind = 'scores' AND {_HAS_CLIENT}", names)  # Verifies the checksums.
+        # This verifies the checksums.
+        self._select_points(f"kind IN ('scores', 'report') AND {_HAS_CLIENT}", names)
         ends = _get_tier_ends(_CLIENT_TIERS, now)
         parameters = {f"end_{interval}": end for interval, end in ends.items()}
         parameters |= {f"end_{_CLIENT_TIERS[0].interval}": math.inf}

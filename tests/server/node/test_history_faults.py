@@ -3,14 +3,15 @@
 import contextlib
 import sqlite3
 import time
-from pathlib import Path
 
 import pytest
 
 from cutlayer import Admin, Client
 from cutlayer.bench.cluster.local import LocalCluster, wait_until
 from cutlayer.storage.history import FILE_NAME, HistoryPoint, HistoryStore
+from tests.admin.harness import get_client_status
 from tests.server.node.test_history import read_history_files, report_accuracy
+from tests.server.node.test_wrong_clock import build_clock_prefix
 
 DAY = 86400
 
@@ -98,11 +99,7 @@ def test_wrong_clock_neither_dates_nor_expires_points(cluster, state_directory, 
     with contextlib.closing(HistoryStore(cluster.get_data_directory(2))) as store:
         old_point = HistoryPoint("scores", client_name, time.time() - 365 * DAY, '{"accuracy":0.5}')
         store.add_points([old_point])
-    library = next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"))
-    cluster.command_prefixes[2] = [
-        *("env", f"LD_PRELOAD={library}", "FAKETIME=+10d"),
-        *("FAKETIME_DONT_FAKE_MONOTONIC=1", "FAKETIME_FORCE_MONOTONIC_FIX=0"),
-    ]
+    cluster.command_prefixes[2] = build_clock_prefix("+10d")
     cluster.start(2)
     cluster.wait_until_healthy()
     with Client(state_directory, addresses=[cluster.addresses[2]] * 3) as client:
@@ -111,3 +108,23 @@ def test_wrong_clock_neither_dates_nor_expires_points(cluster, state_directory, 
     series = history.clients[client_name]["accuracy"]
     assert [value for _, value in series] == [0.5, 0.75]
     assert max(series[-1][0], history.network["sample_count"][-1][0]) < time.time()
+
+
+def test_report_has_the_true_time_after_a_majority_of_clocks_was_ahead(
+    cluster, state_directory, client_name
+):
+    wait_until(lambda: cluster.admin.get_status().feature_level >= 3)
+    for prefix, accuracy in ((build_clock_prefix("+1d"), 0.5), ([], 0.75)):
+        for index in (1, 2):
+            cluster.kill(index)
+            cluster.command_prefixes[index] = prefix
+            cluster.start(index)
+        cluster.wait_until_healthy(60)
+        with Client(state_directory) as client:
+            report_accuracy(client, accuracy)
+        quality = get_client_status(cluster, client_name).quality
+        assert quality.accuracy == accuracy
+        assert (quality.reported_at > time.time()) == bool(prefix)
+    for index in range(3):
+        series = read_history(cluster, index, client_name).clients[client_name]
+        assert series["accuracy"] == [(quality.reported_at, 0.75)]

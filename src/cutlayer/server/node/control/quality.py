@@ -22,7 +22,7 @@ from cutlayer.protocol.task import TaskSettings
 from cutlayer.server.node.node import Node
 from cutlayer.server.node.replication.history import HistoryReplica
 from cutlayer.state.ledger import require_active_client
-from cutlayer.storage.history import HistoryPoint
+from cutlayer.storage.history import HistoryPoint, HistoryStore
 
 MAX_REPORTS_PER_MINUTE = 10
 """Of one client, at one server."""
@@ -54,16 +54,24 @@ class QualityApi:
         require_active_client(await self._node.driver.read(), identity)
         _check_report(report, self._node.task.task)
         now = await self._node.clock.fetch_time()
-        if previous := self._replica.reports.get(name):
-            now = max(now, previous.reported_at + 0.001)  # The clocks may have been set back.
-        quality = ClientQuality(**asdict(report), reported_at=now)
+
+        def find_times(store: HistoryStore) -> tuple[float, float]:
+            """The two differ only after the clocks were set back."""
+            scores_time = store.find_next_time("scores", name, now)
+            return scores_time, store.find_next_time("report", name, scores_time)
+
+        reported_at, order_time = await self._replica.call_store(find_times)
+        has_older_servers = self._node.driver.version.feature_level < 3
+        if has_older_servers:  # They order the reports by `reported_at`.
+            reported_at = order_time
+        quality = ClientQuality(**asdict(report), reported_at=reported_at)
         scores = msgspec.json.encode(report.get_scores()).decode()
         points = [
-            HistoryPoint("report", name, now, msgspec.json.encode(quality).decode()),
-            HistoryPoint("scores", name, now, scores),
+            HistoryPoint("report", name, order_time, msgspec.json.encode(quality).decode()),
+            HistoryPoint("scores", name, reported_at, scores),
         ]
-        if previous is None and self._node.driver.version.feature_level >= 3:
-            points.append(HistoryPoint("first_scores", name, now, scores))
+        if name not in self._replica.reports and not has_older_servers:
+            points.append(HistoryPoint("first_scores", name, reported_at, scores))
         await self._replica.publish_points(points)
 
     def _count_report(self, identity: Identity) -> None:

@@ -156,14 +156,8 @@ class HistoryReplica:
     async def _store_points(self, points: Sequence[HistoryPoint]) -> None:
         def add_points(store: HistoryStore) -> None:
             store.add_points(points)
-            newer = {
-                name: report
-                for name, report in _decode_reports(points).items()
-                if name not in store.erased_clients
-                and report.reported_at > getattr(self.reports.get(name), "reported_at", 0)
-            }
-            if newer:
-                self.reports = self.reports | newer
+            if clients := [point.client for point in points if point.kind == "report"]:
+                self.reports = self.reports | _decode_reports(store.list_reports(clients))
 
         await self.call_store(add_points)
 
@@ -211,7 +205,5 @@ class HistoryReplica:
 
 def _decode_reports(points: Sequence[HistoryPoint]) -> dict[str, ClientQuality]:
     return {
-        point.client: msgspec.json.decode(point.content, type=ClientQuality)
-        for point in points
-        if point.kind == "report"
+        point.client: msgspec.json.decode(point.content, type=ClientQuality) for point in points
     }
