@@ -18,4 +18,14 @@ database: one that is merely behind has a lower index. The marker had been rejec
 **Still open.** A crash within that second, together with damage to just that revision. The member can vote from the moment it has stored the snapshot,
 and etcd offers no hook before it.
 
+A second attempt looked for other evidence on the disk of a real etcd 3.4.23 member that had just received a snapshot:
+
+| Evidence | Result |
+|---|---|
+| The WAL's snapshot record | It has only the Raft index and term. |
+| The `.snap` file | It adds the members and the cluster's version, but no key and no revision. |
+| A gap in the database's revisions | Found with 200 writes after the lost swap, but not with 0 or 20: the swap is then on the last page, and the history only ends earlier. That is the usual case while versions commit. |
+| The WAL's writes after the snapshot | Not built. A crash can precede the first one, and a barrier's empty value identifies no revision. |
+| Refusing any snapshot that is newer than the marker | Not built. It refuses an intact member too, and a bare majority would not restart after a power loss. |
+
 **Tests.** `test_offline_check_finds_a_lost_swap_that_the_wal_cannot_prove` in `tests/etcd/test_damage.py`. Its case with an outdated marker is expected to fail.

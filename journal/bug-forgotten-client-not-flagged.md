@@ -14,7 +14,7 @@ changing within that second, nothing scored the clinic again.
 **The test had a race too.** Its absent clinics trained more rows than their quota, so a worker could still hold rows of theirs
 when the joiner began, and seal them with outputs of the damaged tail. The tail now starts fitted, each absent clinic fills
 its quota with exactly one step, and the joiner waits until those rows are listed. The assertions are unchanged. An independent check, run by a model,
-agreed, and noted that the late sealing is the product's own behaviour: the old set-up still missed a clinic in 2 of 13 runs. That is open
+agreed, and noted that the late sealing is the product's own behaviour: the old set-up still missed a clinic in 2 of 13 runs. That is [open](bug-last-rows-get-late-outputs.md)
 (`test_rows_keep_the_outputs_of_the_tail_that_their_client_left`, expected to fail).
 
 **Test.** `tests/server/node/test_forgetting.py::test_a_client_is_flagged_if_it_stopped_after_the_last_periodic_update`.
