@@ -31,7 +31,7 @@ EPOCH_SAMPLE_COUNT = 4800
 TEST_COUNT = 3000
 VARIANTS = {
     "float32": {"wire_format": "float32", "overlap_above_seconds": math.inf},
-    "slow_link": {"overlap_above_seconds": 1e-3},
+    "slow_link": {"wire_format": "int4", "overlap_above_seconds": 1e-3},
 }
 
 

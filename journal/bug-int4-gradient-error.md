@@ -23,7 +23,12 @@ the session has another key that 0.3.0 refuses, or the activations are tokens. W
 
 **Cost.** The bytes above.
 
-**Open.** A task that `split` did not write keeps `int4`. That includes the reference task, whose gradient is as far off,
-and whose accuracy was within 0.3 points of float32.
+**Other tasks.** A task that `split` did not write still got `int4`, the reference task included. A new task now gets `sparse` unless its heads are frozen.
+Measuring at `init`, as `split` does, was rejected: `init` often has no head, and so no realistic activations. A stored task keeps its format, and so does a trained
+tail of 0.3.0, whose clinics refuse the key.
 
-**Test.** `tests/pretrained/test_int4_gradient.py`, in which the reference model is expected to fail, and `tests/client/steps/test_wire_formats.py`.
+That is expensive. In one run of `python -m experiments.train_link train --images 800 --repeats 1 "" clinic.wire_format=int4` on three busy cores, a clinic at 5 Mbit/s
+uploaded 35.7 KB a sample instead of 5.1, and trained 10 samples/s instead of 55. The reference model's accuracy in `int4` was within 0.3 points of float32,
+so slow links should still choose it. A large cluster was not timed with `sparse`.
+
+**Tests.** `tests/pretrained/test_int4_gradient.py`, `tests/client/steps/test_wire_formats.py` and `test_trained_tail_has_no_finding_offsets_before_its_task_is_committed`.

@@ -136,9 +136,7 @@ def run_clinic(
         started_at = time.time()
         await (await AsyncClient.join(invitation, state_directory, addresses=addresses)).close()
         observe(JoinObservation(member.name, started_at, time.time()))
-        open_client = functools.partial(
-            AsyncClient, state_directory, wire_format=task.clinic.wire_format
-        )
+        open_client = functools.partial(AsyncClient, state_directory, wire_format="int4")
         recorded = RecordedClient(participant, open_client, source, record_call, addresses)
         async with recorded.client as client:
             await clinic.follow_timeline(recorded, client)

@@ -1,4 +1,4 @@
-"""`cutlayer split` keeps "int4" only for a tail whose gradient tolerates it."""
+"""A new task gets "int4" only if its head is frozen or its gradient tolerates it."""
 
 import tomllib
 
@@ -49,7 +49,6 @@ def test_default_format_keeps_the_gradient_of_resnet_50_within_a_tenth(tmp_path)
     assert measure_gradient_error(task, tail, activations, labels) < 0.1
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="4-bit activations switch ReLUs")
 def test_default_format_keeps_the_gradient_of_the_reference_model_within_a_tenth():
     task = convert_task(tomllib.loads(REFERENCE_TASK_FILE.read_text()))
     images, labels = SyntheticClinic(seed=1).generate_samples(range(8))

@@ -80,8 +80,10 @@ def test_trained_tail_has_no_finding_offsets_before_its_task_is_committed(tmp_pa
     version = Backup.decode(BACKUP, (FIXTURE_DIRECTORY / "cluster-id").read_text()).version
     node = Mock(local_task=local_task, driver=Mock(version=version))
     assert version.task is None and not Node.task.fget(node).task.finding_offsets
+    assert Node.task.fget(node).clinic.wire_format == "int4"
     node.driver.version = replace(version, batch_count=0)
     assert Node.task.fget(node).task.finding_offsets
+    assert Node.task.fget(node).clinic.wire_format == "sparse"
 
 
 def test_cluster_recovers_from_the_backup(cluster, tmp_path):

@@ -101,7 +101,10 @@ class ClinicSettings(Settings, frozen=True):
     # cannot be TorchScript. Turn it on for a large head (journal/clinic-input.md).
     overlap_steps: Tunable[bool] = False
     overlap_above_seconds: Tunable[Limit] = 0.2  # Slower gradients turn `overlap_steps` on.
-    wire_format: Tunable[WireFormat] = "int4"  # For Trainer, unless its Client names one.
+    # For Trainer, unless its Client names one. `convert_task` gives a new task "sparse" if its
+    # heads train. "int4" sends a tenth of the bytes, but can move their gradient by 40%; choose it
+    # for slow links (journal/bug-int4-gradient-error.md).
+    wire_format: Tunable[WireFormat] = "int4"
     views: Tunable[tuple[str, ...]] = ()  # Such as ("PA", "AP"). Empty means those two.
     head_weights: str | None = None
     # Saves a clinic the backward pass and the gradient's download. It is off because a head that
@@ -191,6 +194,8 @@ def convert_task(tables: dict[str, Any]) -> Task:
     if "finding_offsets" not in tables["task"]:
         has_offsets = task.task.is_multilabel and task.task.balance_labels
         task = replace(task, task=replace(task.task, finding_offsets=has_offsets))
+    if "wire_format" not in tables.get("clinic", {}) and not task.clinic.freeze_head:
+        task = replace(task, clinic=replace(task.clinic, wire_format="sparse"))
     return task
 
 

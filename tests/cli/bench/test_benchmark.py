@@ -20,7 +20,7 @@ def test_bench_writes_a_history_that_gives_the_same_report(cluster, tmp_path):
     summary = json.loads(result.stdout)
     assert summary["violations"] == 0
     assert summary["gradient_p50_ms"] < summary["latency_p50_ms"]
-    assert summary["loads"] == ["default (int4)"]
+    assert summary["loads"] == ["default (sparse)"]
     assert summary["outcomes"]["acknowledged"] >= 3
     assert [phase["offered_samples_per_second"] for phase in summary["phases"]] == [200, None]
     assert {"samples_per_second", "latency_p50_ms", "latency_p99_ms", "min_client_steps"} < {

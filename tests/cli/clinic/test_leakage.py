@@ -34,7 +34,7 @@ def test_page_shows_a_new_heads_leak_and_nothing_is_sent(state_directory, tmp_pa
         monkeypatch.delattr(AsyncClient, method)
     report = run_json("leakage", "--state", state_directory, "--images", images)
     assert (report["verdict"], report["head"]) == ("reidentified", "random")
-    assert (report["wire_format"], report["is_head_public"]) == ("int4", False)
+    assert (report["wire_format"], report["is_head_public"]) == ("sparse", False)
     assert report["baseline"]["reidentification_rate"] == 1 / 30
     assert not (state_directory / "training").exists()
 

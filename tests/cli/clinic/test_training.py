@@ -210,7 +210,7 @@ def test_killed_training_resumes_and_leaves_a_model_to_keep(tmp_path, dataset):
     with LocalCluster(tmp_path / "cluster") as cluster:
         (state_directory,) = cluster.join_clients(["clinic"])
         state = ["--state", state_directory]
-        train = ["train", *state, *dataset, "--epochs", "6", "--batch-size", "8"]
+        train = ["train", *state, *dataset, "--epochs", 6, "--batch-size", 8, "--wire-format=int4"]
         command = [sys.executable, "-m", "cutlayer", *map(str, train), "--max-mbit", "30"]
         with Client(state_directory) as client, subprocess.Popen(command) as process:
             try:

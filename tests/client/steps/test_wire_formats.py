@@ -84,13 +84,14 @@ def test_trainer_follows_the_task_unless_its_client_names_a_format(
     with Client(client.state_directory, wire_format="float32") as exact_client:
         Trainer(exact_client).train(dataset, 3)
     client.train_step(*make_batch())
+    cluster.admin.configure({"clinic.wire_format": "sparse"})
     assert [each.wire_format for each in sent_batches] == ["sparse", "int4", "float32", "float32"]
 
 
 @pytest.mark.parametrize(
-    ("options", "expected"), [([], "int4"), (["--wire-format", "sparse"], "sparse")]
+    ("options", "expected"), [([], "sparse"), (["--wire-format", "int4"], "int4")]
 )
-def test_train_command_sends_masked_int4_by_default(
+def test_train_command_sends_masked_batches(
     tmp_path, state_directory, sent_batches, options, expected
 ):
     images, labels = write_scans(tmp_path, 20)
@@ -118,7 +119,7 @@ def test_token_task_trains_with_bounded_error_and_names_bfloat16_to_older_client
     )
     (tmp_path / "task.toml").write_text(
         f'[task]\ntail = "token_tail:build"\nactivation_shape = {shape}\nclass_count = 2\n'
-        f"[clinic]\n{optional_key}\n"
+        f'[clinic]\nwire_format = "int4"\n{optional_key}\n'
     )
     session_bodies = []
 

@@ -30,8 +30,11 @@ class LocalTask:
             self.code.digest,
             directory.task_file.read_text(encoding="utf-8-sig"),
         )
+        former_defaults = {"task.finding_offsets": "false"}
+        if "wire_format" not in tomllib.loads(self.record.file_text).get("clinic", {}):
+            former_defaults["clinic.wire_format"] = "int4"  # A client of 0.3.0 refuses any other.
         self._record_of_trained_tail = self.record.replace_tables(
-            change_settings(self.record.decode_tables(), {"task.finding_offsets": "false"})
+            change_settings(self.record.decode_tables(), former_defaults)
         )
 
     def select_record(self, version: Version) -> TaskRecord:
