@@ -12,6 +12,8 @@ from torch.nn import functional
 from cutlayer.protocol.task import Task, TaskSettings, import_function
 
 LabelCounts = tuple[int, ...]
+FittedOffsets = tuple[float, ...]
+"""One logit for each finding, which the servers fit to a client's labels. Empty means all 0."""
 
 TEMPERATURE = 2.0
 MAX_POSITIVE_WEIGHT = 20.0
@@ -38,8 +40,14 @@ class Loss(ABC):
         """Return the logits that a client trains: `outputs` plus what its label mix explains."""
         return outputs
 
-    def adjust_predictions(self, outputs: Tensor, label_counts: Sequence[int]) -> Tensor:
-        """Return the tail's `outputs` as the client with `label_counts` receives them."""
+    def add_fitted_offsets(self, outputs: Tensor, offsets: FittedOffsets | Tensor) -> Tensor:
+        """Return a client's outputs, which all other methods except `adjust_predictions` take."""
+        return outputs
+
+    def adjust_predictions(
+        self, outputs: Tensor, label_counts: Sequence[int], fitted_offsets: FittedOffsets = ()
+    ) -> Tensor:
+        """Return the tail's `outputs` as the client with this state receives them."""
         return outputs
 
     @abstractmethod
@@ -163,10 +171,18 @@ class MultilabelLoss(BuiltinLoss):
         positives, negatives = (label_counts + OFFSET_PSEUDOCOUNT).chunk(2, dim=-1)
         return outputs + (positives / negatives).log()
 
-    def adjust_predictions(self, outputs: Tensor, label_counts: Sequence[int]) -> Tensor:
+    def add_fitted_offsets(self, outputs: Tensor, offsets: FittedOffsets | Tensor) -> Tensor:
+        if not (self._has_offsets and len(offsets)):
+            return outputs
+        return outputs + torch.as_tensor(offsets).to(outputs)
+
+    def adjust_predictions(
+        self, outputs: Tensor, label_counts: Sequence[int], fitted_offsets: FittedOffsets = ()
+    ) -> Tensor:
         """Clients divide the odds by `compute_positive_weights`, with offsets or without."""
         if not (self._has_offsets and label_counts):
             return outputs
+        outputs = self.add_fitted_offsets(outputs, fitted_offsets)
         counts = outputs.new_tensor(label_counts)
         return self.add_offset(outputs, counts) + self._compute_balancing_weights(counts).log()
 

@@ -20,6 +20,7 @@ from cutlayer.protocol.task import ClinicSettings, TaskSettings, WireFormat
 API_PREFIX = "/v1"
 RECEIPT_HEADER = "Cutlayer-Receipt"
 ACKNOWLEDGED_HEADER = "Cutlayer-Acknowledged"
+FIT_OFFSETS_HEADER = "Cutlayer-Fit-Offsets"
 RATE_HEADER = "Cutlayer-Max-Bytes-Per-Second"
 PROGRESS_BACKOFF_HEADER = "Cutlayer-Progress-Backoff"
 DOWNLOAD_ID_HEADER = "Cutlayer-Download-Id"
@@ -110,6 +111,7 @@ class SessionReply(msgspec.Struct, frozen=True):
     `input_gain` and `input_channels` are the InputScaling of this client's predictions.
     `last_batch_index` is the number of all clients' batches up to this client's last step.
     `recovery_number` is the first version after the latest `cutlayer recover`, or 0.
+    `fitted_offsets` are added to the tail's outputs for this client, with `task.finding_offsets`.
     """
 
     name: str
@@ -132,6 +134,7 @@ class SessionReply(msgspec.Struct, frozen=True):
     releases: tuple[Release, ...] = ()
     last_batch_index: int = 0
     recovery_number: int = 0
+    fitted_offsets: tuple[float, ...] = ()
 
     def __post_init__(self) -> None:
         if self.wire_format:
