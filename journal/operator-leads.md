@@ -1,6 +1,6 @@
 # Suspected faults of operation that led to no change
 
-Independent tests and reviews, run by models, listed these. Each was examined by reading the code, and none was run.
+Independent tests and reviews, run by models, listed these. Those in the table were examined by reading the code.
 
 | Suspicion | Finding |
 |---|---|
@@ -11,3 +11,6 @@ Independent tests and reviews, run by models, listed these. Each was examined by
 | At 10,000 clinics, erasing a leaver's history takes longer than a score report's timeout | The node does not cancel the request, so the report is stored after the erasure. |
 | A changed comment in the tail's code stops a server | The server cannot know that an edit is harmless. It warns while it runs, and names the remedy. |
 | `backup` and `restore` hold the whole file in memory | True, and [documented](../docs/releases.md). |
+
+Two more were run. Both skip a step of the upgrade, and lose nothing. While a server runs 0.5.0, `replace-server` can commit the move and then fail; a repeat writes the directory.
+The `replace-server` of 0.5.0 writes a directory that a newly recovered cluster refuses; the refusal names this release's command.

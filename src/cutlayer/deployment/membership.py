@@ -13,6 +13,8 @@ MAX_VERSIONS_PER_SECOND = 100_000
 """A recovered version's number is the Unix time times this rate, which is far above any commit
 rate, and low enough that the number is exact as a float64."""
 MIN_RECOVERED_VERSION = 10**13
+VERSIONS_PER_GENERATION = MAX_VERSIONS_PER_SECOND // 1000
+"""Converts `min_server_generation`, in milliseconds, to a lower bound on the version numbers."""
 
 
 def may_span_recovery(earlier_version: int, later_version: int) -> bool:

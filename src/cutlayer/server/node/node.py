@@ -19,6 +19,7 @@ from cutlayer.commit.messages import Message
 from cutlayer.commit.timeouts import create_timeouts
 from cutlayer.deployment.directories import ServerDirectory
 from cutlayer.deployment.generations import GenerationTable, get_certificate_name
+from cutlayer.deployment.membership import VERSIONS_PER_GENERATION
 from cutlayer.etcd.disk_tracker import DiskReport
 from cutlayer.etcd.log import EtcdLog
 from cutlayer.etcd.member import EtcdMember
@@ -98,7 +99,9 @@ class Node:
             first, initial = recovered.version, recovered.get_first_record()
         local_task.check_committed(first)
         local_task.check_tensors((snapshot or first).tensors, first.tensors)
-        if snapshot and snapshot.number < initial.number:
+        # A directory from `replace-server` has no recovery file.
+        min_number = initial.number or (config.min_server_generation or 0) * VERSIONS_PER_GENERATION
+        if snapshot and snapshot.number < min_number:
             raise ConfigurationError(f"{data_directory} is from before the recovery; delete it")
         store_owner(directory, data_directory)
         context = Context(

@@ -14,9 +14,9 @@ from cutlayer.deployment.directories import (
     check_addresses,
     write_config,
 )
-from cutlayer.deployment.generations import create_generation
 from cutlayer.deployment.membership import (
     MIN_RECOVERED_VERSION,
+    VERSIONS_PER_GENERATION,
     RegistrySnapshot,
     get_membership_file,
     may_span_recovery,
@@ -67,13 +67,14 @@ def create_recovery_directory(
     membership = functools.reduce(RegistrySnapshot.merge, evidence)
     membership = _revoke_unordered_keys(membership, evidence)
     backup = replace(backup, version=_apply_membership(saved, membership))
-    backup = backup.prepare_recovery(servers, membership.version)
+    min_number = ((old_admin.config.min_server_generation or 0) + 1) * VERSIONS_PER_GENERATION
+    backup = backup.prepare_recovery(servers, max(membership.version, min_number))
     encoded = replace(backup, release_files={}).encode()
     config = replace(
         old_admin.config,
         servers=servers,
         servers_revision=backup.version.number,
-        min_server_generation=create_generation((old_admin.config.min_server_generation or 0) + 1),
+        min_server_generation=backup.version.number // VERSIONS_PER_GENERATION,
     )
     with stage_cluster_directory(directory) as staging_directory:
         admin = AdminDirectory(staging_directory / "admin")

@@ -53,7 +53,7 @@ RECONNECT_SECONDS = 0.1
 STALL_TIMEOUT_SECONDS = 3.0
 _REPLACED_REASON = (
     "it runs a directory that a later one has replaced; "
-    "run the latest one, or write a new one with `cutlayer replace-server`"
+    "run the latest one, or write a new one with this release's `cutlayer replace-server`"
 )
 _OTHER_RECOVERY_REASON = (
     "its min_server_generation differs, so a `cutlayer recover` separates the two servers; "

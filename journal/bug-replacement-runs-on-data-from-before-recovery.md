@@ -1,0 +1,15 @@
+# A replacement server ran on data from before a recovery
+
+**Found by** an independent test of the operator's tools, run by a model.
+
+**Symptom.** In a recovered cluster, a directory from `replace-server` started on a data directory of the lost cluster. A single server was then healthy without the
+steps since the recovery, and a suspended clinic trained. One of three servers ran the lost cluster's etcd member.
+
+**Cause.** The node took the recovery's version number from the `recovery` file, which only `recover` writes.
+
+**Fix.** `recover` derives `min_server_generation` from that number, so every directory has a lower bound on its snapshots. No other attempt was made.
+As with the directories of `recover`, data of a cluster that was too young for a snapshot is not recognized by this check.
+
+**Cost.** None.
+
+**Test.** `test_replacement_opens_only_data_from_after_the_recovery`.

@@ -1,0 +1,41 @@
+"""A directory from `replace-server` has no recovery file, yet belongs to the recovered cluster."""
+
+import shutil
+
+from cutlayer import Client
+from cutlayer.bench.cluster.local import LocalCluster, wait_until
+from cutlayer.bench.counting.tail import COUNTING_TASK_FILE
+from cutlayer.commit.chain import DELTAS_PER_SNAPSHOT
+from tests.admin.harness import make_counting_batch, recover_cluster, run_command
+
+
+def train_until_snapshot(cluster, name):
+    with Client(cluster.join_clients([name])[0]) as client:
+        for _ in range(DELTAS_PER_SNAPSHOT + 8):
+            client.train_step(*make_counting_batch())
+
+
+def test_replacement_opens_only_data_from_after_the_recovery(tmp_path):
+    with LocalCluster(tmp_path / "cluster", 1, COUNTING_TASK_FILE) as cluster:
+        directory, data_directory = cluster.get_server_directory(0), cluster.get_data_directory(0)
+        train_until_snapshot(cluster, "earlier")
+        run_command(cluster, "backup", tmp_path / "backup")
+        cluster.kill(0)
+        old_data = data_directory.rename(tmp_path / "old-data")
+        recover_cluster(cluster, tmp_path / "backup", tmp_path / "recovered")
+        train_until_snapshot(cluster, "later")
+        run_command(cluster, "replace-server", 0, cluster.addresses[0], tmp_path / "replacement")
+        cluster.kill(0)
+        new_data = data_directory.rename(tmp_path / "new-data")
+        shutil.rmtree(directory)
+        (tmp_path / "replacement").rename(directory)
+
+        old_data.rename(data_directory)
+        cluster.start(0)
+        wait_until(lambda: not cluster.is_running(0))
+        assert "is from before the recovery" in cluster.get_log_file(0).read_text()
+
+        shutil.rmtree(data_directory)
+        new_data.rename(data_directory)
+        cluster.start(0)
+        assert {each.name for each in cluster.wait_until_healthy().clients} == {"earlier", "later"}
