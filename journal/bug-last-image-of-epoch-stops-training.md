@@ -24,7 +24,10 @@ accepted for three. The servers do not repeat the row instead, because they cann
 **A refusal that was undone.** `init` first refused such tails and losses. An independent test found that it then refused 10 of 57 that 0.5.0 accepts, among them
 contrastive losses, which have no meaning for one row and work with larger batches.
 
+**Predictions** had the same last batch, so `predict` and `evaluate` failed on 33 images with such a tail. That image now runs with the preceding batch's. Repeating it
+instead would give a layer with batch statistics a variance of 0, and so a wrong answer without an error. A single image alone still fails.
+
 **Limit.** Such a tail or loss rejects a batch of one row. With `Trainer`, that batch then arises only at a
 batch size of 1 or 2, or if a run starts with one image left in its epoch. Adding or removing an image gets past it.
 
-**Tests.** `tests/clinic/test_one_row_gradients.py` and `tests/tail/test_validation.py`.
+**Tests.** `tests/clinic/test_one_row_gradients.py`, `test_last_image_is_predicted_by_a_tail_that_needs_two_rows` and `tests/tail/test_validation.py`.

@@ -10,6 +10,19 @@
 by the first batch. In one run of the test below, with other random rows, it raised the accuracy from 0.51 to 0.68, and 0.9 is required.
 When a channel grew later, the fit was discarded. It was not kept.
 
+**A second attempt** showed that the test was at fault there: its learning rate was too low, and it applied no scaling. With both corrected, the fit solves that case. But a first
+batch's means and deviations depend on its label mix, so clinics with one frozen head get different inputs for the same film. These are accuracies after 400 steps in one
+process, one run each. The three clinics had 50%, 3% and 97% positives.
+
+| Features | One clinic: gain | Fit | Three clinics: gain | Fit |
+|---|---|---|---|---|
+| Signal in a channel of scale 1e-4 | 0.52 | 1.00 | 0.48 each | 0.99, 0.84, 0.84 |
+| Of scale 0.05 or 1 | 1.00 | 1.00 | 1.00 each | 0.99, 0.84, 0.84 |
+| An offset of 30 deviations | 1.00 | 1.00 | 0.99 each | 0.99, 0.84, 0.84 |
+
+A fit only for extreme channels would limit that harm, but a program that computes `tail(input_gain * activations)`, as the docs of 0.5.0 say, would then get other outputs
+than `predict`. One fit for all clinics, in the layer's running statistics, keeps that formula, but puts the first clinic's statistics into every export. Neither was kept.
+
 `init` now warns of a tail whose normalization gets the activations directly and has no trained statistics, and says to move that layer
 into the head. This is no fix: it does not look at a clinic's channels, and an existing cluster gets no warning.
 

@@ -55,6 +55,15 @@ def test_logits_of_one_row_need_no_row_axis():
         classifier.predict(torch.zeros(2, 1))
 
 
+def test_last_image_is_predicted_by_a_tail_that_needs_two_rows():
+    description, images = describe_task(class_count=3), torch.randn(33, 3)
+    classifier = Classifier(description, nn.Identity(), lambda rows: rows.squeeze()[:, :3], ())
+    expected = images.softmax(dim=1)
+    torch.testing.assert_close(classifier.predict(images), expected)
+    dataset = torch.utils.data.TensorDataset(images, torch.arange(33))
+    torch.testing.assert_close(classifier.predict_dataset(dataset), (expected, torch.arange(33)))
+
+
 def test_finding_that_was_always_unknown_has_no_prediction(tmp_path):
     classifier = create_classifier((0, 1, 0, 3, 1, 0), loss="multilabel")
     probabilities = classifier.predict(torch.zeros(2, 1))

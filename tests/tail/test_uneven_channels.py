@@ -2,7 +2,7 @@ import pytest
 import torch
 from torch import nn
 
-from cutlayer.protocol.task import Task, TaskSettings
+from cutlayer.protocol.task import MergeSettings, Task, TaskSettings
 from cutlayer.protocol.tensors import Batch
 from cutlayer.tail.validation import validate_task
 from tests.tail.harness import TASK_DIRECTORY, Harness
@@ -51,9 +51,13 @@ def test_a_leading_batch_norm_learns_from_a_small_channel(signal_scale):
         activations[:, 0] = signal_scale * (activations[:, 0] + 6 * labels - 3)
         return Batch(activations, labels, "float32", b"")
 
-    harness = Harness(Task(TaskSettings(f"{__name__}:build_tail", (CHANNEL_COUNT,), 2)))
+    settings = TaskSettings(f"{__name__}:build_tail", (CHANNEL_COUNT,), 2)
+    harness, scaling = Harness(Task(settings, merge=MergeSettings(learning_rate=0.02))), None
     for _ in range(400):
-        harness.run_round(create_batch(32))
+        batch, slot = create_batch(32), torch.empty(harness.layout.size).numpy()
+        scaling = harness.replica.update_scaling(scaling, batch.activations)
+        harness.replica.train(batch, (), slot, scaling=scaling)
+        harness.merge([slot])
     batch = create_batch(500)
-    predictions = harness.replica.predict(batch.activations).argmax(dim=1)
+    predictions = harness.replica.predict(batch.activations, scaling).argmax(dim=1)
     assert (predictions == batch.labels).float().mean() > 0.9

@@ -1,7 +1,7 @@
 """A head with a tail, on the servers or in a file: probabilities and their scores."""
 
 import math
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import dataclass
 from typing import Any
 
@@ -68,10 +68,25 @@ class Classifier:
 
         It is NaN for a finding that was unknown in every training sample of this clinic.
         """
+        batches = torch.split(images, self.description.default_batch_size)
+        return torch.cat(list(self.predict_batches(batches)))
+
+    def predict_batches(self, batches: Iterable[Tensor]) -> Iterator[Tensor]:
+        """Yield each batch's probabilities. A last single image runs with the preceding ones.
+
+        A head or a tail may need two rows.
+        """
+        previous = torch.empty(0)
+        for images in batches:
+            if len(images) == 1 < len(previous) and images.shape[1:] == previous.shape[1:]:
+                yield self._predict_batch(torch.cat([previous[1:], images]))[-1:]
+            else:
+                yield self._predict_batch(images)
+            previous = images
+
+    def _predict_batch(self, images: Tensor) -> Tensor:
         with torch.no_grad():
-            batches = torch.split(images, self.description.default_batch_size)
-            logits = torch.cat([self._compute_logits(batch) for batch in batches])
-        logits = self.calibrate_logits(logits)
+            logits = self.calibrate_logits(self._compute_logits(images))
         return logits.sigmoid() if self.description.is_multilabel else logits.softmax(1)
 
     def calibrate_logits(self, logits: Tensor) -> Tensor:
@@ -104,11 +119,16 @@ class Classifier:
             generator=torch.Generator(),
             collate_fn=collate_pairs,
         )
-        batches = tqdm(loader, "predicting", unit="batch", disable=None, delay=1)
-        results = [(self.predict(images), labels) for images, labels in batches]
-        if not results:
+        labels: list[Tensor] = []
+
+        def generate_images() -> Iterator[Tensor]:
+            for batch in tqdm(loader, "predicting", unit="batch", disable=None, delay=1):
+                labels.append(batch[1])
+                yield batch[0]
+
+        probabilities = list(self.predict_batches(generate_images()))
+        if not probabilities:
             raise ConfigurationError("dataset is empty; there is nothing to predict")
-        probabilities, labels = zip(*results, strict=True)
         return torch.cat(probabilities), torch.cat(labels)
 
     def score(

@@ -197,9 +197,10 @@ def predict_command(
         _open_classifier(state, model, release, head, tail, device, proxy) as opened,
         contextlib.closing(generate_inputs(opened.classifier.description)) as inputs,
     ):
-        classifier, probabilities = opened.classifier, []
-        while batch := list(itertools.islice(inputs, classifier.description.default_batch_size)):
-            probabilities.append(classifier.predict(torch.stack(batch)))
+        classifier = opened.classifier
+        batch_size = classifier.description.default_batch_size
+        batches = iter(lambda: list(itertools.islice(inputs, batch_size)), [])
+        probabilities = list(classifier.predict_batches(map(torch.stack, batches)))
     if not names:
         raise click.ClickException(
             f"--images {images} has no readable DICOM, PNG or JPEG file of the task's views"
