@@ -57,8 +57,8 @@ def test_logits_of_one_row_need_no_row_axis():
 
 def test_last_image_is_predicted_by_a_tail_that_needs_two_rows():
     description, images = describe_task(class_count=3), torch.randn(33, 3)
-    classifier = Classifier(description, nn.Identity(), lambda rows: rows.squeeze()[:, :3], ())
-    expected = images.softmax(dim=1)
+    classifier = Classifier(description, nn.Linear(3, 3), lambda rows: rows.squeeze()[:, :3], ())
+    expected = classifier.head(images).softmax(dim=1)
     torch.testing.assert_close(classifier.predict(images), expected)
     dataset = torch.utils.data.TensorDataset(images, torch.arange(33))
     torch.testing.assert_close(classifier.predict_dataset(dataset), (expected, torch.arange(33)))

@@ -194,7 +194,7 @@ def test_failed_prediction_stops_its_decoder_processes(clinic, tmp_path, monkeyp
 
     clinic.train(1)
     earlier_children = set(multiprocessing.active_children())
-    monkeypatch.setattr(Classifier, "predict", fail_prediction)
+    monkeypatch.setattr(Classifier, "predict_batches", fail_prediction)
     options = ["--state", clinic.state, "--images", clinic.images, "--output", tmp_path / "out"]
     result = run("predict", *options, exit_code=1)
     assert "the prediction failed" in result.stderr
