@@ -35,9 +35,9 @@ def run_configure(cluster, *assignments):
 
 
 def test_feature_level_rises_to_what_all_servers_support(cluster):
-    wait_until(lambda: cluster.admin.get_status().feature_level == 3)
+    wait_until(lambda: cluster.admin.get_status().feature_level == 4)
     servers = cluster.admin.get_status().servers
-    assert [server.supported_feature_level for server in servers] == [3, 3, 3]
+    assert [server.supported_feature_level for server in servers] == [4, 4, 4]
 
 
 def test_configure_reaches_the_merge_the_workers_and_the_session(cluster):

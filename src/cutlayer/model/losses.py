@@ -24,6 +24,9 @@ FITTED_PROBABILITY = 0.9
 would only memorize the row."""
 UNDIRECTED_TARGET = 0.5
 """The target of a custom loss's output for which neither a rise nor a fall is always better."""
+OFFSET_LEARNING_RATE = 0.05
+"""A row moves a fitted offset by at most this much, whatever its batch's size."""
+MAX_FITTED_OFFSET = 8.0
 _MASKED_LOGIT = -1e9
 
 
@@ -43,6 +46,12 @@ class Loss(ABC):
     def add_fitted_offsets(self, outputs: Tensor, offsets: FittedOffsets | Tensor) -> Tensor:
         """Return a client's outputs, which all other methods except `adjust_predictions` take."""
         return outputs
+
+    def fit_offsets(
+        self, offsets: FittedOffsets, outputs: Tensor, labels: Tensor, label_counts: LabelCounts
+    ) -> FittedOffsets:
+        """Return a client's offsets after a batch whose `outputs` include `offsets`."""
+        return offsets
 
     def adjust_predictions(
         self, outputs: Tensor, label_counts: Sequence[int], fitted_offsets: FittedOffsets = ()
@@ -175,6 +184,26 @@ class MultilabelLoss(BuiltinLoss):
         if not (self._has_offsets and len(offsets)):
             return outputs
         return outputs + torch.as_tensor(offsets).to(outputs)
+
+    def fit_offsets(
+        self, offsets: FittedOffsets, outputs: Tensor, labels: Tensor, label_counts: LabelCounts
+    ) -> FittedOffsets:
+        """The log odds suffice only if all clients' positives, and their negatives, look alike.
+
+        Otherwise the tail would shift its outputs for all clients to calibrate the busiest one.
+        """
+        if not self._has_offsets:
+            return offsets
+        counts = outputs.new_tensor(label_counts)
+        probabilities = self.add_offset(outputs, counts).sigmoid()
+        weights = torch.where(labels == 1, self.class_weights, 1) / self.class_weights.clamp(min=1)
+        weights = weights * (labels >= 0) * _find_trained_findings(counts)
+        gradients = (weights * (probabilities - labels)).sum(dim=0)
+        # With the curvature, a large batch takes at most a Newton step.
+        curvatures = (weights * probabilities * (1 - probabilities)).sum(dim=0)
+        changes = (-gradients / (curvatures + 1 / OFFSET_LEARNING_RATE)).clamp(-1, 1)
+        fitted = self.add_fitted_offsets(changes, offsets)
+        return tuple(fitted.clamp(-MAX_FITTED_OFFSET, MAX_FITTED_OFFSET).tolist())
 
     def adjust_predictions(
         self, outputs: Tensor, label_counts: Sequence[int], fitted_offsets: FittedOffsets = ()

@@ -100,6 +100,10 @@ class LedgerEntry(msgspec.Struct, frozen=True, gc=False, forbid_unknown_fields=T
     seen_at: float = 0.0
     recent_digests: bytes = b""
     input_scaling: InputScaling | None = None
+    fitted_offsets: tuple[float, ...] | msgspec.UnsetType = msgspec.UNSET
+
+    def get_fitted_offsets(self) -> tuple[float, ...]:
+        return self.fitted_offsets or ()
 
     def get_short_digests(self) -> bytes:
         """An entry of stored format 1 has the last step's digest only."""

@@ -22,6 +22,7 @@ from cutlayer.protocol.records import (
 from cutlayer.state.version import Version
 
 EMPTY_ENTRY = LedgerEntry()
+FITTED_OFFSETS_FEATURE_LEVEL = 4
 MIN_REFERENCE_CLIENT_COUNT = 3
 MAX_REFERENCE_CLIENT_COUNT = 255
 
@@ -42,6 +43,7 @@ class Step(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     time: float
     input_scaling: InputScaling | None = None
     admitted_version: int | msgspec.UnsetType = msgspec.UNSET
+    fitted_offsets: tuple[float, ...] | msgspec.UnsetType = msgspec.UNSET
 
 
 def is_admission_outdated(step: Step, version: Version) -> bool:
@@ -114,6 +116,7 @@ def record_step(
         seen_at=step.time,
         recent_digests=round_digests + step.digest[:SHORT_DIGEST_SIZE],
         input_scaling=step.input_scaling,
+        fitted_offsets=step.fitted_offsets,
     )
 
 

@@ -6,7 +6,7 @@ from collections.abc import Sequence
 import torch
 from torch import Tensor
 
-from cutlayer.model.losses import BuiltinLoss, LabelCounts, MultilabelLoss
+from cutlayer.model.losses import BuiltinLoss, FittedOffsets, LabelCounts, MultilabelLoss
 from cutlayer.protocol.scores import PairedCounts
 
 MIN_MINORITY_LABEL_COUNT = 8
@@ -16,8 +16,14 @@ MIN_MINORITY_LABEL_COUNT = 8
 class LabeledRows:
     """The targets of one client's rows. Those of a mixed row count as their majority label."""
 
-    def __init__(self, loss: BuiltinLoss, targets: Tensor, label_counts: LabelCounts) -> None:
-        self._loss, self._label_counts = loss, label_counts
+    def __init__(
+        self,
+        loss: BuiltinLoss,
+        targets: Tensor,
+        label_counts: LabelCounts,
+        fitted_offsets: FittedOffsets = (),
+    ) -> None:
+        self._loss, self._label_counts, self._fitted_offsets = loss, label_counts, fitted_offsets
         self._is_multilabel = isinstance(loss, MultilabelLoss)
         self._is_known = targets >= 0
         counts = torch.tensor(label_counts, dtype=torch.float32)
@@ -82,7 +88,7 @@ class LabeledRows:
         """Return the probabilities that the client computes from the tail's `outputs`."""
         loss, counts = self._loss, outputs.new_tensor(self._label_counts)
         if isinstance(loss, MultilabelLoss):
-            logits = loss.adjust_predictions(outputs, self._label_counts)
+            logits = loss.adjust_predictions(outputs, self._label_counts, self._fitted_offsets)
             return (logits - loss.compute_positive_weights(counts).log()).sigmoid()
         return (loss.add_offset(outputs, counts) - loss.class_weights.log()).softmax(dim=1)
 

@@ -25,6 +25,7 @@ class ReplayBatch:
             batch of `REFERENCE_BATCH_SIZE` rows, whose weights sum to 1.
         is_teacher_stale: (R,) bool, true where a restore has rolled the teacher back. Such a row
             trains on its labels alone.
+        owner_offsets: (R, class_count), the fitted offsets of each row's client, if any has some.
     """
 
     activations: Tensor
@@ -33,10 +34,16 @@ class ReplayBatch:
     owner_label_counts: Tensor
     weights: Tensor
     is_teacher_stale: Tensor | None = None
+    owner_offsets: Tensor | None = None
 
     def select_rows(self, mask: Tensor) -> "ReplayBatch":
         columns = {name: value[mask] for name, value in vars(self).items() if value is not None}
         return ReplayBatch(**columns)
+
+    def add_owner_offsets(self, loss: Loss, outputs: Tensor) -> Tensor:
+        if self.owner_offsets is None:
+            return outputs
+        return loss.add_fitted_offsets(outputs, self.owner_offsets)
 
 
 def compute_replay_losses(loss: Loss, outputs: Tensor, replay: ReplayBatch) -> Tensor:
@@ -46,6 +53,8 @@ def compute_replay_losses(loss: Loss, outputs: Tensor, replay: ReplayBatch) -> T
         each.to(device)
         for each in (replay.teacher_outputs, replay.targets, replay.owner_label_counts)
     )
+    outputs = replay.add_owner_offsets(loss, outputs)
+    teacher_outputs = replay.add_owner_offsets(loss, teacher_outputs)
     distillation = loss.compute_distillation(outputs, teacher_outputs, targets, counts)
     label_loss = loss.compute_soft_label_loss(outputs, targets, counts)
     row_losses = distillation + LABEL_WEIGHT * label_loss

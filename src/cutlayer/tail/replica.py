@@ -16,7 +16,7 @@ from torch.nn import functional
 
 from cutlayer.model.input_scaling import scale_activations
 from cutlayer.model.layout import FlatArray
-from cutlayer.model.losses import BuiltinLoss, LabelCounts, create_loss
+from cutlayer.model.losses import BuiltinLoss, FittedOffsets, LabelCounts, create_loss
 from cutlayer.model.normalization import find_extreme_rows, uses_batch_statistics
 from cutlayer.protocol.bfloat16 import view_as_array
 from cutlayer.protocol.errors import ConfigurationError, InvalidBatchError
@@ -53,14 +53,17 @@ class StepInput:
     label_counts: LabelCounts = ()
     scaling: InputScaling | None = None
     reference_rms: float = 0.0
+    fitted_offsets: FittedOffsets = ()
+    should_fit_offsets: bool = False
 
 
 @dataclass(frozen=True)
 class StepOutput:
     """`gradient` is that of the activations, never clipped, or None with `clinic.freeze_head`.
 
-    `label_counts` and `scaling` include the batch. `outputs` precede its local step, and are None
-    with a custom loss. That has `replay_targets` instead, if they can be derived.
+    `label_counts`, `scaling` and `fitted_offsets` include the batch. `outputs` precede its local
+    step, and include the previous fitted offsets. They are None with a custom loss, which has
+    `replay_targets` instead, if they can be derived.
     """
 
     gradient: Tensor | None
@@ -70,6 +73,7 @@ class StepOutput:
     scaling: InputScaling | None
     outputs: Tensor | None = field(compare=False)
     replay_targets: Tensor | None = field(compare=False)
+    fitted_offsets: FittedOffsets = ()
 
 
 @dataclass(frozen=True)
@@ -251,7 +255,11 @@ class Replica:
     @_retry_in_float32
     @convert_allocation_failure()
     def recompute(
-        self, batch: Batch, label_counts: LabelCounts, scaling: InputScaling | None = None
+        self,
+        batch: Batch,
+        label_counts: LabelCounts,
+        scaling: InputScaling | None = None,
+        fitted_offsets: FittedOffsets = (),
     ) -> StepOutput:
         """Return a duplicate's gradient on the committed weights, and change nothing.
 
@@ -259,7 +267,7 @@ class Replica:
         """
         # A constraint may write only weights that training has moved out of its range.
         with self.committed.preserve_buffers(copies_all_parameters=True):
-            step = StepInput(batch, label_counts, scaling)
+            step = StepInput(batch, label_counts, scaling, fitted_offsets=fitted_offsets)
             return self._compute_gradients([step], None, is_duplicate=True)[0][0]
 
     @_retry_in_float32
@@ -269,6 +277,7 @@ class Replica:
         activations: Tensor,
         scaling: InputScaling | None = None,
         label_counts: LabelCounts = (),
+        fitted_offsets: FittedOffsets = (),
         *,
         is_teacher: bool = False,
     ) -> Tensor:
@@ -279,7 +288,7 @@ class Replica:
             outputs = self.committed.forward(activations, training=False, in_float32=in_float32)
             outputs = outputs.to("cpu", torch.float32, copy=True)
         check_finite("the tail's output", outputs)
-        return self._loss.adjust_predictions(outputs, label_counts)
+        return self._loss.adjust_predictions(outputs, label_counts, fitted_offsets)
 
     @_retry_in_float32
     @convert_allocation_failure()
@@ -290,7 +299,9 @@ class Replica:
         with self._local.preserve_buffers(), torch.no_grad(), reject_batch_on_error():
             outputs = self._local.forward(rows.activations, training=False).to("cpu", torch.float32)
             probabilities, stored_probabilities = (
-                self._loss.compute_probabilities(each, rows.owner_label_counts)
+                self._loss.compute_probabilities(
+                    rows.add_owner_offsets(self._loss, each), rows.owner_label_counts
+                )
                 for each in (outputs, rows.teacher_outputs)
             )
             self._regression.add_rows(probabilities, stored_probabilities, rows.targets)
@@ -391,6 +402,8 @@ class Replica:
                     finite_rows = replay.select_rows(is_finite)
                     return self._compute_gradients(steps, finite_rows, damping=damping)
                 replay_losses.append(torch.dot(weights, row_losses))
+            offsets = [step.fitted_offsets for step in steps]
+            outputs = list(map(self._loss.add_fitted_offsets, outputs, offsets))
             count_tensors = [
                 torch.tensor(counts, dtype=torch.float32, device=self._device)
                 for counts in label_counts
@@ -423,9 +436,25 @@ class Replica:
         outputs = [each.detach().to("cpu", torch.float32, copy=True) for each in outputs]
         columns = itertools.zip_longest(steps, gradients, loss_values, label_counts, outputs)
         return [
-            StepOutput(gradient, loss, False, counts, step.scaling, output, targets.get(index))
+            StepOutput(
+                gradient,
+                loss,
+                False,
+                counts,
+                step.scaling,
+                output,
+                targets.get(index),
+                self._fit_offsets(step, output, counts),
+            )
             for index, (step, gradient, loss, counts, output) in enumerate(columns)
         ], stacks
+
+    def _fit_offsets(
+        self, step: StepInput, outputs: Tensor | None, label_counts: LabelCounts
+    ) -> FittedOffsets:
+        if not step.should_fit_offsets or outputs is None or step.batch.labels is None:
+            return step.fitted_offsets
+        return self._loss.fit_offsets(step.fitted_offsets, outputs, step.batch.labels, label_counts)
 
     def _prepare_replay(self, replay: ReplayBatch) -> tuple[Tensor, Tensor]:
         """Return activations and row weights with which no extreme row affects the others."""

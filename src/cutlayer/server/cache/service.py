@@ -196,6 +196,7 @@ class CacheService:
         record, blocks = local.version.clients.get(client), local.get_blocks(client)
         if record and record.state != "active":
             return None
+        entry = local.version.ledger.get(client, EMPTY_ENTRY)
         return ClientCache(
             readable_blocks=tuple(
                 ReadableBlock(block, key.secret)
@@ -206,7 +207,8 @@ class CacheService:
             block_count=len(blocks),
             listed_row_count=sum(block.row_count for block in blocks),
             queued_row_count=local.queue.count_rows(client),
-            label_counts=local.version.ledger.get(client, EMPTY_ENTRY).label_counts,
+            label_counts=entry.label_counts,
+            fitted_offsets=entry.get_fitted_offsets(),
         )
 
 

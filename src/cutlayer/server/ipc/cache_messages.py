@@ -57,6 +57,7 @@ class ClientCache(msgspec.Struct, frozen=True):
     listed_row_count: int = 0
     queued_row_count: int = 0
     label_counts: tuple[int, ...] = ()
+    fitted_offsets: tuple[float, ...] = ()
 
 
 class CacheUpdate(_CacheMessage, frozen=True):

@@ -113,6 +113,7 @@ class Admitted(_WorkerMessage, frozen=True):
     entry: LedgerEntry
     move_to: int | None
     reference_scaling: InputScaling | None = None  # Only if `entry` has no scaling.
+    can_store_offsets: bool = False
 
 
 class Failed(_WorkerMessage, frozen=True):

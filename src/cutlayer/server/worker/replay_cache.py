@@ -12,6 +12,7 @@ import msgspec
 import numpy as np
 import torch
 from msgspec.structs import replace
+from torch.nn.utils.rnn import pad_sequence
 
 from cutlayer.model.batch_size import REFERENCE_BATCH_SIZE
 from cutlayer.model.input_scaling import scale_activations
@@ -191,6 +192,7 @@ class WorkerCache:
         owners = [cache for owner in rows.owners if (cache := self._clients[owner])]
         if len(owners) < len(rows.owners):  # One left or was suspended while this thread read.
             return None
+        offsets = [torch.tensor(owner.fitted_offsets) for owner in owners]
         return ReplayBatch(
             activations=view_as_tensor(rows.activations),
             teacher_outputs=torch.from_numpy(rows.teacher_outputs),
@@ -198,6 +200,9 @@ class WorkerCache:
             owner_label_counts=torch.tensor([owner.label_counts for owner in owners]).float(),
             weights=torch.full((len(owners),), row_weight / REFERENCE_BATCH_SIZE),
             is_teacher_stale=torch.tensor(list(map(self.is_rolled_back, rows.teacher_versions))),
+            owner_offsets=pad_sequence(offsets, batch_first=True)
+            if any(map(len, offsets))
+            else None,
         )
 
     def select_rows(

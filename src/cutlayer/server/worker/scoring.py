@@ -95,7 +95,9 @@ class ClientScorer:
             is_stale = torch.tensor(list(map(self._cache.is_rolled_back, rows.teacher_versions)))
             baseline = outputs.where(is_stale[:, None], torch.from_numpy(rows.teacher_outputs))
             loss = create_builtin_loss(self.settings)
-            labeled = LabeledRows(loss, torch.from_numpy(rows.targets), cache.label_counts)
+            labeled = LabeledRows(
+                loss, torch.from_numpy(rows.targets), cache.label_counts, cache.fitted_offsets
+            )
             evaluation = CacheEvaluation(
                 client,
                 self._link.version.number,

@@ -136,6 +136,7 @@ class Enrollment:
             last_step_id=entry.step_id,
             recent_digests=entry.get_short_digests().hex(),
             label_counts=entry.label_counts,
+            fitted_offsets=entry.get_fitted_offsets(),
             sample_count=entry.sample_count,
             version=version.number,
             receipt=create_receipt(node.directory.receipt_key, version.number),

@@ -28,7 +28,7 @@ from cutlayer.server.node.steps.receipts import create_receipt, read_receipt
 from cutlayer.server.node.steps.routing import Gauges, LoadBalancer
 from cutlayer.server.node.steps.statistics import StepStatistics
 from cutlayer.server.node.supervision.worker_pool import WorkerHandle, WorkerPool
-from cutlayer.state.ledger import EMPTY_ENTRY, find_reference_scaling
+from cutlayer.state.ledger import EMPTY_ENTRY, FITTED_OFFSETS_FEATURE_LEVEL, find_reference_scaling
 from cutlayer.state.version import Tensors, Version
 from cutlayer.tail.merge import MergeRule
 
@@ -226,7 +226,10 @@ class StepService:
             move_to = self.router.choose_move(client, worker.index, workers, self._serving_peers)
         entry = answer.version.ledger.get(client, EMPTY_ENTRY)
         reference = None if entry.input_scaling else find_reference_scaling(answer.version.ledger)
-        worker.channel.send(Admitted(request.request_id, is_new, entry, move_to, reference))
+        can_store_offsets = answer.version.feature_level >= FITTED_OFFSETS_FEATURE_LEVEL
+        worker.channel.send(
+            Admitted(request.request_id, is_new, entry, move_to, reference, can_store_offsets)
+        )
 
     def _publish_version(self, publish: actions.Publish) -> None:
         self._statistics.record_commit(publish.request_ids, publish.version)

@@ -10,9 +10,10 @@ from functools import partial
 from typing import TypeVar
 
 import torch
+from msgspec import UNSET
 
 from cutlayer.model.layout import FlatArray
-from cutlayer.model.losses import LabelCounts
+from cutlayer.model.losses import FittedOffsets, LabelCounts
 from cutlayer.protocol.errors import InvalidBatchError, UnavailableError
 from cutlayer.protocol.records import InputScaling, Restore
 from cutlayer.protocol.tensors import Batch
@@ -130,11 +131,15 @@ class ComputeQueue:
         scaling: InputScaling | None = None,
         reference_rms: float = 0.0,
         *,
+        fitted_offsets: FittedOffsets = (),
+        should_fit_offsets: bool = False,
         finish_tag: float = 0.0,
     ) -> tuple[StepOutput, Step]:
         """Take the local step, and hand its gradient to the node."""
         row_count = len(batch.activations)
-        inputs = StepInput(batch, label_counts, scaling, reference_rms)
+        inputs = StepInput(
+            batch, label_counts, scaling, reference_rms, fitted_offsets, should_fit_offsets
+        )
         queued = _QueuedStep(row_count, request, client, step_id, inputs)
         try:
             await self._compute_member(queued, finish_tag)
@@ -289,6 +294,7 @@ class ComputeQueue:
             clipped=output.clipped,
             time=time.time(),
             input_scaling=output.scaling,
+            fitted_offsets=output.fitted_offsets or UNSET,
         )
         self._slots.add_step(queued.request.request_id, step)
         queued.result.set_result((output, step))

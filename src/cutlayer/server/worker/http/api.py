@@ -62,7 +62,8 @@ class HttpApi:
                 return await self._forward_to_node(request, identity)
             require_role(identity, "client")
             was_acknowledged = request.headers.get(api.ACKNOWLEDGED_HEADER) == "true"
-            caller = Caller(identity, _get_receipt(request), was_acknowledged)
+            applies_offsets = request.headers.get(api.FIT_OFFSETS_HEADER) == "true"
+            caller = Caller(identity, _get_receipt(request), was_acknowledged, applies_offsets)
             self._batches.record_caller(caller)
             if request.path == _STREAM_PATH:
                 _send_continue(request)

@@ -51,11 +51,15 @@ logger = logging.getLogger(__name__)
 
 @dataclass(frozen=True)
 class Caller:
-    """What a request's certificate and headers say of its client."""
+    """What a request's certificate and headers say of its client.
+
+    Only a client that `applies_offsets` to releases and exports gets fitted offsets.
+    """
 
     identity: Identity
     receipt: str
     was_acknowledged: bool
+    applies_offsets: bool = False
 
 
 @dataclass(eq=False)
@@ -76,6 +80,7 @@ class BatchJob:
     computed_at: float = 0.0
     entry: LedgerEntry = EMPTY_ENTRY
     reference_scaling: InputScaling | None = None
+    should_fit_offsets: bool = False
     has_trained: bool = False
     cache_rows: Selection | None = None
     loss: float = 0.0
@@ -234,6 +239,7 @@ class BatchService:
             raise errors.UnavailableError("not applied: the task's settings have just changed")
         job.entry, job.move_to = admitted.entry, admitted.move_to
         job.reference_scaling = admitted.reference_scaling
+        job.should_fit_offsets = admitted.can_store_offsets and job.caller.applies_offsets
         with _report_lack_of_memory(errors.OutcomeUnknownError, "outcome unknown"):
             if admitted.is_new:
                 return await self._train_batch(job, batch, previous), self._link.version
@@ -298,6 +304,8 @@ class BatchService:
                 job.entry.label_counts,
                 job.entry.input_scaling,
                 job.reference_scaling.expected_rms if job.reference_scaling else 0.0,
+                fitted_offsets=job.entry.get_fitted_offsets(),
+                should_fit_offsets=job.should_fit_offsets,
                 finish_tag=job.credit.finish_tag,
             )
         except BaseException:
@@ -330,13 +338,18 @@ class BatchService:
                 activations=batch.activations,
                 scaling=scaling,
                 label_counts=job.entry.label_counts,
+                fitted_offsets=job.entry.get_fitted_offsets(),
             )
             outputs, version = await self._queue.run_committed(
                 row_count, predict, is_retryable=True, finish_tag=finish_tag
             )
             return encode_tensor("outputs", outputs, "float32"), version
         recompute = partial(
-            Replica.recompute, batch=batch, label_counts=job.entry.label_counts, scaling=scaling
+            Replica.recompute,
+            batch=batch,
+            label_counts=job.entry.label_counts,
+            scaling=scaling,
+            fitted_offsets=job.entry.get_fitted_offsets(),
         )
         output, version = await self._queue.run_committed(
             row_count, recompute, is_retryable=True, finish_tag=finish_tag
