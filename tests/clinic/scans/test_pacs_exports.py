@@ -338,9 +338,9 @@ def test_a_further_finding_is_selected_with_the_image_above_it(read):
     [
         ["image,label,patient,site", "a,Edema,P1,north", ",Infiltration,,south"],
         ["image,label,patient,site", "a,Edema,P1,north", ",Infiltration,P2,"],
-        ["image,Edema,Infiltration,patient,site", "a,1,0,P1,north", ",0,1,,"],
+        ["image,Edema,Infiltration,patient,site", "a,1,0,P1,north", ",3,1,,"],
     ],
-    ids=["own_cell", "own_patient", "finding_columns"],
+    ids=["own_cell", "own_patient", "totals"],
 )
 def test_where_removes_a_row_without_an_image_that_is_no_further_finding(read, lines):
     label_file = read(*lines, conditions=["site=north"])

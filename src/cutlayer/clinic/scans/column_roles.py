@@ -139,9 +139,16 @@ class ColumnRoles:
         return messages
 
     def list_attribute_columns(self) -> list[int]:
-        """Return the columns of the patient, the reader, the modality and the view."""
-        columns = [self._role_columns[role] for role in ("patient", "reader", "modality")]
+        """Return the columns of the image, the patient, the reader, the modality and the view."""
+        columns = [self._role_columns[role] for role in ("image", "patient", "reader", "modality")]
         return [column for column in columns if column is not None] + self._view_columns
+
+    def list_label_columns(self) -> list[int]:
+        columns = [self.label_column, *self.finding_columns, *self.no_finding_columns]
+        return [column for column in columns if column is not None]
+
+    def get_label_cells(self, cells: Cells) -> Cells:
+        return [cells[i] if i < len(cells) else "" for i in self.list_label_columns()]
 
     def list_unused_columns(self) -> list[int]:
         used_columns = self._find_used_columns()

@@ -43,6 +43,10 @@ def combine_rows(
     return replace(rows[0], label=label, patient=min(patients.values(), default=""))
 
 
+def collect_labels_and_patients(rows: Sequence[LabelRow]) -> set[tuple[Label, str]]:
+    return {(row.label, normalize_patient_id(row.patient)) for row in rows}
+
+
 def _combine_labels(labels: Sequence[Label], rule: _Rule) -> Label | None:
     """Apply `rule` to each finding. A class needs an absolute majority."""
     if findings := [label for label in labels if isinstance(label, tuple)]:

@@ -64,6 +64,7 @@ class LabelFile:
     """The valid rows, the skipped rows, and notes on how the file was understood.
 
     `excluded_views` maps an image cell to the views outside the task's that any of its rows states.
+    `continued_views` has those of its continuation rows, which describe further films.
     `formula_errors` maps an image cell to the message for an uncalculated formula in its row.
     """
 
@@ -75,7 +76,13 @@ class LabelFile:
     views: ViewSelection
     possible_patient_headers: list[str]
     excluded_views: Mapping[str, set[str]]
+    continued_views: Mapping[str, set[str]]
     formula_errors: Mapping[str, str]
+
+    @property
+    def has_row_per_finding(self) -> bool:
+        """If any cell joins findings, each row is a whole label, and different rows contradict."""
+        return all(row.finding_count <= 1 for row in self.rows)
 
     @property
     def problems(self) -> list[Problem]:

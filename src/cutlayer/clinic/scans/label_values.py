@@ -180,6 +180,14 @@ class ClassNames:
         aliased = [index for key in keys for index in self._other_indices.get(key, ())]
         return [self._indices[key] for key in keys if key in self._indices] + aliased
 
+    def is_known(self, text: str) -> bool:
+        """Return whether a cell names a class or matches an alias, before `resolve_other_names`."""
+        return bool(self.find_named_classes(text)) or any(
+            pattern.fullmatch(key)
+            for pattern, _ in self._patterns
+            for key in self.split_findings(text)
+        )
+
     def means_no_finding(self, text: str) -> bool:
         return normalize_text(text) in _NO_FINDING_NAMES and self.find_index(text) is None
 

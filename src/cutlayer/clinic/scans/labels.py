@@ -2,18 +2,17 @@
 
 import contextlib
 import gc
-import itertools
 from collections import defaultdict
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from pathlib import Path
 
 from cutlayer.clinic.scans.column_roles import ColumnRoles
-from cutlayer.clinic.scans.ditto_marks import resolve_condition_marks, resolve_ditto_marks
+from cutlayer.clinic.scans.continuation_rows import expand_table, reject_continuation_rows
 from cutlayer.clinic.scans.label_rows import LabelFile, LabelOptions, RejectedRow
 from cutlayer.clinic.scans.problems import Problem, RowError
 from cutlayer.clinic.scans.row_filter import compile_condition
 from cutlayer.clinic.scans.row_parser import RowParser
-from cutlayer.clinic.scans.table import Cells, Table, read_table
+from cutlayer.clinic.scans.table import Table, read_table
 from cutlayer.clinic.scans.views import ViewSelection
 from cutlayer.protocol.errors import ConfigurationError
 
@@ -51,19 +50,28 @@ def read_labels(
 
 
 def _parse_table(
-    parser: RowParser, table: Table, options: LabelOptions, views: ViewSelection
+    parser: RowParser, original: Table, options: LabelOptions, views: ViewSelection
 ) -> LabelFile:
-    roles, previous_image = parser.roles, ""
-    truncated_number = max(table.rows, default=0) if table.may_be_truncated else 0
-    roles.select_columns(table)
-    formula_errors = roles.clear_uncalculated_cells(table)
-    ditto_numbers = resolve_ditto_marks(table, roles)
-    errors_by_image = {roles.get_cell(table.rows[n], "image"): e for n, e in formula_errors.items()}
-    excluded_views = _list_excluded_views(roles, table, views)
-    table, notes = _select_rows(parser, table, options.conditions, views, ditto_numbers)
+    roles = parser.roles
+    truncated_number = max(original.rows, default=0) if original.may_be_truncated else 0
+    roles.select_columns(original)
+    formula_errors = roles.clear_uncalculated_cells(original)
+    errors_by_image = {
+        roles.get_cell(original.rows[number], "image"): message
+        for number, message in formula_errors.items()
+    }
+    expanded, continued_numbers = expand_table(original, parser, options, formula_errors)
+    own_numbers = expanded.rows.keys() - continued_numbers
+    table, notes = _select_rows(roles, expanded, options.conditions, views)
+    _restore_label_cells(roles, table, original, own_numbers & table.rows.keys())
     notes += parser.inspect_labels(table)
     image_header = roles.get_cell(table.header, "image")
-    patient_headers = roles.list_possible_patient_headers(table)
+    image_rows = {
+        number: cells
+        for number, cells in table.rows.items()
+        if roles.get_cell(original.rows[number], "image")
+    }
+    patient_headers = roles.list_possible_patient_headers(Table(table.header, image_rows))
     label_file = LabelFile(
         rows=[],
         rejected_rows=[],
@@ -72,12 +80,11 @@ def _parse_table(
         reader_rule=options.reader_rule,
         views=views,
         possible_patient_headers=patient_headers,
-        excluded_views=excluded_views,
+        excluded_views=_list_excluded_views(roles, expanded, own_numbers, views),
+        continued_views=_list_excluded_views(roles, expanded, continued_numbers, views),
         formula_errors=errors_by_image,
     )
     for number, cells in table.rows.items():
-        image = roles.get_cell(cells, "image")
-        previous_image = image or previous_image
         try:
             if number in formula_errors:
                 raise RowError("invalid_label", formula_errors[number])
@@ -85,38 +92,28 @@ def _parse_table(
         except RowError as error:
             roles.refuse_other_header(number, cells)
             class_indices = parser.find_possible_classes(cells)
-            may_have_finding = class_indices or number in formula_errors
-            if may_have_finding and (parser.has_named_findings or number in ditto_numbers):
-                image = previous_image  # A further finding may leave the image cell empty.
+            image = roles.get_cell(cells, "image")
             problem = Problem(number, error.reason, str(error))
             label_file.rejected_rows.append(RejectedRow(problem, image, class_indices))
+    reject_continuation_rows(label_file, continued_numbers)
     parser.check_named_findings(table, label_file.rows)
     parser.check_finding_columns(table, label_file.rows)
     return label_file
 
 
 def _list_excluded_views(
-    roles: ColumnRoles, table: Table, views: ViewSelection
+    roles: ColumnRoles, table: Table, numbers: Iterable[int], views: ViewSelection
 ) -> dict[str, set[str]]:
     excluded_views = defaultdict(set)
-    for cells in table.rows.values():
+    for cells in map(table.rows.__getitem__, numbers):
         if (view := views.find_excluded_view(roles.get_views(cells))) is not None:
             excluded_views[roles.get_cell(cells, "image")].add(view)
     return dict(excluded_views)
 
 
 def _select_rows(
-    parser: RowParser,
-    table: Table,
-    conditions: Sequence[str],
-    views: ViewSelection,
-    ditto_numbers: set[int],
+    roles: ColumnRoles, table: Table, conditions: Sequence[str], views: ViewSelection
 ) -> tuple[Table, list[str]]:
-    roles = parser.roles
-    resolved = resolve_condition_marks(table, roles, conditions)
-    image_rows = _find_continued_rows(roles, resolved)
-    if not parser.has_named_findings:
-        image_rows = {number: image_rows[number] for number in image_rows.keys() & ditto_numbers}
     tests = {
         f"--where {text!r}": compile_condition(text, table.header, roles.check_encoding)
         for text in conditions
@@ -126,40 +123,19 @@ def _select_rows(
     )
     rows, notes = dict(table.rows), []
     for name, is_selected in tests.items():
-        numbers = []
-        for number in rows:
-            cells = resolved.rows[number]
-            if (above := image_rows.get(number)) is None:
-                is_kept = is_selected(cells)
-            else:
-                pairs = itertools.zip_longest(cells, above, fillvalue="")
-                is_kept = is_selected(above) and is_selected([own or cell for own, cell in pairs])
-            if not is_kept:
-                numbers.append(number)
+        numbers = [number for number, cells in rows.items() if not is_selected(cells)]
         if numbers:
             notes.append(f"{len(numbers)} rows, such as {numbers[:3]}, are left out by {name}.")
         for number in numbers:
             roles.refuse_other_header(number, rows.pop(number))
-    # A mark in a column without a role must not look like a second value of that column.
-    unused_columns = set(roles.list_unused_columns())
-    for number, cells in rows.items():
-        if (resolved_cells := resolved.rows[number]) is not cells:
-            rows[number] = [
-                resolved_cells[i] if i in unused_columns else cell for i, cell in enumerate(cells)
-            ]
     return Table(table.header, rows), notes
 
 
-def _find_continued_rows(roles: ColumnRoles, table: Table) -> dict[int, Cells]:
-    """Map the number of each row that may hold a further finding to the cells of its image's row.
-
-    Such a row has no image cell, and no patient other than that of the image above it.
-    """
-    image_rows: dict[int, Cells] = {}
-    above = None
-    for number, cells in table.rows.items():
-        if roles.get_cell(cells, "image"):
-            above = cells
-        elif above and roles.get_cell(cells, "patient") in ("", roles.get_cell(above, "patient")):
-            image_rows[number] = above
-    return image_rows
+def _restore_label_cells(
+    roles: ColumnRoles, table: Table, original: Table, numbers: Iterable[int]
+) -> None:
+    """A label that trains is never taken from another row, since `same` may be a class."""
+    columns = roles.list_label_columns()
+    for number in numbers:
+        if (cells := table.rows[number]) is not (own := original.rows[number]):
+            table.rows[number] = [own[i] if i in columns else cell for i, cell in enumerate(cells)]

@@ -28,6 +28,8 @@ from cutlayer.clinic.scans.problems import RowError
 from cutlayer.clinic.scans.table import Cells, Table
 from cutlayer.protocol.errors import ConfigurationError
 
+EMPTY_IMAGE_MESSAGE = "the image cell is empty or a ditto mark; write the image in every row"
+
 _RUN_LENGTH_MASK = re.compile(r"(?=.*\d\d)\d+ [1-9]\d*( \d+ [1-9]\d*)*")
 _INDEX_HEADER = r"((is|has)?{}|class|labels?|findings?|target|category|y|name|id|index)+"
 _ROUNDED_NUMBER = re.compile(r"\d([.,]\d+)?[eE]\+\d+")
@@ -101,6 +103,29 @@ class RowParser:
         )
         return indices
 
+    def names_finding(self, text: str) -> bool:
+        return (
+            self.has_named_findings
+            and not text.isdecimal()
+            and self._classes.find_index(text) is not None
+        )
+
+    def may_add_finding(self, cells: Cells) -> bool:
+        if self.has_named_findings:
+            return self._classes.count_findings(self.roles.get_cell(cells, "label")) > 0
+        return self._is_multilabel and bool(self.find_possible_classes(cells))
+
+    def has_totals(self, cells: Cells) -> bool:
+        """Return whether a label cell has a number that is no class and no value of a finding."""
+        label = self.roles.get_cell(cells, "label")
+        indices = range(len(self._class_names) if self._classes.accepts_indices else 0)
+        return normalize_text(label) not in map(str, indices) and any(
+            re.search(r"\b\d", cell)
+            and normalize_text(cell) not in self._values
+            and not (self._classes.is_known(cell) or _RUN_LENGTH_MASK.fullmatch(cell))
+            for cell in self.roles.get_label_cells(cells)
+        )
+
     def parse_row(self, number: int, cells: Cells, may_be_truncated: bool) -> LabelRow:
         if may_be_truncated and self._ends_within_labels(cells):
             raise RowError(
@@ -120,7 +145,7 @@ class RowParser:
                 "away; export the table again, with that column formatted as text"
             )
         if not image:
-            raise RowError("missing_image", "the image cell is empty or a ditto mark")
+            raise RowError("missing_image", EMPTY_IMAGE_MESSAGE)
         label: Label
         finding_count = 0
         if self.roles.label_column is None:
@@ -150,7 +175,7 @@ class RowParser:
         column = (self.roles.label_column or 0) + 1
         cell = "".join(cells[column : column + 1])
         may_be_shifted = len(cells) > header_length or column == self.roles.patient_column
-        if may_be_shifted and not cell.isdecimal() and self._classes.find_index(cell) is not None:
+        if may_be_shifted and self.names_finding(cell):
             raise RowError("malformed_row", f"the finding {cell!r} follows its label; {remedy}")
 
     def _ends_within_labels(self, cells: Cells) -> bool:

@@ -8,7 +8,7 @@ from pathlib import Path
 import xxhash
 
 from cutlayer.clinic.scans.class_coverage import ListedImage
-from cutlayer.clinic.scans.combination import combine_rows
+from cutlayer.clinic.scans.combination import collect_labels_and_patients, combine_rows
 from cutlayer.clinic.scans.headers import FileHeader
 from cutlayer.clinic.scans.image_cache import CachedImage, ImageCache
 from cutlayer.clinic.scans.image_directory import ImageDirectory
@@ -159,7 +159,9 @@ def _list_stated_views(
     messages = {}
     for row in label_file.rows:
         names = _list_names(matches[row.image])
-        excluded_views = label_file.excluded_views.get(row.image)
+        excluded_views = label_file.excluded_views.get(row.image, set())
+        if len(names) > 1:
+            excluded_views = excluded_views.union(label_file.continued_views.get(row.image, ()))
         for name in names:
             own_view = headers[name].view
             if label_file.views.is_accepted(own_view) is None and (excluded_views or names[1:]):
@@ -183,8 +185,7 @@ def _select_one_row_per_image(
     notes: list[str],
 ) -> dict[str, LabelRow]:
     """Combine the rows of each image, and append what happened to `problems` and `notes`."""
-    # If any cell joins findings, each row is a complete label, and different rows contradict.
-    has_row_per_finding = all(row.finding_count <= 1 for row in label_file.rows)
+    has_row_per_finding = label_file.has_row_per_finding
     accepted_rows, combined_names = {}, []
     for name, rows in rows_by_name.items():
         if len(rows) == 1:
@@ -310,7 +311,7 @@ def _list_images(
 
 
 def _report_repeated_rows(name: str, rows: Sequence[LabelRow]) -> list[Problem]:
-    if len({(row.label, normalize_patient_id(row.patient)) for row in rows}) == 1:
+    if len(collect_labels_and_patients(rows)) == 1:
         message = f"image {name!r} is already in row {rows[0].number}"
         return [Problem(row.number, "duplicate_row", message) for row in rows[1:]]
     numbers = [row.number for row in rows[:10]]

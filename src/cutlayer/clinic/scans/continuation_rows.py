@@ -1,0 +1,104 @@
+"""Rows without an image of their own that may describe the image above them."""
+
+import itertools
+from collections.abc import Container, Sequence
+
+from cutlayer.clinic.scans.combination import collect_labels_and_patients, combine_rows
+from cutlayer.clinic.scans.ditto_marks import resolve_ditto_marks
+from cutlayer.clinic.scans.label_rows import LabelFile, LabelOptions, LabelRow, RejectedRow
+from cutlayer.clinic.scans.label_values import Label, list_class_indices
+from cutlayer.clinic.scans.patients import are_different_patients
+from cutlayer.clinic.scans.problems import Problem
+from cutlayer.clinic.scans.row_parser import EMPTY_IMAGE_MESSAGE, RowParser
+from cutlayer.clinic.scans.table import Cells, Table
+
+
+def expand_table(
+    table: Table, parser: RowParser, options: LabelOptions, formula_numbers: Container[int]
+) -> tuple[Table, set[int]]:
+    """Return `table` written out, and the numbers of its continuation rows.
+
+    Ditto marks are resolved, and a continuation row's empty cells are read as merged cells.
+    """
+    roles, label_columns = parser.roles, parser.roles.list_label_columns()
+    expanded = resolve_ditto_marks(table, roles, options.conditions)
+    numbers = set()
+    first = above = Cells()
+    for number, cells in expanded.rows.items():
+        image = roles.get_cell(cells, "image")
+        if image and image == roles.get_cell(table.rows[number], "image"):
+            first = above = cells
+        elif above and (image or _may_continue(parser, cells, above, number in formula_numbers)):
+            # In a column that the image's first row leaves empty, an empty cell is a value.
+            columns = {i for i, cell in enumerate(first) if cell}.difference(label_columns)
+            is_healthy = options.blank_rows == "healthy" and _has_other_reader(parser, cells, above)
+            if not (is_healthy or any(roles.get_label_cells(cells))):
+                columns.update(label_columns)
+            pairs = enumerate(itertools.zip_longest(cells, above, fillvalue=""))
+            above = [own or (cell if i in columns else "") for i, (own, cell) in pairs]
+            expanded.rows[number] = above
+            numbers.add(number)
+    return expanded, numbers
+
+
+def _has_other_reader(parser: RowParser, cells: Cells, above: Cells) -> bool:
+    get_cell = parser.roles.get_cell
+    return get_cell(cells, "reader") not in ("", get_cell(above, "reader"))
+
+
+def _may_continue(parser: RowParser, cells: Cells, above: Cells, has_formula: bool) -> bool:
+    """Return False if `cells`, with an empty image cell, are totals or a record without a film."""
+    roles = parser.roles
+    patient, patient_above = roles.get_cell(cells, "patient"), roles.get_cell(above, "patient")
+    # An unquoted separator can shift a finding into the patient cell.
+    if are_different_patients(patient, patient_above) and not parser.names_finding(patient):
+        return False
+    if parser.has_totals(cells) or roles.is_further_header(above):
+        return False
+    if _has_other_reader(parser, cells, above):
+        return True
+    if has_formula:
+        return parser.has_named_findings
+    if not any(labels := roles.get_label_cells(cells)) or labels == roles.get_label_cells(above):
+        return True
+    if not parser.may_add_finding(cells):
+        return False  # One reader would contradict the row above.
+    if parser.has_named_findings or (patient_above and not patient):
+        return True
+    # A column per finding needs no second row, so another name or date marks another record.
+    role_columns = {*roles.list_label_columns(), *roles.list_attribute_columns()}
+    pairs = enumerate(itertools.zip_longest(cells, above, fillvalue=""))
+    return all(own in ("", cell) for i, (own, cell) in pairs if i not in role_columns)
+
+
+def reject_continuation_rows(label_file: LabelFile, numbers: Container[int]) -> None:
+    """Reject the valid rows with these `numbers`, since each may also mean an unnamed image.
+
+    If they change their image's label or patient, they keep its name, which skips the image.
+    """
+    has_row_per_finding = label_file.has_row_per_finding
+
+    def combine_labels(rows: Sequence[LabelRow]) -> set[tuple[Label, str]]:
+        combined = combine_rows(rows, has_row_per_finding, label_file.reader_rule)
+        return collect_labels_and_patients([combined] if combined else rows)
+
+    rows_by_image = {
+        row.image: list[LabelRow]() for row in label_file.rows if row.number in numbers
+    }
+    for row in label_file.rows:
+        if row.image in rows_by_image:
+            rows_by_image[row.image].append(row)
+    for image, rows in rows_by_image.items():
+        own_rows = [row for row in rows if row.number not in numbers]
+        is_changed = combine_labels(rows) != combine_labels(own_rows)
+        label_file.rejected_rows.extend(
+            RejectedRow(
+                Problem(row.number, "missing_image", EMPTY_IMAGE_MESSAGE),
+                image if is_changed else "",
+                set(list_class_indices(row.label) if is_changed else ()),
+            )
+            for row in rows
+            if row.number in numbers
+        )
+    label_file.rows[:] = [row for row in label_file.rows if row.number not in numbers]
+    label_file.rejected_rows.sort(key=lambda row: row.problem.row)

@@ -1,0 +1,196 @@
+import csv
+import itertools
+import random
+
+import pytest
+
+from cutlayer.clinic.scans.image_directory import ImageDirectory
+from cutlayer.clinic.scans.labels import LabelOptions, read_labels
+from cutlayer.clinic.scans.samples import collect_samples
+from cutlayer.protocol.errors import ConfigurationError
+from tests.clinic.scans.test_samples import cache, decoded_paths  # noqa: F401
+from tests.scan_files import write_png
+
+CLASSES = ("Edema", "Effusion")
+STUDY_COUNT = 8
+TABLE_COUNT = 300
+MARK = "〃"
+
+
+@pytest.fixture
+def collect(tmp_path, cache):  # noqa: F811
+    for index in range(STUDY_COUNT):
+        for name in (f"f{index}.png", f"S{index}/IM1.png", f"S{index}/IM2.png"):
+            write_png(tmp_path / "images" / name)
+    directory, path = ImageDirectory(tmp_path / "images"), tmp_path / "labels.csv"
+
+    def collect_rows(rows, is_multilabel=True, **options):
+        with path.open("w", encoding="utf-8") as file:
+            csv.writer(file).writerows(r.split(",") if isinstance(r, str) else r for r in rows)
+        options = LabelOptions(**{"blank": "negative", "unreported": "negative"} | options)
+        return collect_samples(read_labels(path, CLASSES, is_multilabel, options), directory, cache)
+
+    return collect_rows
+
+
+def get_results(inventory):
+    return {sample.name: (sample.label, sample.patient) for sample in inventory.samples}
+
+
+def create_table(generator):
+    """Return a header and rows that are written out, and the options for reading them."""
+    choose = generator.choice
+    is_multilabel, image_format = choose([True, True, False]), choose(["f{}.png", "S{}"])
+    optional = ["reader", "view", "qc", choose(["patient", "patient", "Hospital No"])]
+    header = ["image", *choose([["label"], CLASSES]), *choose([[], [], [], ["seen"]])]
+    header += [name for name in optional if generator.random() < 0.6]
+    generator.shuffle(header)
+    rows, labels = [header], [*CLASSES, *["No Finding"] * is_multilabel]
+    for index in range(STUDY_COUNT):
+        view = choose(["PA", "PA", "AP", "lateral"])
+        labels_by_reader = {}
+        for _ in range(choose([1, 1, 2, 3])):
+            reader = choose(["R1", "R2", "R3"]) if "reader" in header else ""
+            label = labels_by_reader.setdefault(reader, choose([*labels * 10, "Efusion"]))
+            if is_multilabel and "label" in header and label in CLASSES:
+                label = choose(CLASSES)  # A reader's findings add up.
+            if image_format == "S{}":
+                view = choose(["PA", "PA", "AP", "lateral"])
+            cells = {
+                "image": image_format.format(index),
+                "label": label,
+                "reader": reader,
+                "view": view,
+                "qc": choose(["ok", "ok", "ok", "bad"]),
+                "seen": choose(["yes", "no"]),
+                **dict.fromkeys(["patient", "Hospital No"], f"H{1000 + index // 2}"),
+                **{name: str(int(name == label)) for name in CLASSES},
+            }
+            rows.append([cells[name] for name in header])
+    return rows, {
+        "is_multilabel": is_multilabel,
+        "reader_rule": choose(["any", "majority"]),
+        "conditions": choose([[], ["qc=ok"], ["qc!=bad"]]) if "qc" in header else [],
+    }
+
+
+def abbreviate_table(generator, rows, marks):
+    """Replace repeated cells. Only a row without an image cell has further empty cells."""
+    image_column, abbreviated = rows[0].index("image"), rows[:2]
+    for above, row in itertools.pairwise(rows[1:]):
+        cells = [
+            generator.choice(marks) if cell == other and generator.random() < 0.8 else cell
+            for cell, other in zip(row, above, strict=True)
+        ]
+        if cells[image_column] == row[image_column]:
+            cells = [cell or own for cell, own in zip(cells, row, strict=True)]
+        columns = [i for i, name in enumerate(rows[0]) if name in CLASSES]
+        if any(cells[i] for i in columns):  # Beside a value, --blank defines an empty cell.
+            cells = [cell or (row[i] if i in columns else "") for i, cell in enumerate(cells)]
+        abbreviated.append(cells)
+    return abbreviated
+
+
+@pytest.mark.parametrize("marks", [[MARK], [""], [MARK, ""]], ids=["ditto", "merged", "mixed"])
+def test_abbreviated_table_gives_no_other_label_or_patient(collect, marks):
+    expected_count = actual_count = 0
+    for seed in range(TABLE_COUNT):
+        generator = random.Random(seed)
+        rows, options = create_table(generator)
+        # The checks of unused columns count valid rows. The next test covers them.
+        options["ignored_columns"] = ["seen", "qc", "Hospital No"]
+        expected = get_results(collect(rows, **options))
+        expected_count += len(expected)
+        inventory = collect(abbreviate_table(generator, rows, marks), **options)
+        actual = get_results(inventory)
+        actual_count += len(actual)
+        assert actual.items() <= expected.items(), seed
+        assert actual == expected or inventory.problems, seed
+    assert actual_count > expected_count / 3 > TABLE_COUNT
+
+
+def test_ditto_marks_outside_the_image_and_labels_change_nothing(collect):
+    def get_outcome(rows, options):
+        try:
+            inventory = collect(rows, **options)
+        except ConfigurationError as error:
+            return str(error)
+        return get_results(inventory), inventory.problems
+
+    for seed in range(TABLE_COUNT):
+        generator = random.Random(seed)
+        rows, options = create_table(generator)
+        columns = [i for i, name in enumerate(rows[0]) if name in ("image", "label", *CLASSES)]
+        abbreviated = [
+            [row[i] if i in columns else cell for i, cell in enumerate(cells)]
+            for row, cells in zip(rows, abbreviate_table(generator, rows, [MARK]), strict=True)
+        ]
+        assert get_outcome(abbreviated, options) == get_outcome(rows, options), seed
+
+
+@pytest.mark.parametrize(
+    ("rows", "options"),
+    [
+        (["image,Edema,Effusion", "f0.png,1,0", ",12,1"], {}),
+        (["image,reader,Edema,Effusion", "f0.png,R1,1,0", ",Total,12,1"], {}),
+        (["image,Edema,Effusion,age", "f0.png,1,0,50", ",0,1,61"], {}),
+        (["image,label", "f0.png,Edema", ",No Finding"], {}),
+        (["image,label", "f0.png,Edema", ",Effusion"], {"is_multilabel": False}),
+        (["image,label,patient,reader", "f0.png,Edema,P1,R1", ",Effusion,P2,R2"], {}),
+        (["image,label,view", "f0.png,Edema,PA", ",Edema,lateral"], {}),
+        (["image,label,view", "S0,Edema,PA", ",,AP"], {}),
+        (["image,label,note", "f0.png,Edema,", ",,checked", "f1.png,,"], {"blank_rows": "healthy"}),
+        (["image,label,reader", "f0.png,Edema,R1", ",No Finding,R2"], {}),
+        (["image,label", "f0.png,Edema", ",Hernia"], {"ignores_other_findings": True}),
+    ],
+)
+def test_row_without_an_image_that_changes_no_label_skips_nothing(collect, rows, options):
+    assert collect(rows, **options).count_classes(CLASSES)["Edema"] > 0
+
+
+@pytest.mark.parametrize(
+    ("rows", "options"),
+    [
+        (["image,label", "f0.png,Edema", ",Fluid/grade 2"], {"aliases": {"Fluid/*": "Effusion"}}),
+        (["image,label,patient", "f0.png,Edema,P1", ",Effusion,-"], {}),
+        (["image,label,patient", "f0.png,Edema,P1", ",Edema,Effusion"], {}),
+        (["image,Edema,Effusion", "f0.png,1,0", ",0,1"], {}),
+        (["image,patient,Edema,Effusion,x", "f0.png,P1,1,0,10", ",,0,1,50"], {}),
+        (
+            ["image,label,exclude", "f0.png,Edema,", ",Edema,yes", ",Effusion,"],
+            {"conditions": ["exclude!=yes"]},
+        ),
+        (["image,label,x,y", "f0.png,Edema,1,2", ",Efusion,3,4"], {}),
+        (
+            ["image,label,reader", "f0.png,Edema,R1", ",,R2", ",,R3"],
+            {"blank_rows": "healthy", "reader_rule": "majority"},
+        ),
+    ],
+)
+def test_continuation_row_that_changes_the_label_skips_the_image(collect, rows, options):
+    inventory = collect(rows, **options)
+    assert (inventory.samples, inventory.problems[0].reason) == ([], "conflicting_rows")
+
+
+def test_rows_without_an_image_do_not_affect_the_checks_of_unused_columns(collect):
+    rows = ["image,label,smoker", "f0.png,Edema,yes", ",,no", "f1.png,No Finding,no"]
+    assert len(collect(rows).samples) == 2
+    rows = ["image,label,Hospital No", *(f"f{i}.png,No Finding,H{i // 2}" for i in range(4))]
+    with pytest.raises(ConfigurationError, match="--patient-column"):
+        collect([*rows, ",,H8", ",,H9"])
+
+
+@pytest.mark.parametrize("cell", ["^^^^", "↑↑"])
+def test_repeated_carets_or_arrows_may_be_a_value(collect, cell):
+    rows = ["image,label,crp", "f0.png,Edema,normal", f"f1.png,Edema,{cell}"]
+    with pytest.raises(ConfigurationError, match="write the value out"):
+        collect(rows, conditions=["crp=normal"])
+    assert list(get_results(collect(rows, conditions=["crp=normal", f"crp!={cell}"]))) == ["f0.png"]
+
+
+@pytest.mark.parametrize(
+    ("row", "expected"), [("f1.png,Edema,", ["f1.png", "f2.png"]), (",Edema,", []), ("March,,", [])]
+)
+def test_ditto_mark_repeats_the_empty_cell_of_an_image(collect, row, expected):
+    rows = ["image,label,exclude", "f0.png,Edema,yes", row, f"f2.png,Edema,{MARK}"]
+    assert list(get_results(collect(rows, conditions=["exclude!=yes"]))) == expected
