@@ -194,3 +194,9 @@ def test_repeated_carets_or_arrows_may_be_a_value(collect, cell):
 def test_ditto_mark_repeats_the_empty_cell_of_an_image(collect, row, expected):
     rows = ["image,label,exclude", "f0.png,Edema,yes", row, f"f2.png,Edema,{MARK}"]
     assert list(get_results(collect(rows, conditions=["exclude!=yes"]))) == expected
+
+
+@pytest.mark.xfail(strict=True, reason="in CSV, this merged cell equals a missing patient ID")
+def test_patient_cell_merged_over_two_images(collect):
+    inventory = collect(["patient,image,label", "P1,f0.png,Edema", ",f1.png,Edema"])
+    assert [sample.patient for sample in inventory.samples] == ["P1", "P1"]

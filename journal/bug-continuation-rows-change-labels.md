@@ -1,0 +1,30 @@
+# Rows that continue the row above gave other labels than the table written out
+
+**Found by** an independent test of the clinic's commands, run by a model.
+
+| Symptom, with ditto marks or with merged cells saved as CSV | Cause |
+|---|---|
+| 45 of 45 lateral films trained as PA. | A further row's view was recorded under the empty image cell. |
+| Absent findings trained as positives, and a column of patient IDs was not noticed. | Marks in an unused column were resolved only for `--where`. |
+| An image trained with its first reader's label, against the majority or without a second reader's finding. | Only a further row with a named finding skipped its image. |
+| `--where` read `^^^^` and `↑↑` as the value above. | Only a single `↑` counted as ambiguous. |
+| `--where 'exclude!=yes'` kept 18 rows instead of 72. | A mark under an empty cell took an earlier value. |
+
+**Fix.** The table is written out once, and selection, views and parsing read that copy. An image's rows are then combined with and without
+its continuation rows, and the image is skipped if the results differ. Such a row never trains, because its image may also have been forgotten.
+
+**Failed attempts.**
+
+- Filling empty cells from the image's first row misread a cell that is merged over the second and third rows. The random tables showed it.
+- Letting every row without an image continue would skip good films in an export that lists patients without a film. Totals, another patient
+  and a label that contradicts the same reader therefore make a row separate.
+- With continuation rows in the checks of unused columns, a note in such a row refused the table.
+- A continuation row's view counts only if the image cell names several files. Otherwise a lateral film that was not exported would skip the frontal one.
+
+**Cost.** Without a patient column, a record that lacks its image cannot always be told from a further reader or finding, and now skips
+the image above in more cases. Many of them stop the command until they are deleted.
+
+**Open.** In CSV, a cell that was merged over rows with their own image cells equals a missing value. Filling it would give an unread film another film's label,
+and an unknown patient another's ID, so it stays empty (`test_patient_cell_merged_over_two_images`).
+
+**Tests.** `tests/clinic/scans/test_continuation_rows.py` compares 1,200 seeded tables with their written-out forms. One run of 12,000 passed too.
