@@ -3,7 +3,7 @@
 A loss keeps widening the margin of rows that are already classified correctly. Replay does not
 cancel that gradient, because the tail learns the few replayed rows as exceptions.
 
-A custom loss is never damped: its outputs may be probabilities or scores with any threshold.
+A custom loss is damped only as a `LogitLoss`: other outputs may be scores with any threshold.
 """
 
 from functools import partial
@@ -55,19 +55,24 @@ class RegressionTracker:
 def damp_correct_gradients(
     loss: BuiltinLoss, outputs: Tensor, labels: Tensor, label_counts: Tensor, damping: Tensor
 ) -> Tensor:
-    """Return a copy of `outputs` whose gradient is scaled by 1 - `damping` where it is correct."""
+    """Return a copy of `outputs` whose gradient is scaled by 1 - `damping` where it is correct.
+
+    A class of which the client has no positives is damped in every row. Without offsets, its
+    misclassified negatives would otherwise lower that output until none is left.
+    """
     logits, factors = loss.add_offset(outputs.detach(), label_counts), 1 - damping.to(outputs)
-    outputs = outputs.clone()
+    outputs, is_lacked = outputs.clone(), label_counts[: len(factors)] == 0
     if isinstance(loss, MultilabelLoss):
-        hook = partial(torch.mul, torch.where((logits > 0) == (labels == 1), factors, 1))
+        is_correct = (logits > 0) == (labels == 1)
+        hook = partial(torch.mul, torch.where(is_correct | is_lacked, factors, 1))
     else:
-        hook = partial(_damp_softmax_gradient, logits, labels[:, None], factors)
+        hook = partial(_damp_softmax_gradient, logits, labels[:, None], factors, is_lacked)
     outputs.register_hook(hook)  # type: ignore[no-untyped-call]
     return outputs
 
 
 def _damp_softmax_gradient(
-    logits: Tensor, labels: Tensor, factors: Tensor, gradient: Tensor
+    logits: Tensor, labels: Tensor, factors: Tensor, is_lacked: Tensor, gradient: Tensor
 ) -> Tensor:
     """Scale each class that ranks below the label by the larger of both factors. Rows sum to 0.
 
@@ -75,4 +80,5 @@ def _damp_softmax_gradient(
     """
     is_correct = logits < logits.gather(1, labels)
     damped = torch.where(is_correct, gradient * torch.maximum(factors, factors[labels]), gradient)
+    damped = torch.where(is_lacked, gradient * factors, damped)
     return damped.scatter_add(1, labels, -damped.sum(dim=1, keepdim=True))

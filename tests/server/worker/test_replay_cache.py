@@ -10,7 +10,7 @@ import pytest
 import torch
 
 from cutlayer.protocol.errors import UnavailableError
-from cutlayer.protocol.records import LedgerEntry
+from cutlayer.protocol.records import InputScaling, LedgerEntry
 from cutlayer.protocol.task import ReplaySettings, Task, TaskSettings
 from cutlayer.protocol.tensors import Batch
 from cutlayer.replay.block_store import BlockStore, encrypt_block
@@ -182,6 +182,42 @@ async def test_block_waits_for_a_worker_whose_loads_fail(tmp_path, monkeypatch, 
     blocks = [call.args[0] for call in cache._send_report.call_args_list]
     assert [(each.client, each.teacher_version) for each in blocks] == [("a", 7)] * (not has_left)
     assert len(failures) == 2 * has_left
+
+
+async def test_block_that_exceeds_the_devices_memory_is_computed_in_parts(tmp_path, monkeypatch):
+    monkeypatch.setattr(replay_cache, "_SEAL_RETRY_SECONDS", 0)
+    cache, failed_row_counts = create_cache(tmp_path), []
+
+    def predict(activations, is_teacher):
+        assert len(failed_row_counts) < 10
+        if len(activations) > 4:
+            failed_row_counts.append(len(activations))
+            raise UnavailableError("out of memory")
+        return torch.ones(len(activations), 2)
+
+    async def run_committed(row_count, compute):
+        return compute(Mock(predict=predict)), Mock(number=7)
+
+    cache._queue.run_committed, cache._send_report = run_committed, Mock()
+    rows = cache._codec.quantize_rows(VALUES, np.zeros(32, int))
+    await cache._seal_block("a", 1, rows)
+    assert failed_row_counts == [32, 16, 8]
+    assert (rows["outputs"] == 1).all() and cache._send_report.call_count == 1
+
+
+@pytest.mark.parametrize("mismatch_row_count", [0, 32])
+def test_batch_that_does_not_fit_its_input_gain_is_not_cached(tmp_path, mismatch_row_count):
+    scaling = InputScaling(expected_rms=1.0, mismatch_row_count=mismatch_row_count)
+    batch = Batch(torch.ones(32, 2), torch.zeros(32, dtype=torch.int64), "float32", b"")
+    entry = LedgerEntry(sample_count=64, input_scaling=scaling)
+    selection = create_cache(tmp_path).select_rows("a", batch, entry)
+    assert (selection is None) == bool(mismatch_row_count)
+
+
+def test_owner_without_label_counts_is_replayed_with_one_that_has_them(tmp_path):
+    cache = create_cache(tmp_path)
+    update_clients(cache, {"a": ClientCache(), "b": ClientCache(label_counts=(0, 5))})
+    assert cache._create_batch(ROWS, 1).owner_label_counts[:2].tolist() == [[1, 1], [0, 5]]
 
 
 async def test_rows_queued_in_a_crashed_cache_process_are_collected_again(tmp_path):

@@ -193,11 +193,13 @@ class WorkerCache:
         if len(owners) < len(rows.owners):  # One left or was suspended while this thread read.
             return None
         offsets = [torch.tensor(owner.fitted_offsets) for owner in owners]
+        # Under a custom loss, releases up to 0.5.0 counted no labels.
+        label_counts = [torch.tensor(owner.label_counts).float() for owner in owners]
         return ReplayBatch(
             activations=view_as_tensor(rows.activations),
             teacher_outputs=torch.from_numpy(rows.teacher_outputs),
             targets=torch.from_numpy(rows.targets),
-            owner_label_counts=torch.tensor([owner.label_counts for owner in owners]).float(),
+            owner_label_counts=pad_sequence(label_counts, batch_first=True, padding_value=1),
             weights=torch.full((len(owners),), row_weight / REFERENCE_BATCH_SIZE),
             is_teacher_stale=torch.tensor(list(map(self.is_rolled_back, rows.teacher_versions))),
             owner_offsets=pad_sequence(offsets, batch_first=True)
@@ -215,6 +217,8 @@ class WorkerCache:
         """Return the rows to cache once `batch` commits. The ledger entry `entry` includes it."""
         if not self._ratio or batch.labels is None:
             return None
+        if entry.input_scaling and entry.input_scaling.mismatch_row_count:
+            return None  # Oversized rows would displace the others' gradients in a replay pass.
         labels = batch.labels
         if self._has_custom_loss:
             labels = torch.full((len(labels), self._codec.target_count), UNDIRECTED_TARGET)
@@ -352,22 +356,28 @@ class WorkerCache:
             )
 
     async def _add_committed_views(self, client: str, rows: Rows) -> int | None:
-        """Return the version's number. An overloaded worker retries: no other has these rows."""
+        """Return the version's number. An overloaded worker retries: no other has these rows.
+
+        Each retry halves the rows of a pass, because a whole block may not fit the device.
+        """
+        pass_count = 1
         while self._clients.get(client, ClientCache()):
             try:
-                add_views = partial(self._add_views, rows)
+                add_views = partial(self._add_views, rows, pass_count)
                 return (await self._queue.run_committed(len(rows), add_views))[1].number
             except UnavailableError as error:
                 logger.warning("postponed a cache block of %r: %s", client, error)
+                pass_count = max(1, min(2 * pass_count, len(rows) // 2))  # A tail may need 2 rows.
                 await asyncio.sleep(_SEAL_RETRY_SECONDS)
             except InvalidBatchError as error:
                 logger.warning("skipped a cache block of %r: %s", client, error)
                 break
         return None
 
-    def _add_views(self, rows: Rows, replica: Replica) -> None:
+    def _add_views(self, rows: Rows, pass_count: int, replica: Replica) -> None:
         def predict(activations: Array) -> Floats:
-            outputs = replica.predict(view_as_tensor(activations), is_teacher=True)
+            batches = view_as_tensor(activations).tensor_split(pass_count)
+            outputs = torch.cat([replica.predict(each, is_teacher=True) for each in batches])
             if outputs.shape != rows["outputs"][:, 0].shape:
                 raise InvalidBatchError(f"the tail's outputs have shape {tuple(outputs.shape)}")
             return outputs.numpy()
