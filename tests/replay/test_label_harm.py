@@ -164,6 +164,62 @@ def test_shuffled_labels_are_harmful_once_the_longest_window_is_full(seed):
     assert count_rows_until_harm(outputs, labels[::-1]) in range(2048, 4097)
 
 
+def count_rows_until_harm_without_loss(outputs, labels, has_public_head=True, scale=1.0):
+    """Check a joiner after every 128 rows, while the others' outputs stay at `scale * OUTPUTS`."""
+    tracker = HarmTracker(LABELS, is_multilabel=True, has_public_head=has_public_head)
+    for row_count in range(128, len(labels) + 1, 128):
+        conflicts = find_conflicts(outputs[:row_count], labels[:row_count], is_multilabel=True)
+        if tracker.find_harm(scale * OUTPUTS, OUTPUTS > THRESHOLD, conflicts):
+            return row_count
+    return None
+
+
+@pytest.mark.parametrize(
+    ("known_count", "present_count", "inverted_count", "expected"),
+    [(14, 14, 14, 384), (14, 14, 2, 384), (3, 1, 3, 384), (14, 14, 1, None), (2, 1, 2, None)],
+)
+def test_several_inverted_columns_are_harmful_without_a_loss(
+    known_count, present_count, inverted_count, expected
+):
+    noise, labels = draw_rows(1024, margin=0, seed=1)
+    labels[:, present_count:] = 0
+    outputs = 4 * labels + noise
+    labels[:, :inverted_count], labels[:, known_count:] = 1 - labels[:, :inverted_count], -1
+    assert count_rows_until_harm_without_loss(outputs, labels) == expected
+    assert count_rows_until_harm_without_loss(outputs, labels, has_public_head=False) is None
+
+
+@pytest.mark.parametrize("prevalence", [0.3, 0.8])
+def test_a_confounder_of_several_findings_is_no_harm_without_a_loss(prevalence):
+    """Three outputs are high for children, and only the adults have those findings."""
+    noise, labels = draw_rows(1024, prevalence, margin=0, seed=1)
+    labels[:, :3], labels[:, 3:] = labels[:, [0]], -1
+    outputs = 4 * (labels == 0) + noise * (np.arange(CLASS_COUNT) >= 3)
+    assert list_matches(outputs, labels) == {0: 0, 1: 1, 2: 2}
+    assert count_rows_until_harm_without_loss(outputs, labels) is None
+
+
+@pytest.mark.parametrize("seed", range(5))
+@pytest.mark.parametrize("known_count", [3, CLASS_COUNT])
+def test_shuffled_labels_of_several_classes_are_harmful_without_a_loss(known_count, seed):
+    outputs, labels = draw_rows(4096, seed=seed)
+    labels[:, known_count:] = -1
+    assert count_rows_until_harm_without_loss(outputs, labels[::-1]) in range(2048, 4097)
+    assert count_rows_until_harm_without_loss(outputs, labels[::-1], has_public_head=False) is None
+
+
+@pytest.mark.parametrize(
+    ("effects", "reference_scale"),
+    [([0], 1), ([0.25, 0.25], 1), ([0.35] + [0] * 13, 1), ([0.2, -0.2], 1), ([0] * 14, 1.35)],
+    ids=["one-class", "hard-films", "one-learned-class", "confounder", "memorized-reference"],
+)
+def test_weakly_predicted_labels_are_no_harm_without_a_loss(effects, reference_scale):
+    noise, labels = draw_rows(4096, margin=0, seed=1)
+    outputs = 2 * (noise + labels * np.pad(effects, (0, CLASS_COUNT - len(effects))))
+    labels[:, len(effects) :] = -1
+    assert count_rows_until_harm_without_loss(outputs, labels, scale=reference_scale) is None
+
+
 @pytest.mark.xfail(reason="memorized labels have the effect of harder films", strict=True)
 def test_shuffled_labels_of_a_small_client_are_harmful():
     outputs, labels = draw_rows(512)

@@ -14,7 +14,7 @@ import torch
 from torch import Tensor
 
 from cutlayer.model.batch_size import REFERENCE_BATCH_SIZE
-from cutlayer.model.losses import LabelCounts, create_builtin_loss
+from cutlayer.model.losses import FittedOffsets, LabelCounts, create_builtin_loss
 from cutlayer.protocol.bfloat16 import view_as_tensor
 from cutlayer.protocol.errors import InvalidBatchError, UnavailableError
 from cutlayer.protocol.task import Task
@@ -188,9 +188,11 @@ class LabelMonitor:
         class_indices = range(self._settings.class_count)
         return np.array([any(each[index] for each in counts) for index in class_indices])
 
-    def _create_labeled_rows(self, labels: Floats, label_counts: LabelCounts) -> LabeledRows:
+    def _create_labeled_rows(
+        self, labels: Floats, label_counts: LabelCounts, fitted_offsets: FittedOffsets = ()
+    ) -> LabeledRows:
         loss = create_builtin_loss(self._settings)
-        return LabeledRows(loss, torch.from_numpy(labels), label_counts)
+        return LabeledRows(loss, torch.from_numpy(labels), label_counts, fitted_offsets)
 
     async def _evaluate_episode(
         self, client: str, window: _ClientWindow, episode: _Episode, conflicts: list[Conflict]
@@ -275,7 +277,9 @@ class LabelMonitor:
             if rows := self._cache.sampler.read_held_out_rows(owner, row_count):
                 selected = select_reference_rows(rows.targets[:, indices], max_count)
                 targets.append(rows.targets[selected])
-                labeled = self._create_labeled_rows(targets[-1], caches[owner].label_counts)
+                labeled = self._create_labeled_rows(
+                    targets[-1], caches[owner].label_counts, caches[owner].fitted_offsets
+                )
                 clients.append((view_as_tensor(rows.activations[selected]), labeled))
         if not targets:
             return None
@@ -299,6 +303,10 @@ def _describe_harm(harm: Harm, class_names: Sequence[str]) -> str:
         finding = f"its labels of {name} are the opposite of the tail's predictions"
     else:
         finding = f"its labels of {name} match the tail's predictions of {other_name} instead"
+    if not harm.metric and conflict.is_random:
+        return f"{finding}, as if they belonged to other samples"
+    if not harm.metric and conflict.is_systematic:
+        return f"{finding}, as if 0 and 1 were swapped in several columns"
     if not harm.metric:
         return f"{finding}, as if the classes were swapped"
     contrast = "" if other_name == name else f" against {other_name}"
