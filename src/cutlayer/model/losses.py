@@ -24,8 +24,10 @@ FITTED_PROBABILITY = 0.9
 would only memorize the row."""
 UNDIRECTED_TARGET = 0.5
 """The target of a custom loss's output for which neither a rise nor a fall is always better."""
-OFFSET_LEARNING_RATE = 0.05
-"""A row moves a fitted offset by at most this much, whatever its batch's size."""
+MAX_OFFSET_RATE, MIN_OFFSET_RATE = 0.1, 0.005
+"""A label moves a fitted offset by at most its rate, whatever the size of its batch."""
+OFFSET_DECAY_LABEL_COUNT = 512
+"""The rate is halved after this many labels, so that the last batches do not decide an offset."""
 MAX_FITTED_OFFSET = 8.0
 _MASKED_LOGIT = -1e9
 
@@ -45,13 +47,13 @@ class Loss(ABC):
         return outputs
 
     def add_fitted_offsets(self, outputs: Tensor, offsets: FittedOffsets | Tensor) -> Tensor:
-        """Return a client's outputs, which all other methods except `adjust_predictions` take."""
+        """Return a client's outputs, for the methods that have no parameter for `offsets`."""
         return outputs
 
     def fit_offsets(
         self, offsets: FittedOffsets, outputs: Tensor, labels: Tensor, label_counts: LabelCounts
     ) -> FittedOffsets:
-        """Return a client's offsets after a batch whose `outputs` include `offsets`."""
+        """Return a client's offsets after a batch for which the tail gave `outputs`."""
         return offsets
 
     def adjust_predictions(
@@ -196,13 +198,14 @@ class MultilabelLoss(BuiltinLoss):
         if not self._has_offsets:
             return offsets
         counts = outputs.new_tensor(label_counts)
-        probabilities = self.add_offset(outputs, counts).sigmoid()
+        probabilities = self.add_offset(self.add_fitted_offsets(outputs, offsets), counts).sigmoid()
         weights = torch.where(labels == 1, self.class_weights, 1) / self.class_weights.clamp(min=1)
         weights = weights * (labels >= 0) * _find_trained_findings(counts)
         gradients = (weights * (probabilities - labels)).sum(dim=0)
         # With the curvature, a large batch takes at most a Newton step.
         curvatures = (weights * probabilities * (1 - probabilities)).sum(dim=0)
-        changes = (-gradients / (curvatures + 1 / OFFSET_LEARNING_RATE)).clamp(-1, 1)
+        rates = MAX_OFFSET_RATE / (1 + counts.view(2, -1).sum(dim=0) / OFFSET_DECAY_LABEL_COUNT)
+        changes = (-gradients / (curvatures + 1 / rates.clamp(min=MIN_OFFSET_RATE))).clamp(-1, 1)
         fitted = self.add_fitted_offsets(changes, offsets)
         return tuple(fitted.clamp(-MAX_FITTED_OFFSET, MAX_FITTED_OFFSET).tolist())
 

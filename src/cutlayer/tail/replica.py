@@ -62,9 +62,9 @@ class StepInput:
 class StepOutput:
     """`gradient` is that of the activations, never clipped, or None with `clinic.freeze_head`.
 
-    `label_counts`, `scaling` and `fitted_offsets` include the batch. `outputs` precede its local
-    step, and include the previous fitted offsets. They are None with a custom loss, which has
-    `replay_targets` instead, if they can be derived.
+    `label_counts`, `scaling` and `fitted_offsets` include the batch. `outputs` are the tail's own,
+    before the local step. They are None with a custom loss, which has `replay_targets` instead, if
+    they can be derived.
     """
 
     gradient: Tensor | None
@@ -405,6 +405,7 @@ class Replica:
                     return self._compute_gradients(steps, finite_rows, damping=damping)
                 replay_losses.append(torch.dot(weights, row_losses))
             offsets = [step.fitted_offsets for step in steps]
+            tail_outputs = outputs
             outputs = list(map(self._loss.add_fitted_offsets, outputs, offsets))
             count_tensors = [
                 torch.tensor(counts, dtype=torch.float32, device=self._device)
@@ -437,7 +438,7 @@ class Replica:
             each.clone() if each.untyped_storage().nbytes() > each.nbytes else each
             for each in gradients
         ]
-        outputs = [] if self._task.task.has_custom_loss else outputs
+        outputs = [] if self._task.task.has_custom_loss else tail_outputs
         outputs = [each.detach().to("cpu", torch.float32, copy=True) for each in outputs]
         columns = itertools.zip_longest(steps, gradients, loss_values, label_counts, outputs)
         return [

@@ -1,0 +1,51 @@
+"""How a client's fitted offsets follow its labels."""
+
+import pytest
+import torch
+
+from cutlayer.model.losses import MAX_FITTED_OFFSET, MultilabelLoss
+
+LOSS = MultilabelLoss(True, finding_offsets=True)
+
+
+def fit_rows(outputs, labels, batch_size=32, loss=LOSS, label_counts=()):
+    offsets = ()
+    for batch in zip(outputs.split(batch_size), labels.split(batch_size), strict=True):
+        label_counts = loss.add_label_counts(label_counts, batch[1])
+        offsets = loss.fit_offsets(offsets, *batch, label_counts)
+    return offsets
+
+
+@pytest.mark.parametrize(("batch_size", "class_weight"), [(1, 1), (32, 1), (512, 1), (32, 4)])
+def test_offset_cancels_a_constant_error_of_the_tail(batch_size, class_weight):
+    generator = torch.Generator().manual_seed(0)
+    logits = 2 * torch.randn(4096, 1, generator=generator)
+    labels = torch.bernoulli(logits.sigmoid(), generator=generator)
+    loss = MultilabelLoss(True, [class_weight], finding_offsets=True)
+    outputs = logits + loss.class_weights.log() + 3
+    assert fit_rows(outputs, labels, batch_size, loss) == pytest.approx((-3,), abs=0.2)
+
+
+def test_finding_without_positives_negatives_or_known_labels_has_no_offset():
+    labels = torch.tensor([0.0, 1, -1]).repeat(256, 1)
+    assert fit_rows(torch.tensor([30.0, -30, 5]).repeat(256, 1), labels) == (0, 0, 0)
+
+
+def test_unknown_labels_do_not_move_a_trained_offset():
+    assert fit_rows(torch.ones(32, 1), -torch.ones(32, 1), label_counts=(50, 50)) == (0,)
+
+
+def test_offset_is_bounded_whatever_the_outputs():
+    labels = (torch.arange(4096.0) % 2)[:, None]
+    assert fit_rows(torch.full_like(labels, 1e30), labels) == (-MAX_FITTED_OFFSET,)
+
+
+def test_last_batch_of_positives_hardly_moves_a_trained_clients_offset():
+    [offset] = fit_rows(torch.zeros(32, 1), torch.ones(32, 1), label_counts=(5000, 5000))
+    assert 0 < offset < 0.1
+
+
+def test_task_without_finding_offsets_keeps_but_ignores_them():
+    loss, outputs = MultilabelLoss(True), torch.zeros(4, 1)
+    assert loss.fit_offsets((2.0,), outputs, torch.ones(4, 1), (8, 8)) == (2.0,)
+    assert torch.equal(loss.adjust_predictions(outputs, (8, 8), (2.0,)), outputs)
