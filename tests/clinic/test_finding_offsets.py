@@ -49,7 +49,9 @@ def test_joiner_that_never_labels_a_finding_keeps_that_to_itself(tmp_path):
                 )
                 online = Classifier(description, head, client.predict, counts).predict(activations)
             assert ((online > 0.5) == own_labels).float().mean() > 0.95
-            model = OfflineModel(ModelHeader(description, counts, frozenset()), head, tail)
+            offsets = session.fitted_offsets
+            header = ModelHeader(description, counts, frozenset(), fitted_offsets=offsets)
+            model = OfflineModel(header, head, tail)
             torch.testing.assert_close(model.create_classifier().predict(activations), online)
         assert cluster.admin.get_status().learning_rate == 1
 

@@ -19,6 +19,7 @@ from PIL import Image
 from safetensors.torch import load_file, save_file
 from torch.nn import functional
 
+from cutlayer import Client
 from cutlayer.bench.cluster.local import LocalCluster
 from cutlayer.client.steps import encoded_batch
 from cutlayer.clinic import head_rules, offline_model, trainer
@@ -193,6 +194,8 @@ def measure_errors(case_name, directory):
             trainer, "train", *dataset, "--epochs", 1, "--no-augment", "--json", *case.train_options
         )
         online = predict_probabilities("--state", state)
+        with Client(state) as client:
+            fitted_offsets = torch.tensor(client.get_session().fitted_offsets or 0.0)
         run("export", export, "--admin", cluster.admin_directory)
     finetune = ["finetune", *dataset, "--tail-weights", export, "--output", model]
     run(*finetune, *case.offline_options, "--epochs", 0)
@@ -206,8 +209,8 @@ def measure_errors(case_name, directory):
     parameter_names = [name for name, _ in build_head(description).named_parameters()]
     labels = torch.eye(len(FINDINGS))[classes] if description.is_multilabel else classes
 
-    def compute_plain_step(epoch_count):
-        logits = plain_model.compute_logits(images)
+    def compute_plain_step(epoch_count, offsets=0.0):
+        logits = plain_model.compute_logits(images) + offsets
         probabilities = compute_probabilities(logits, torch.cat([labels] * epoch_count))
         if description.is_multilabel:
             loss = functional.binary_cross_entropy(probabilities, labels)
@@ -227,15 +230,18 @@ def measure_errors(case_name, directory):
     with torch.no_grad():
         logits = plain_model.compute_logits(images)
     logits[:, len(case.class_names) :] = -torch.inf  # The clinic has no image of these classes.
-    expected = compute_probabilities(logits, labels)
+    expected = compute_probabilities(logits + fitted_offsets, labels)
     cosine, norm_ratio = compare_gradients(training_gradients, expected_gradients)
+    _, expected_finetune_gradients, _ = compute_plain_step(2, fitted_offsets)
     return {
         "training loss": abs(json.loads(summary)["loss"] / loss - 1),
         "training gradient direction": 1 - cosine,
         "training gradient norm": abs(norm_ratio - 1),
         "online probabilities": (online - expected).abs().max().item(),
         "offline probabilities": (offline - expected).abs().max().item(),
-        "finetune gradient": compute_relative_error(finetune_gradients, compute_plain_step(2)[1]),
+        "finetune gradient": compute_relative_error(
+            finetune_gradients, expected_finetune_gradients
+        ),
     }
 
 

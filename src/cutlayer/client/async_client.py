@@ -330,7 +330,7 @@ class AsyncClient:
     ) -> tuple[torch.Tensor, float]:
         """Return the gradient and the loss of a labelled batch. Nothing is trained or cached."""
         return await self._sender.send_prediction(
-            batch, None, release.release, release.label_counts
+            batch, None, release.release, release.label_counts, release.fitted_offsets
         )
 
     async def send_step(

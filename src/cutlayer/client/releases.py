@@ -5,14 +5,15 @@ and its label offsets after, so that neither changes with its training nor outli
 """
 
 from pathlib import Path
+from typing import ClassVar
 
 from msgspec.structs import replace
 from torch import Tensor
 
 from cutlayer.client.checked_config import encode_checked_config, read_checked_config
-from cutlayer.deployment.directories import ConfigFile
+from cutlayer.deployment.directories import FORMAT_VERSION, ConfigFile
 from cutlayer.model.input_scaling import scale_activations
-from cutlayer.model.losses import create_builtin_loss
+from cutlayer.model.losses import FittedOffsets, create_builtin_loss
 from cutlayer.protocol.api import SessionReply
 from cutlayer.protocol.errors import AuthenticationError, ConfigurationError
 from cutlayer.protocol.records import InputScaling
@@ -34,19 +35,26 @@ def check_membership(session: SessionReply, release: Release) -> None:
 
 
 class PinnedRelease(ConfigFile, frozen=True, kw_only=True):
+    """Format version 2 has `fitted_offsets`, which earlier releases would ignore."""
+
+    max_format_version: ClassVar[int] = 2
+
     release: Release
     task: TaskSettings
     label_counts: tuple[int, ...]
     input_scaling: InputScaling
+    fitted_offsets: FittedOffsets = ()
 
     @classmethod
     def from_session(cls, session: SessionReply, release: Release) -> "PinnedRelease":
         check_membership(session, release)
         return cls(
+            format_version=cls.max_format_version if session.fitted_offsets else FORMAT_VERSION,
             release=release,
             task=replace(session.task, finding_offsets=release.finding_offsets),
             label_counts=session.label_counts,
             input_scaling=session.get_input_scaling() or InputScaling(),
+            fitted_offsets=session.fitted_offsets,
         )
 
     def scale_activations(self, activations: Tensor) -> Tensor:
@@ -58,7 +66,8 @@ class PinnedRelease(ConfigFile, frozen=True, kw_only=True):
         if self.task.has_custom_loss:
             return outputs
         loss = create_builtin_loss(self.task)
-        return loss.adjust_predictions(outputs.cpu(), self.label_counts).to(outputs.device)
+        adjusted = loss.adjust_predictions(outputs.cpu(), self.label_counts, self.fitted_offsets)
+        return adjusted.to(outputs.device)
 
 
 class PinStore:

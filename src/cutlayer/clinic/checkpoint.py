@@ -20,12 +20,14 @@ from cutlayer.clinic.task_description import TaskDescription
 from cutlayer.clinic.tensor_file import (
     FORMAT_VERSION,
     MUON_FORMAT_VERSION,
+    OFFSETS_FORMAT_VERSION,
     decode_tensor_file,
     is_tensor_file,
     read_tensor_file,
     write_tensor_file,
 )
 from cutlayer.clinic.thresholds import LabelExamples, Thresholds
+from cutlayer.model.losses import FittedOffsets
 from cutlayer.model.safetensors_file import read_safetensors
 from cutlayer.protocol.api import SessionReply
 from cutlayer.protocol.errors import ConfigurationError
@@ -40,8 +42,8 @@ _SPARE_BYTES = 256 << 10
 class Checkpoint(msgspec.Struct, frozen=True):
     """The header of the head's file: the head has had `update_count` updates, up to `step_id`.
 
-    `label_counts` are the clinic's totals, as in the ledger. `input_scaling` is the last that the
-    servers reported, and `is_scaling_current` unless a step has followed that report.
+    `label_counts` are the clinic's totals, as in the ledger. `input_scaling` and `fitted_offsets`
+    are the last that the servers reported, and `is_scaling_current` unless a step has followed.
     `recovery_number` is the session's at the time of `step_id`.
     """
 
@@ -55,6 +57,7 @@ class Checkpoint(msgspec.Struct, frozen=True):
     optimizer: OptimizerName = "adam"
     label_examples: LabelExamples = ()
     recovery_number: int = 0
+    fitted_offsets: FittedOffsets = ()
 
     def count_distinct_labels(self) -> tuple[int, ...]:
         """Return the label counts with each image counted once, or () for a head of 0.5.0."""
@@ -206,6 +209,7 @@ class CheckpointStore:
         sections = {f"optimizer.{index}": tensors for index, tensors in state.items()}
         sections["head"] = read_head_state(head)
         version = FORMAT_VERSION if checkpoint.optimizer == "adam" else MUON_FORMAT_VERSION
+        version = OFFSETS_FORMAT_VERSION if checkpoint.fitted_offsets else version
         write_tensor_file(self._head_path, checkpoint, sections, version)
         return self._head_path.stat().st_size
 

@@ -134,6 +134,7 @@ class KeptHeads:
             list_layer_types(head),
             release.tail_name,
             distinct_label_counts=checkpoint.count_distinct_labels() if checkpoint else (),
+            fitted_offsets=pinned.fitted_offsets,
         )
         return KeptHeader(model, pinned, checkpoint.update_count if checkpoint else 0)
 
@@ -174,7 +175,8 @@ class KeptHeads:
         path = self._get_path(header.pinned.release)
         with self._lock:
             PinStore(self.client.state_directory).save_pin(header.pinned, self.session)
-            write_tensor_file(path, header, {"head": read_head_state(head)})
+            sections = {"head": read_head_state(head)}
+            write_tensor_file(path, header, sections, header.model.format_version)
 
     def load_head_with_digest(
         self, release: Release, head: nn.Module

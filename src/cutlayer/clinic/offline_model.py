@@ -19,10 +19,16 @@ from cutlayer.clinic.head_rules import create_head_optimizer, step_head_optimize
 from cutlayer.clinic.models import build_head, build_tail, load_weights, read_head_state
 from cutlayer.clinic.running_statistics import discard_initial_statistics
 from cutlayer.clinic.task_description import TaskDescription
-from cutlayer.clinic.tensor_file import read_tensor_file, write_tensor_file
+from cutlayer.clinic.tensor_file import (
+    FORMAT_VERSION,
+    OFFSETS_FORMAT_VERSION,
+    read_tensor_file,
+    write_tensor_file,
+)
 from cutlayer.clinic.thresholds import Thresholds
 from cutlayer.model.input_scaling import InputScaler
 from cutlayer.model.layout import EXPORT_FORMAT_KEY, EXPORT_FORMAT_VERSION, INPUT_GAIN_KEY
+from cutlayer.model.losses import FittedOffsets
 from cutlayer.model.normalization import correct_batch_norm_gradients
 from cutlayer.model.safetensors_file import SafetensorsFile
 from cutlayer.protocol.errors import ConfigurationError, FormatVersionError
@@ -50,6 +56,11 @@ class ModelHeader(msgspec.Struct, frozen=True):
     thresholds: Thresholds | None = None
     distinct_label_counts: tuple[int, ...] = ()
     has_record_gaps: bool = False
+    fitted_offsets: FittedOffsets = ()
+
+    @property
+    def format_version(self) -> str:
+        return OFFSETS_FORMAT_VERSION if self.fitted_offsets else FORMAT_VERSION
 
     def replace_views(self, description: TaskDescription) -> "ModelHeader":
         """Return this header with the `clinic.views` of `description`."""
@@ -92,7 +103,7 @@ class OfflineModel:
     def save(self, path: Path) -> None:
         head_state = read_head_state(self.head, is_training=False)
         sections = {"head": head_state, "tail": self.tail.state_dict()}
-        write_tensor_file(path, self.header, sections)
+        write_tensor_file(path, self.header, sections, self.header.format_version)
 
     def create_classifier(self) -> Classifier:
         header = self.header
@@ -108,7 +119,9 @@ class OfflineModel:
     def adjust_outputs(self, outputs: torch.Tensor) -> torch.Tensor:
         """Return the tail's `outputs` as the servers would return them to this clinic."""
         loss = self.header.description.create_loss()
-        return loss.adjust_predictions(outputs, self.header.label_counts)
+        return loss.adjust_predictions(
+            outputs, self.header.label_counts, self.header.fitted_offsets
+        )
 
 
 def is_model_file(path: Path) -> bool:
@@ -169,6 +182,7 @@ def finetune_head(
     update_count: int = 0,
     label_counts: tuple[int, ...] = (),
     input_scaling: InputScaling | None = None,
+    fitted_offsets: FittedOffsets = (),
 ) -> tuple[int, ...]:
     """Train `head` against the frozen `tail` with the task's loss, and return the label counts.
 
@@ -190,7 +204,7 @@ def finetune_head(
 
     def backpropagate(activations: torch.Tensor, labels: torch.Tensor) -> float:
         logits = tail(activations).reshape(len(labels), -1)  # `squeeze()` drops an axis of size 1.
-        batch_loss = loss.compute(logits, labels, counts)
+        batch_loss = loss.compute(loss.add_fitted_offsets(logits, fitted_offsets), labels, counts)
         correct_batch_norm_gradients([batch_loss])
         torch.autograd.backward(batch_loss)
         return batch_loss.item()

@@ -16,6 +16,8 @@ from cutlayer.system.files import write_atomically
 FORMAT_VERSION = "1"
 MUON_FORMAT_VERSION = "2"
 """A checkpoint with the state of WhitenedMuon, which release 0.4.0 would load into Adam."""
+OFFSETS_FORMAT_VERSION = "3"
+"""A header with `fitted_offsets`, which earlier releases would ignore."""
 
 Header = TypeVar("Header", bound=msgspec.Struct)
 Sections = dict[str, dict[str, Tensor]]
@@ -50,9 +52,10 @@ def is_tensor_file(file: SafetensorsFile) -> bool:
 
 def decode_tensor_file(file: SafetensorsFile, header_type: type[Header]) -> tuple[Header, Sections]:
     path, metadata = file.path, file.metadata
-    if (version := metadata.get("format_version")) not in (FORMAT_VERSION, MUON_FORMAT_VERSION):
+    versions = (FORMAT_VERSION, MUON_FORMAT_VERSION, OFFSETS_FORMAT_VERSION)
+    if (version := metadata.get("format_version")) not in versions:
         raise FormatVersionError(
-            f"{path} has format version {version}, not {FORMAT_VERSION} or {MUON_FORMAT_VERSION}; "
+            f"{path} has format version {version}, not {' or '.join(versions)}; "
             "another command or another release of cutlayer wrote it"
         )
     try:

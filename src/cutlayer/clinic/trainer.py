@@ -270,7 +270,10 @@ class Trainer:
         batch_size = min(batch_size, session.task.max_batch_size)
         if self._checkpoint.update_count and (scaling := session.get_input_scaling()):
             self._checkpoint = msgspec.structs.replace(
-                self._checkpoint, input_scaling=scaling, is_scaling_current=True
+                self._checkpoint,
+                input_scaling=scaling,
+                fitted_offsets=session.fitted_offsets,
+                is_scaling_current=True,
             )
         state = StateDirectory(self._client.state_directory)
         direct_steps = state.read_direct_steps()
@@ -419,6 +422,7 @@ class Trainer:
             step_id,
             update_count,
             input_scaling=self._checkpoint.input_scaling,
+            fitted_offsets=self._checkpoint.fitted_offsets,
             optimizer=self._checkpoint.optimizer,
             label_examples=self._checkpoint.label_examples,
             recovery_number=self._recovery_number,

@@ -9,7 +9,7 @@ import re
 import ssl
 from collections.abc import Callable, Sequence
 from pathlib import Path
-from typing import Annotated, TypeVar
+from typing import Annotated, ClassVar, TypeVar
 
 import msgspec
 import xxhash
@@ -61,6 +61,8 @@ def check_addresses(addresses: Sequence[ServerAddress]) -> None:
 class ConfigFile(msgspec.Struct, frozen=True, kw_only=True):
     """Base class of the JSON files that carry FORMAT_VERSION."""
 
+    max_format_version: ClassVar[int] = FORMAT_VERSION
+
     format_version: int = FORMAT_VERSION
 
 
@@ -103,9 +105,9 @@ def read_config(
     try:
         content = path.read_bytes()
         version = msgspec.json.decode(content, type=ConfigFile).format_version
-        if version != FORMAT_VERSION:
+        if not FORMAT_VERSION <= version <= (max_version := config_type.max_format_version):
             raise FormatVersionError(
-                f"{path} has format_version {version}; this release reads {FORMAT_VERSION}"
+                f"{path} has format_version {version}; this release reads {max_version}"
             )
         if check_content:
             check_content(content)

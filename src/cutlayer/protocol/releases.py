@@ -10,6 +10,7 @@ from cutlayer.protocol.public_files import Digest
 
 RELEASES_PATH = "/releases"
 LABEL_COUNTS_HEADER = "Cutlayer-Label-Counts"
+FITTED_OFFSETS_HEADER = "Cutlayer-Fitted-Offsets"
 RELEASE_NAME_KEY, FINDING_OFFSETS_KEY = "release", "finding_offsets"
 """Metadata of an export. Only a release's file has a name."""
 MISSING_GAUGE = "missing_releases"

@@ -12,7 +12,7 @@ import torch
 from msgspec.structs import replace
 from torch import Tensor
 
-from cutlayer.model.losses import LabelCounts, create_builtin_loss
+from cutlayer.model.losses import FittedOffsets, LabelCounts, create_builtin_loss
 from cutlayer.protocol.errors import InvalidBatchError
 from cutlayer.protocol.releases import FINDING_OFFSETS_KEY
 from cutlayer.protocol.task import TaskSettings
@@ -31,7 +31,12 @@ def compute_release_outputs(replica: Replica, path: Path, activations: Tensor) -
 
 
 def compute_release_gradient(
-    replica: Replica, path: Path, settings: TaskSettings, batch: Batch, label_counts: LabelCounts
+    replica: Replica,
+    path: Path,
+    settings: TaskSettings,
+    batch: Batch,
+    label_counts: LabelCounts,
+    fitted_offsets: FittedOffsets = (),
 ) -> tuple[Tensor, float]:
     """Return the gradient of the activations, and the loss. The tail has no gradient."""
     if settings.has_custom_loss:
@@ -43,9 +48,12 @@ def compute_release_gradient(
         loss = create_builtin_loss(replace(settings, finding_offsets=has_offsets))
         if len(label_counts) != (size := len(loss.count_labels(batch.labels))):
             raise InvalidBatchError(f"there are {len(label_counts)} label counts; send {size}")
+        if (count := len(fitted_offsets)) not in (0, settings.class_count):
+            raise InvalidBatchError(f"there are {count} offsets; send {settings.class_count}")
         with reject_batch_on_error():
             outputs = model.forward(activations, training=False, in_float32=True)
-            value = loss.compute(outputs.cpu(), batch.labels, torch.tensor(label_counts).float())
+            outputs = loss.add_fitted_offsets(outputs.cpu(), fitted_offsets)
+            value = loss.compute(outputs, batch.labels, torch.tensor(label_counts).float())
             [gradient], _ = model.differentiate([value], [activations])
     check_finite("the loss", value.detach())
     check_finite("the activations' gradient", gradient)

@@ -5,7 +5,7 @@ import errno
 import inspect
 import shutil
 from concurrent.futures import ThreadPoolExecutor, wait
-from unittest.mock import Mock
+from unittest.mock import Mock, patch
 
 import numpy as np
 import onnxruntime
@@ -24,7 +24,13 @@ from cutlayer.clinic.offline_model import OfflineModel
 from cutlayer.clinic.scans.predicted_samples import PredictedSamples
 from cutlayer.clinic.task_download import fetch_description
 from cutlayer.clinic.thresholds import Thresholds
-from cutlayer.protocol.errors import AuthenticationError, ConfigurationError, CutlayerError
+from cutlayer.model.safetensors_file import read_safetensors
+from cutlayer.protocol.errors import (
+    AuthenticationError,
+    ConfigurationError,
+    CutlayerError,
+    InvalidBatchError,
+)
 from tests.cli.clinic.test_training import run, run_json
 from tests.pretrained.plain_model import build_batch_norm_tail
 from tests.pretrained.test_one_function import write_reference_head
@@ -156,6 +162,49 @@ def test_later_clinic_fits_its_head_on_the_servers_as_it_would_offline(cluster, 
     assert client.get_session().last_step_id == step_id
     header = OfflineModel.load(model, None, get_tail_option(cluster)[1]).header
     assert header.tail_name == run_json(*evaluate)["tail"]
+
+
+def test_offline_model_has_the_fitted_offsets_of_the_servers(cluster, dataset, client, tmp_path):
+    export, model, tail = tmp_path / "export", tmp_path / "model", get_tail_option(cluster)
+    train = ["train", *dataset, "--holdout", 0, "--batch-size", 16]
+
+    def finetune_offsets():
+        options = ["--tail-weights", export, "--output", model, "--epochs", 0, "--holdout", 0]
+        run("finetune", *dataset, *options, *tail)
+        return OfflineModel.load(model, None, tail[1]).header.fitted_offsets
+
+    run(*train, "--epochs", 1)
+    first_offsets = client.get_session().fitted_offsets
+    run_admin(cluster, "export", export)
+    run_admin(cluster, "backup", tmp_path / "backup")
+    with (
+        patch("cutlayer.clinic.trainer.step_head_optimizer", side_effect=[None, RuntimeError]),
+        pytest.raises(RuntimeError),
+    ):
+        run(*train, "--epochs", 2)
+    assert finetune_offsets() != first_offsets
+    run(*train, "--epochs", 2)
+    assert finetune_offsets() == client.get_session().fitted_offsets != first_offsets
+    run_admin(cluster, "restore", tmp_path / "backup")
+    assert finetune_offsets() == first_offsets
+    run(*train, "--epochs", 3)
+    last_offsets = client.get_session().fitted_offsets
+    client.leave()
+    assert finetune_offsets() == last_offsets
+    # Release 0.5.0 reads versions 1 and 2, and would ignore the offsets.
+    for path in (model, dataset[1] / "training/head.safetensors"):
+        assert read_safetensors(path).metadata["format_version"] == "3"
+
+
+@pytest.mark.parametrize("offsets", [(1.0,), (float("nan"),) * 10])
+def test_release_gradient_refuses_invalid_offsets(cluster, client, offsets):
+    activations, labels = torch.rand(4, 64, 16, 16), torch.rand(4, 10).round()
+    client.train_step(activations, labels)
+    run_admin(cluster, "release", name := f"offsets-{len(offsets)}")
+    pinned = replace(client.pin_release(name), fitted_offsets=offsets)
+    assert pinned.format_version == 2
+    with pytest.raises(InvalidBatchError, match=r"(?i)offsets"):
+        client.backpropagate_release(pinned, activations.requires_grad_(), labels)
 
 
 def test_client_pins_its_gain_and_offsets(cluster, state_directory):

@@ -104,6 +104,7 @@ class _Finetuning:
                 update_count=update_count,
                 label_counts=counts,
                 input_scaling=input_scaling,
+                fitted_offsets=model.header.fitted_offsets,
             )
 
         header = self.fit_model(
@@ -257,6 +258,14 @@ def _fit_to_export(
         checkpoint, is_current = _update_from_ledger(checkpoint, run.state, proxy)
         lost_update_count = store.read_last_sent_step_id() - checkpoint.step_id
         has_outdated_counts = not is_current and lost_update_count > MAX_INTERRUPTED_STEP_COUNT
+        if not is_current and description.is_multilabel and description.task.finding_offsets:
+            click.echo(
+                "The head's fitted offsets are from before its last steps. For the current ones, "
+                "run this command while a server is reachable, and before `leave`",
+                err=True,
+            )
+    elif checkpoint.fitted_offsets and is_from_server:  # A `restore` changes them without a step.
+        checkpoint, _ = _update_from_ledger(checkpoint, run.state, proxy)
     if checkpoint.update_count and find_running_statistics(tail):
         if is_unscaled_export:
             input_scaling = checkpoint.input_scaling
@@ -273,6 +282,7 @@ def _fit_to_export(
         list_layer_types(head),
         tail_name,
         distinct_label_counts=checkpoint.count_distinct_labels(),
+        fitted_offsets=checkpoint.fitted_offsets,
     )
     model = OfflineModel(header, head.to(device), tail)
     return run.fit_offline_model(model, checkpoint.update_count, input_scaling, has_outdated_counts)
@@ -297,12 +307,14 @@ def _update_from_ledger(
 ) -> tuple[Checkpoint, bool]:
     """Complete the checkpoint of an interrupted run, or of an earlier release, from a server.
 
-    Also return whether its label counts are now the ledger's. A leave or a `recover` erases them.
+    Also return whether its counts and offsets are now the ledger's, which a leave or a `recover`
+    erases.
     """
     with contextlib.suppress(CutlayerError), Client(state, proxy=proxy) as client:
         session = client.get_session(timeout=OFFLINE_TIMEOUT_SECONDS)
         scaling = session.get_input_scaling() or checkpoint.input_scaling
         checkpoint = replace(checkpoint, input_scaling=scaling)
         if any(session.label_counts) and session.last_step_id >= checkpoint.step_id:
-            return replace(checkpoint, label_counts=session.label_counts), True
+            counts, offsets = session.label_counts, session.fitted_offsets
+            return replace(checkpoint, label_counts=counts, fitted_offsets=offsets), True
     return checkpoint, False

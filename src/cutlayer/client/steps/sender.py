@@ -26,7 +26,12 @@ from cutlayer.client.steps.window import StepWindow
 from cutlayer.client.steps.window_step import PendingStepsError, WindowStep
 from cutlayer.protocol import errors
 from cutlayer.protocol.api import MAX_STEP_ID, BatchResult
-from cutlayer.protocol.releases import LABEL_COUNTS_HEADER, RELEASES_PATH, Release
+from cutlayer.protocol.releases import (
+    FITTED_OFFSETS_HEADER,
+    LABEL_COUNTS_HEADER,
+    RELEASES_PATH,
+    Release,
+)
 from cutlayer.protocol.tensors import compute_batch_digest, compute_content_digest, decode_batch
 from cutlayer.transport.call import Call, logger
 from cutlayer.transport.connection import BadReplyError, Reply, Request, decode_message
@@ -84,6 +89,7 @@ class BatchSender:
         timeout: float | None,
         release: Release | None = None,
         label_counts: tuple[int, ...] = (),
+        fitted_offsets: tuple[float, ...] = (),
     ) -> tuple[torch.Tensor, float]:
         """Return the outputs or, with `label_counts`, the gradient on `release` and the loss."""
         path, headers = "/predictions", {}
@@ -91,6 +97,8 @@ class BatchSender:
             path = f"{RELEASES_PATH}/{release.digest}/{'gradient' if label_counts else 'outputs'}"
         if label_counts:
             headers[LABEL_COUNTS_HEADER] = ",".join(map(str, label_counts))
+        if fitted_offsets:
+            headers[FITTED_OFFSETS_HEADER] = ",".join(f"{each:.9g}" for each in fitted_offsets)
 
         def parse_reply(reply: Reply) -> tuple[torch.Tensor, float]:
             result = decode_message(reply.body, BatchResult)

@@ -28,7 +28,13 @@ from cutlayer.client.steps.window_step import (
     describe_steps,
 )
 from cutlayer.protocol import errors
-from cutlayer.protocol.api import ACKNOWLEDGED_HEADER, BatchResult, EarlyResult, SessionReply
+from cutlayer.protocol.api import (
+    ACKNOWLEDGED_HEADER,
+    FIT_OFFSETS_HEADER,
+    BatchResult,
+    EarlyResult,
+    SessionReply,
+)
 from cutlayer.protocol.records import MAX_PENDING_STEPS, find_short_digest
 from cutlayer.transport.call import Call, limit_call, logger
 from cutlayer.transport.channel import Attempt, is_refusal
@@ -297,7 +303,7 @@ class StepWindow:
             self._close_stream()
             if await self._acknowledge_committed_steps(attempt):
                 return
-            headers = self._session.get_receipt_headers()
+            headers = self._session.get_receipt_headers() | {FIT_OFFSETS_HEADER: "true"}
             if is_known_duplicate:
                 headers[ACKNOWLEDGED_HEADER] = "true"
             stream = self._stream = StepStream(attempt.connection, headers, step.key.step_id)

@@ -11,13 +11,14 @@ from cutlayer.deployment.directories import ServerDirectory
 from cutlayer.protocol import api, errors
 from cutlayer.protocol.public_files import DIGEST_PATTERN, FILES_PATH
 from cutlayer.protocol.records import Identity, require_role
-from cutlayer.protocol.releases import LABEL_COUNTS_HEADER, RELEASES_PATH
+from cutlayer.protocol.releases import FITTED_OFFSETS_HEADER, LABEL_COUNTS_HEADER, RELEASES_PATH
 from cutlayer.server.ipc import worker_messages as messages
 from cutlayer.server.worker.http.batch_reply import PlainReply, StreamReply, create_error_response
 from cutlayer.server.worker.http.batch_service import BatchService, Caller, create_result
 from cutlayer.server.worker.http.release_service import (
     ReleaseCall,
     ReleaseService,
+    parse_fitted_offsets,
     parse_label_counts,
 )
 from cutlayer.server.worker.http.step_stream import StepStreamHandler
@@ -95,8 +96,9 @@ class HttpApi:
     ) -> ReleaseCall:
         text = request.headers.get(LABEL_COUNTS_HEADER, "")
         label_counts = parse_label_counts(text) if match[2] == "gradient" else None
+        offsets = parse_fitted_offsets(request.headers.get(FITTED_OFFSETS_HEADER, ""))
         list_digests = partial(self._list_release_digests, caller)
-        return ReleaseCall(self._releases, match[1], label_counts, list_digests)
+        return ReleaseCall(self._releases, match[1], label_counts, offsets, list_digests)
 
     async def _handle_batch(
         self,

@@ -6,14 +6,16 @@ from collections.abc import Awaitable, Callable, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
-from cutlayer.model.losses import LabelCounts
+import msgspec
+
+from cutlayer.model.losses import FittedOffsets, LabelCounts
 from cutlayer.protocol.errors import (
     AuthenticationError,
     InvalidBatchError,
     InvalidRequestError,
     UnavailableError,
 )
-from cutlayer.protocol.releases import LABEL_COUNTS_HEADER
+from cutlayer.protocol.releases import FITTED_OFFSETS_HEADER, LABEL_COUNTS_HEADER
 from cutlayer.protocol.task import Task
 from cutlayer.protocol.tensors import Batch, encode_gradient, encode_tensor
 from cutlayer.storage.releases import ReleaseStore
@@ -56,6 +58,7 @@ class ReleaseCall:
     service: ReleaseService
     digest: str
     label_counts: LabelCounts | None
+    fitted_offsets: FittedOffsets
     list_committed_digests: Callable[[], Awaitable[set[str]]]
 
     async def prepare_pass(self, batch: Batch) -> Pass:
@@ -74,7 +77,12 @@ class ReleaseCall:
                     outputs = compute_release_outputs(replica, path, batch.activations)
                     return encode_tensor("outputs", outputs, "float32"), 0.0
                 gradient, loss = compute_release_gradient(
-                    replica, path, self.service.task.task, batch, self.label_counts
+                    replica,
+                    path,
+                    self.service.task.task,
+                    batch,
+                    self.label_counts,
+                    self.fitted_offsets,
                 )
             except OSError:
                 raise _create_missing_error(self.digest) from None
@@ -89,6 +97,15 @@ def parse_label_counts(text: str) -> LabelCounts:
             f"{LABEL_COUNTS_HEADER} is {text[:100]!r}; send integers from 0, joined by commas"
         )
     return tuple(map(int, text.split(",")))
+
+
+def parse_fitted_offsets(text: str) -> FittedOffsets:
+    try:
+        return msgspec.json.decode(f"[{text}]", type=FittedOffsets)
+    except (msgspec.DecodeError, UnicodeError):
+        raise InvalidBatchError(
+            f"{FITTED_OFFSETS_HEADER} is {text[:100]!r}; send finite numbers, joined by commas"
+        ) from None
 
 
 def _create_missing_error(digest: str) -> UnavailableError:
