@@ -30,6 +30,9 @@ def describe_losses(tmp_path, monkeypatch):
                     write_png(path)
                 elif file_state == "empty":
                     path.touch()
+                elif file_state == "ambiguous":
+                    for name in ("north", "south"):
+                        write_png(tmp_path / name / path.name)
         (tmp_path / "labels.csv").write_text("\n".join(lines) + "\n")
         label_file = read_labels(tmp_path / "labels.csv", CLASSES, is_multilabel, LabelOptions())
         with contextlib.closing(image_cache.ImageCache(tmp_path / "cache", 8)) as cache:
@@ -82,3 +85,8 @@ def test_images_without_findings_are_a_class(describe_losses):
 def test_only_positive_is_unreadable(describe_losses):
     (message,) = describe_losses([(20, "0", "valid"), (1, "left apex", "valid")], True, "a")
     assert "column 'a' has 'left apex'" in message
+
+
+def test_ambiguous_images_are_no_sign_of_a_larger_archive(describe_losses):
+    groups = [(10, name, state) for name in "ab" for state in ("valid", "ambiguous")]
+    assert "10 of 20 images of 'a' are skipped, 10 as ambig" in describe_losses(groups, False)[0]

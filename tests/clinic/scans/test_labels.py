@@ -135,6 +135,17 @@ def test_shifted_row_with_an_empty_last_cell_is_skipped(read, header, shifted_ro
     assert [row.image for row in label_file.rows] == ["b"]
 
 
+def test_final_separators_are_accepted_without_a_column_that_can_shift(read):
+    label_file = read("image,Edema,Épanchement\na,1,0\nb,0,0\nc,0,1,,\n", True)
+    assert list_labels(label_file) == [(1, -1, 0), (0, -1, 0), (0, -1, 1)]
+
+
+@pytest.mark.parametrize("row", ["Total,30,0", ",30,0", ",y/n,y/n", "image,Edema,Épanchement"])
+def test_row_that_describes_no_image_mentions_no_finding(read, row):
+    label_file = read(f"image,Edema,Épanchement\n{row}\na,1,\n", True, unreported="unknown")
+    assert list_labels(label_file) == [(1, -1, -1)]
+
+
 def test_joined_findings(read):
     cells = ["Edema| pleural thickening", "No Finding", "Edema|Flu", "", "No Finding|Edema"]
     content = "image,label\n" + "".join(f"a,{cell}\n" for cell in cells)

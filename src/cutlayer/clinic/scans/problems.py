@@ -11,6 +11,10 @@ class RowError(Exception):
         self.reason = reason
 
 
+class OtherExportError(RowError):
+    """A file has the name of the row's image, which may still be absent from --images."""
+
+
 class Problem(msgspec.Struct, frozen=True):
     """A skipped row. `row` is the number that a spreadsheet shows, counted from 1."""
 

@@ -6,7 +6,7 @@ from collections import Counter
 from collections.abc import Mapping, Sequence
 
 from cutlayer.clinic.scans.image_directory import ImageDirectory, fold_case, split_path
-from cutlayer.clinic.scans.problems import RowError
+from cutlayer.clinic.scans.problems import OtherExportError, RowError
 
 Matches = dict[str, list[str] | RowError]
 """For each image cell, the names of its files or the reason why it has none."""
@@ -69,7 +69,7 @@ def relocate_paths(
                 f"because rows name {name!r} under two directories",
             )
         elif has_serial_name and (export_name := _find_other_export(prefix_parts, roots)):
-            results[cell] = RowError(
+            results[cell] = OtherExportError(
                 "ambiguous_image",
                 f"image {cell!r} shares only a serial number with one in {directory.root}, which "
                 f"may be another export; if it is the same, rename it to {export_name!r}, or "

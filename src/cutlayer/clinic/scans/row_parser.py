@@ -4,7 +4,7 @@ import functools
 import re
 import statistics
 from collections import Counter
-from collections.abc import Iterable, Sequence
+from collections.abc import Sequence
 
 from cutlayer.clinic.scans.column_roles import ColumnRoles
 from cutlayer.clinic.scans.columns import (
@@ -58,10 +58,10 @@ class RowParser:
         cell_counts = statistics.multimode(map(len, table.rows.values()))
         self._max_cell_count = max(len(table.header), min(cell_counts, default=0))
         if (column := self.roles.label_column) is None:
-            return self._describe_finding_columns() + self._find_unreported_findings(table, ())
+            return self._describe_finding_columns() + self._find_unreported_findings(table)
         texts = Counter(table.get_column(column))
         notes = self._classes.resolve_other_names(texts, self._options.ignores_other_findings)
-        notes += self._find_unreported_findings(table, texts)
+        notes += self._find_unreported_findings(table)
         if self.roles.finding_columns:
             return [
                 f"The labels come from column {table.header[column]!r}, and the "
@@ -165,10 +165,13 @@ class RowParser:
     def _check_cell_count(self, cells: Cells) -> None:
         """An unquoted separator shifts the cells after it, also if the last of them is empty."""
         header_length, remedy = len(self.roles.header), "quote the cells that contain the separator"
-        if len(cells) > self._max_cell_count or any(cells[header_length:]):
+        # A shift needs another column. An image cell that is split names no file.
+        has_other_columns = header_length > len(self.roles.list_label_columns()) + 1
+        if (has_other_columns and len(cells) > self._max_cell_count) or any(cells[header_length:]):
             raise RowError(
                 "malformed_row",
-                f"it has {len(cells)} cells and the header has {header_length}; {remedy}",
+                f"it has {len(cells)} cells and the header has {header_length}; {remedy}, "
+                "and delete stray separators at the end of the row",
             )
         if not self.has_named_findings:
             return
@@ -243,14 +246,18 @@ class RowParser:
             )
         return notes
 
-    def _find_unreported_findings(self, table: Table, label_texts: Iterable[str]) -> list[str]:
-        """Record the findings that no cell mentions, which this clinic may never assess."""
+    def _find_unreported_findings(self, table: Table) -> list[str]:
+        """Record the findings that no image's row mentions, which this clinic may never assess."""
         indices = set(self.roles.finding_columns.values())
         if self.roles.label_column is not None:
             indices = {i for name in self._class_names for i in self._find_named_classes(name)}
-        indices -= {i for c, i in self.roles.finding_columns.items() if any(table.get_column(c))}
-        for text in label_texts:
-            indices.difference_update(self._find_named_classes(text))
+        for cells in table.rows.values():
+            if (
+                indices
+                and (mentioned := indices & self._find_mentioned_findings(cells))
+                and self._is_image_row(cells)
+            ):
+                indices -= mentioned
         if not (indices and self._is_multilabel):
             return []
         self._unreported_indices = indices
@@ -258,6 +265,16 @@ class RowParser:
             f"No row mentions {[self._class_names[i] for i in sorted(indices)]}, "
             f"so they count as {self._options.unreported} (--unreported)."
         ]
+
+    def _find_mentioned_findings(self, cells: Cells) -> set[int]:
+        indices = {i for c, i in self.roles.finding_columns.items() if any(cells[c : c + 1])}
+        return indices.union(self._find_named_classes(self.roles.get_cell(cells, "label")))
+
+    def _is_image_row(self, cells: Cells) -> bool:
+        """Return False for totals, a legend without an image cell, and a further header."""
+        return bool(self.roles.get_cell(cells, "image")) and not (
+            self.has_totals(cells) or self.roles.is_further_header(cells)
+        )
 
     def _apply_unreported(self, label: Sequence[int]) -> tuple[int, ...]:
         values = list(label)

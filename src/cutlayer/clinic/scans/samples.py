@@ -22,7 +22,7 @@ from cutlayer.clinic.scans.patients import (
     find_ambiguous_id,
     normalize_patient_id,
 )
-from cutlayer.clinic.scans.problems import Problem, RowError
+from cutlayer.clinic.scans.problems import OtherExportError, Problem, RowError
 from cutlayer.clinic.scans.relocation import Matches
 from cutlayer.clinic.scans.views import get_name_view
 from cutlayer.protocol.errors import ConfigurationError
@@ -211,7 +211,8 @@ def _describe_samples(samples: Sequence[Sample]) -> list[str]:
     if anonymous_count := sum(not sample.patient for sample in samples):
         notes.append(
             f"{anonymous_count} images have no patient ID, so each counts as its own patient. "
-            "Name a column with --patient-column, or held-out scores may be too high."
+            "Name a column with --patient-column, and write the ID in every row (CSV loses merged "
+            "cells), or held-out scores may be too high."
         )
     first_names: dict[str, str] = {}
     if copies := [s for s in samples if first_names.setdefault(s.digest, s.name) != s.name]:
@@ -291,12 +292,14 @@ def _list_images(
 
     def add_row(number: int, cell: str, class_indices: Collection[int], is_valid: bool) -> None:
         match = matches[cell]
-        has_file = isinstance(match, list)
+        has_file = isinstance(match, list) or (
+            match.reason == "ambiguous_image" and not isinstance(match, OtherExportError)
+        )
         names = match if isinstance(match, list) else [cell]
         if len(names) > 1 and not other_files.issuperset(names):
             names = [name for name in names if name not in other_files]  # A study's reports.
         for name in names:
-            is_usable = has_file and name in usable_names
+            is_usable = isinstance(match, list) and name in usable_names
             image = images.setdefault(name or number, ListedImage(has_file, is_usable))
             image.has_valid_label |= is_valid
             image.class_indices.update(class_indices)
