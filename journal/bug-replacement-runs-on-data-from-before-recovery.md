@@ -10,6 +10,10 @@ steps since the recovery, and a suspended clinic trained. One of three servers r
 **Fix.** `recover` derives `min_server_generation` from that number, so every directory has a lower bound on its snapshots. No other attempt was made.
 As with the directories of `recover`, data of a cluster that was too young for a snapshot is not recognized by this check.
 
+The same test replaced all three servers and started them on empty disks. They formed an empty cluster, which `status` took for the originals of an abandoned recovery,
+so the next `recover` wrote retired addresses. An admin directory now never lowers its address revision below that bound
+(`test_admin_keeps_its_addresses_if_the_servers_start_over_on_empty_disks`).
+
 **Cost.** None.
 
 **Test.** `test_replacement_opens_only_data_from_after_the_recovery`.

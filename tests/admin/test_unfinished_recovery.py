@@ -2,6 +2,8 @@
 
 import contextlib
 
+import pytest
+from msgspec import UNSET
 from msgspec.structs import replace
 
 from cutlayer.bench.cluster.local import LocalCluster, wait_until
@@ -88,12 +90,16 @@ def test_admin_that_stored_a_recovered_revision_moves_an_original_server(tmp_pat
         assert AdminDirectory(admin.path).config.servers == config.servers
 
 
-def test_admin_keeps_its_addresses_if_the_servers_start_over_on_empty_disks(tmp_path):
+@pytest.mark.parametrize(("revision", "generation"), [(11, UNSET), (18 * 10**13, 18 * 10**11)])
+def test_admin_keeps_its_addresses_if_the_servers_start_over_on_empty_disks(
+    tmp_path, revision, generation
+):
     with LocalCluster(tmp_path, 1, COUNTING_TASK_FILE) as cluster:
         admin = AdminDirectory(cluster.admin_directory)
-        write_config(admin.config_file, replace(admin.config, servers_revision=11))
+        config = replace(admin.config, servers_revision=revision, min_server_generation=generation)
+        write_config(admin.config_file, config)
         run_command(cluster, "status")
-        assert AdminDirectory(admin.path).config.servers_revision == 11
+        assert AdminDirectory(admin.path).config.servers_revision == revision
 
 
 def test_replacement_of_an_original_server_refuses_a_recovered_server(tmp_path):

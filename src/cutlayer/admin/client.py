@@ -25,6 +25,7 @@ from cutlayer.deployment.directories import (
     write_config,
 )
 from cutlayer.deployment.membership import (
+    VERSIONS_PER_GENERATION,
     RegistrySnapshot,
     get_membership_file,
     may_span_recovery,
@@ -109,7 +110,10 @@ class AsyncAdmin(Channel):
         stored, revision = self.directory.config.servers_revision, status.servers_revision
         # A recovery can be abandoned, so only a majority decides which side of it is in use.
         spans_recovery = may_span_recovery(*sorted((stored, revision)))
-        if status.can_commit if spans_recovery else revision > stored:
+        # The directory that `recover` wrote never belongs to the side before it.
+        min_revision = (self.directory.config.min_server_generation or 0) * VERSIONS_PER_GENERATION
+        is_current = status.can_commit and revision >= min_revision
+        if is_current if spans_recovery else revision > stored:
             self._store_addresses(status)
         warnings = list_expiry_warnings("the admin", self._certificate_expires_at)
         return replace(status, warnings=(*warnings, *status.warnings))

@@ -174,6 +174,11 @@ def replace_server_command(
         reply = run_blocking(operations.read_server_generations(admin.async_admin))
         write_server_directory(directory, admin.async_admin.directory, index, reply)
     click.echo(f"{directory}: run it at {new_address}")
+    if len(reply.generations) < 3:
+        click.echo(
+            f"Keep the data directory of server {index}: move it to {directory / 'data'}, or pass "
+            "it as --data-dir. With fewer than 3 servers, no majority can restore it."
+        )
 
 
 @click.command()
