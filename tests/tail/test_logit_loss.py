@@ -82,7 +82,15 @@ def test_label_term_has_the_positive_weight_of_the_function():
 
 
 @pytest.mark.parametrize("function", [compute_masked_loss, functional.cross_entropy])
-@pytest.mark.parametrize("targets", [[0.5] * 3, [1, 0] * 3], ids=["release_0_5_0", "segmentation"])
-def test_other_rows_keep_the_squared_distance(function, targets):
-    losses = recognize_function(function), CustomLoss(function)
+def test_outputs_of_another_shape_keep_the_squared_distance(function):
+    losses, targets = (recognize_function(function), CustomLoss(function)), [1, 0] * 3
     torch.testing.assert_close(*(compute_replay_gradient(each, -2, -9, targets) for each in losses))
+
+
+def test_row_without_labels_is_held_in_both_directions_until_it_saturates():
+    loss = recognize_function(compute_masked_loss)
+    rise, fall, saturated_rise = (
+        compute_replay_gradient(loss, *outputs, [0.5] * 3)[0]
+        for outputs in ((1, 0), (-1, 0), (-8, -9))
+    )
+    assert rise == pytest.approx(-fall) and rise > 10 * saturated_rise > 0

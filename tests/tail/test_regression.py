@@ -25,11 +25,17 @@ def test_only_an_output_that_moves_away_from_its_label_is_damped(target, expecte
     assert tracker.damping.tolist() == expected
 
 
-@pytest.mark.parametrize("target", [-1, 0.5])
+@pytest.mark.parametrize("target", [-1, 0.4])
 def test_unknown_and_mixed_targets_cause_no_damping(target):
     tracker = RegressionTracker()
     add_gains(tracker, [-0.3, 0.3], target)
     assert tracker.damping is None
+
+
+def test_row_without_labels_regresses_if_it_moves_against_its_stored_prediction():
+    tracker, stored = RegressionTracker(), torch.tensor([[0.8, 0.2]] * 16)
+    tracker.add_rows(stored - 0.1, stored, torch.full_like(stored, 0.5))
+    assert tracker.damping.tolist() == [1, 0]
 
 
 def test_fall_from_a_peak_is_damped_until_the_output_recovers():

@@ -7,6 +7,7 @@ that the earlier ones lacked.
 import contextlib
 import itertools
 import warnings
+from functools import partial
 
 import torch
 from torch import Tensor
@@ -33,7 +34,7 @@ _MAX_CLASS_COUNT = 1024
 
 
 class LogitLoss(CustomLoss):
-    """Live batches get the user's function. Replayed rows with hard labels get `surrogate`."""
+    """Live batches get the user's function. Replayed rows get `surrogate`."""
 
     def __init__(self, loss: CustomLoss, surrogate: BuiltinLoss, class_count: int) -> None:
         super().__init__(loss.function)
@@ -65,16 +66,19 @@ class LogitLoss(CustomLoss):
     def compute_distillation(
         self, outputs: Tensor, teacher_outputs: Tensor, targets: Tensor, label_counts: Tensor
     ) -> Tensor:
-        distances = super().compute_distillation(outputs, teacher_outputs, targets, label_counts)
         if targets.shape[1] != self._class_count:
-            return distances
-        divergences = self._surrogate.compute_distillation(
+            return super().compute_distillation(outputs, teacher_outputs, targets, label_counts)
+        distill = partial(
+            self._surrogate.compute_distillation,
             outputs.reshape_as(targets),
             teacher_outputs.reshape_as(targets),
-            targets,
-            self._complete_counts(label_counts),
+            label_counts=self._complete_counts(label_counts),
         )
-        return torch.where(self._find_labeled_rows(targets), divergences, distances)
+        if not self._is_multilabel:  # No output improves on targets that are all 0.
+            hard_targets = targets * self._find_labeled_rows(targets)[:, None]
+            return distill(hard_targets) * (targets >= 0).any(dim=1)
+        is_undirected = targets == UNDIRECTED_TARGET  # These are held in both directions.
+        return distill(targets) + distill(torch.where(is_undirected, 0.0, UNKNOWN_LABEL))
 
     def compute_soft_label_loss(
         self, outputs: Tensor, targets: Tensor, label_counts: Tensor

@@ -11,7 +11,7 @@ from functools import partial
 import torch
 from torch import Tensor
 
-from cutlayer.model.losses import BuiltinLoss, MultilabelLoss
+from cutlayer.model.losses import UNDIRECTED_TARGET, BuiltinLoss, MultilabelLoss
 
 FULL_DAMPING_REGRESSION = 0.03
 """At this fall of the mean probability of the correct label, an output is damped entirely."""
@@ -38,7 +38,11 @@ class RegressionTracker:
     def add_rows(
         self, probabilities: Tensor, stored_probabilities: Tensor, targets: Tensor
     ) -> None:
-        """All arguments are (rows, outputs). Only targets of 0 and 1 count."""
+        """All arguments are (rows, outputs). Only targets of 0 and 1 count.
+
+        The stored prediction replaces UNDIRECTED_TARGET, as in the rows of releases up to 0.5.0.
+        """
+        targets = torch.where(targets == UNDIRECTED_TARGET, stored_probabilities.round(), targets)
         is_labeled = torch.stack([targets == 0, targets == 1])
         gains = ((probabilities - stored_probabilities) * (2 * targets - 1)).nan_to_num(0)
         label_counts = is_labeled.sum(dim=1)

@@ -20,7 +20,7 @@ import torch
 def build_tail():
     tail = torch.nn.Linear(8, 1)
     tail.weight.data.zero_()
-    tail.bias.data.fill_(-6)
+    tail.bias.data.fill_(-9)
     return tail
 """
 
@@ -32,7 +32,7 @@ def test_joiner_teaches_a_class_that_an_absent_client_lacks(tmp_path):
 
     def draw_batch(row_count, has_positives):
         labels = (torch.arange(row_count)[:, None] % 2 * has_positives).float()
-        return torch.randn(row_count, 8, generator=generator) + 1.5 * labels, labels
+        return torch.randn(row_count, 8, generator=generator) + 0.8 * labels, labels
 
     with LocalCluster(tmp_path, 1, tmp_path / "task.toml") as cluster:
         directories = cluster.join_clients(["absent", "joiner"])
@@ -43,5 +43,5 @@ def test_joiner_teaches_a_class_that_an_absent_client_lacks(tmp_path):
             for _ in range(300):
                 joiner.train_step(*draw_batch(32, has_positives=True))
             activations, labels = draw_batch(512, has_positives=True)
-            assert ((joiner.predict(activations) > 0) == labels).float().mean() > 0.85
+            assert ((joiner.predict(activations) > 0) == labels).float().mean() > 0.75
             assert joiner.get_session().label_counts == ()
