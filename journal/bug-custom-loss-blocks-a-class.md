@@ -26,6 +26,10 @@ Runs with one seed differ by about 5 points. Joint training is plain PyTorch on 
 
 In one run with a custom loss, a joiner with films of other sources reached an AUROC of 98 for its new finding instead of 79. Its false positives of COVID-19 stayed at 0.2%.
 
+**Rows of 0.5.0** have no labels, and the first version kept their squared distance. After a real upgrade they still held the new class at 0, and twelve joiners took a teacher from 56 to 15.
+The built-in divergence alone released the class, but protected no better. Their stored predictions now also stand in for labels in the damping. The new class then reached 43 to 48
+under a sigmoid and 15 to 30 under a softmax. The teacher fell from 56 to 34 and from 60 to 37, against 64 to 9 and 58 to 12 before the fix.
+
 **What failed.**
 
 - Giving a mixed row the larger of its two labels cost 1.6 points of mean AUROC. It now has their mean by area, as with a built-in loss.

@@ -3,6 +3,7 @@
 **Found by** the work on [input gains](input-gain.md), and reproduced by an independent test of the tail, run by a model.
 
 **Symptom.** Behind channels with scales from 0.01 to 100, a tail that starts with BatchNorm reached an accuracy of 0.28, against 0.97 in plain PyTorch.
+With a mean of 30 deviations it reached 0.44 to 0.61.
 
 **Cause.** The tail's statistics are frozen, and a client's gain is one number for all channels.
 
@@ -11,7 +12,7 @@ by the first batch. In one run of the test below, with other random rows, it rai
 When a channel grew later, the fit was discarded. It was not kept.
 
 **A second attempt** showed that the test was at fault there: its learning rate was too low, and it applied no scaling. With both corrected, the fit solves that case. But a first
-batch's means and deviations depend on its label mix, so clinics with one frozen head get different inputs for the same film. These are accuracies after 400 steps in one
+batch's means and deviations depend on its label mix, so clinics with one frozen head get different inputs for the same film. These are accuracies after 400 steps at 20 times the default rate, in one
 process, one run each. The three clinics had 50%, 3% and 97% positives.
 
 | Features | One clinic: gain | Fit | Three clinics: gain | Fit |
@@ -26,4 +27,4 @@ than `predict`. One fit for all clinics, in the layer's running statistics, keep
 `init` now warns of a tail whose normalization gets the activations directly and has no trained statistics, and says to move that layer
 into the head. This is no fix: it does not look at a clinic's channels, and an existing cluster gets no warning.
 
-**Test.** `tests/tail/test_uneven_channels.py`, whose case of a small channel is expected to fail.
+**Test.** `tests/tail/test_uneven_channels.py`, whose cases of a small channel and of an offset are expected to fail.

@@ -33,26 +33,29 @@ def test_init_warns_of_a_leading_batch_norm_without_trained_statistics(
     assert bool(caplog.records) == is_warned
 
 
+GAIN_MARK = pytest.mark.xfail(strict=True, reason="one gain for all channels, and no shift")
+
+
 @pytest.mark.parametrize(
-    "signal_scale",
+    ("signal_scale", "offset", "learning_rate"),
     [
-        1,
-        pytest.param(
-            1e-4, marks=pytest.mark.xfail(strict=True, reason="one gain for all channels")
-        ),
+        (1, 0, 1e-3),
+        pytest.param(1e-4, 0, 0.02, marks=GAIN_MARK),
+        pytest.param(1, 30, 1e-3, marks=GAIN_MARK),
     ],
 )
-def test_a_leading_batch_norm_learns_from_a_small_channel(signal_scale):
+def test_a_leading_batch_norm_learns_from_a_small_channel(signal_scale, offset, learning_rate):
     generator = torch.Generator().manual_seed(0)
 
     def create_batch(row_count):
         labels = torch.randint(2, (row_count,), generator=generator)
         activations = torch.randn(row_count, CHANNEL_COUNT, generator=generator)
         activations[:, 0] = signal_scale * (activations[:, 0] + 6 * labels - 3)
-        return Batch(activations, labels, "float32", b"")
+        return Batch(activations + offset, labels, "float32", b"")
 
     settings = TaskSettings(f"{__name__}:build_tail", (CHANNEL_COUNT,), 2)
-    harness, scaling = Harness(Task(settings, merge=MergeSettings(learning_rate=0.02))), None
+    harness = Harness(Task(settings, merge=MergeSettings(learning_rate=learning_rate)))
+    scaling = None
     for _ in range(400):
         batch, slot = create_batch(32), torch.empty(harness.layout.size).numpy()
         scaling = harness.replica.update_scaling(scaling, batch.activations)
