@@ -31,31 +31,42 @@ def build_softmax_tail():
 """
 
 
-def draw_rows(generator, row_count, is_joiner, separation):
+def draw_rows(generator, row_count, is_joiner, separation, site_distance):
     """The joiner's negatives differ from the absent client's positives only in feature 2."""
     classes = torch.arange(row_count) % 2
     activations = 0.3 * torch.randn(row_count, FEATURE_COUNT, generator=generator)
     activations[:, 0] += separation * (1 if is_joiner else 2 * classes - 1)
     activations[:, 1] += 4 * classes * is_joiner
-    activations[:, 2] += 2 * separation * is_joiner
+    activations[:, 2] += site_distance * is_joiner
     return activations, classes
 
 
 MULTILABEL = 'loss = "multilabel"\nclass_count = 1'
-OVERLAP_MARK = pytest.mark.xfail(reason="misclassified rows keep their gradient", strict=True)
+SOFTMAX = 'loss = "cross_entropy"\nclass_count = 2'
+OVERLAP_MARK = pytest.mark.xfail(reason="the specificity falls to about 0.82", strict=True)
+SOFTMAX_MARK = pytest.mark.xfail(reason="cross_entropy has no fitted offsets", strict=True)
 
 
 @pytest.mark.parametrize(
-    ("settings", "separation"),
+    ("settings", "distances"),
     [
-        (MULTILABEL, 1),
-        (f"{MULTILABEL}\nbalance_labels = false", 1),
-        ('loss = "cross_entropy"\nclass_count = 2', 1),
-        pytest.param(MULTILABEL, 0.5, marks=OVERLAP_MARK),
+        (MULTILABEL, (1, 2)),
+        (f"{MULTILABEL}\nbalance_labels = false", (1, 2)),
+        (SOFTMAX, (1, 2)),
+        pytest.param(MULTILABEL, (0.5, 1), marks=OVERLAP_MARK),
+        (MULTILABEL, (1, 0)),
+        pytest.param(SOFTMAX, (1, 0), marks=SOFTMAX_MARK),
     ],
-    ids=["multilabel", "without_offsets", "cross_entropy", "overlapping_cases"],
+    ids=[
+        "multilabel",
+        "without_offsets",
+        "cross_entropy",
+        "overlapping_cases",
+        "equal_cases",
+        "equal_cases_cross_entropy",
+    ],
 )
-def test_absent_client_keeps_its_sensitivity(tmp_path, settings, separation):
+def test_absent_client_keeps_its_sensitivity(tmp_path, settings, distances):
     is_softmax, generator = "cross_entropy" in settings, torch.Generator().manual_seed(0)
     task = TASK.replace("build_tail", "build_softmax_tail") if is_softmax else TASK
     (tmp_path / "task.toml").write_text(task + settings)
@@ -63,11 +74,11 @@ def test_absent_client_keeps_its_sensitivity(tmp_path, settings, separation):
 
     def train_steps(client, step_count, is_joiner):
         for _ in range(step_count):
-            activations, classes = draw_rows(generator, 32, is_joiner, separation)
+            activations, classes = draw_rows(generator, 32, is_joiner, *distances)
             client.train_step(activations, classes if is_softmax else classes[:, None].float())
 
     def measure_recalls(client, is_joiner):
-        activations, classes = draw_rows(generator, 1024, is_joiner, separation)
+        activations, classes = draw_rows(generator, 1024, is_joiner, *distances)
         logits = torch.cat([client.predict(batch) for batch in activations.split(128)])
         predictions = logits.argmax(dim=1) if is_softmax else logits[:, 0] > 0
         return (predictions == classes).float().view(-1, 2).mean(dim=0)
