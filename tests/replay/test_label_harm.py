@@ -199,6 +199,13 @@ def test_a_confounder_of_several_findings_is_no_harm_without_a_loss(prevalence):
     assert count_rows_until_harm_without_loss(outputs, labels) is None
 
 
+def test_a_confounder_beside_common_predicted_findings_is_no_harm_without_a_loss():
+    outputs, labels = draw_rows(1024, prevalence=0.7, seed=1)
+    outputs[:, 0] *= -1
+    assert list_matches(outputs, labels) == {0: 0}
+    assert count_rows_until_harm_without_loss(outputs, labels) is None
+
+
 @pytest.mark.parametrize("seed", range(5))
 @pytest.mark.parametrize("known_count", [3, CLASS_COUNT])
 def test_shuffled_labels_of_several_classes_are_harmful_without_a_loss(known_count, seed):

@@ -219,15 +219,17 @@ def _is_systematic_inversion(index: int, matches: Mapping[int, int], margins: Ma
     """Return whether the labels of other findings were inverted together with those of `index`.
 
     An inverted finding is positive on most positives and on most negatives of `index`, which no
-    confounder explains. A finding without cases has no effect, so all the others must be common.
+    confounder explains. Findings without cases, or unlearned ones, have no effect to invert. They
+    count if they are all the other findings, and at least two.
     """
     if matches[index] != index:
         return False
     signs = margins.positives.astype(np.int8) - margins.negatives
     is_common = np.all([signs[signs[:, index] == sign].sum(axis=0) > 0 for sign in (1, -1)], axis=0)
-    common = np.flatnonzero(is_common).tolist()
-    other_count = int(signs.any(axis=0).sum()) - 1
-    return any(matches.get(each) == each for each in common) or len(common) == other_count > 1
+    if any(is_common[each] for each, match in matches.items() if match == each):
+        return True
+    is_common &= ~margins.is_judged | (margins.effects < MAX_UNRELATED_EFFECT)
+    return bool(is_common.sum() == signs.any(axis=0).sum() - 1 > 1)
 
 
 def _find_misses(windows: Sequence[Margins], is_multilabel: bool, is_full: bool) -> list[Conflict]:
