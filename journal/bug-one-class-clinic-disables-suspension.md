@@ -40,5 +40,5 @@ Measures that move earlier [also moved for harmless joiners](bug-honest-joiner-s
 `test_small_outputs_conflict_only_if_they_match_other_labels` and `test_a_swap_conflicts_although_the_client_has_cases_of_only_one_of_the_classes`.
 
 **Also open.** On new seeds, a swap at a clinic without COVID-19 cases was stopped in 3 of 9 runs. Most misses cost the others under 10 points, and one cost 23.
-By the rule itself, a clinic with a conflict can be suspended for another's simultaneous harm to the same class; that was not run on servers.
+By the rule itself, a clinic with a conflict can be suspended for another's simultaneous harm to the same class. [Later attempts](bug-inverted-or-shuffled-labels-stopped-late.md#what-failed) fixed neither.
 Each has an expected failure in `tests/replay/test_label_harm.py`.

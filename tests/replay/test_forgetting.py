@@ -156,3 +156,9 @@ def test_a_resumed_client_is_not_blamed_for_its_earlier_rows():
     tracker.add_evaluation(create_evaluation("absent", 20))
     tracker.assign_blame({"absent": 9000, "resumed": 9000, "joiner": 100}, 1.0)
     assert tracker.report.blame == pytest.approx({"absent": 0, "resumed": 0, "joiner": 20})
+
+
+@pytest.mark.xfail(reason="rows that were trained on lose less than unseen ones", strict=True)
+def test_a_loss_that_memorized_rows_understate_is_flagged():
+    """Held-out rows lost about 12 points while unseen films lost 25 to 45."""
+    assert any(each.forgotten for each in assess_findings(6, 20, [0.12, 0, 0], seed=0))

@@ -176,7 +176,7 @@ def count_rows_until_harm_without_loss(outputs, labels, has_public_head=True, sc
 
 @pytest.mark.parametrize(
     ("known_count", "present_count", "inverted_count", "expected"),
-    [(14, 14, 14, 384), (14, 14, 2, 384), (3, 1, 3, 384), (14, 14, 1, None), (2, 1, 2, None)],
+    [(14, 14, 14, 384), (14, 14, 2, 384), (3, 1, 3, 384), (2, 1, 2, None)],
 )
 def test_several_inverted_columns_are_harmful_without_a_loss(
     known_count, present_count, inverted_count, expected
@@ -187,6 +187,13 @@ def test_several_inverted_columns_are_harmful_without_a_loss(
     labels[:, :inverted_count], labels[:, known_count:] = 1 - labels[:, :inverted_count], -1
     assert count_rows_until_harm_without_loss(outputs, labels) == expected
     assert count_rows_until_harm_without_loss(outputs, labels, has_public_head=False) is None
+
+
+@pytest.mark.xfail(reason="a confounder gives correct labels the same outputs", strict=True)
+def test_one_inverted_column_is_harmful_without_a_loss():
+    outputs, labels = draw_rows(1024, seed=1)
+    labels[:, 0] = 1 - labels[:, 0]
+    assert count_rows_until_harm_without_loss(outputs, labels)
 
 
 @pytest.mark.parametrize("prevalence", [0.3, 0.8])
