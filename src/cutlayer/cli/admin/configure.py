@@ -45,4 +45,6 @@ def configure_command(assignments: tuple[str, ...], confirm: bool, admin_directo
         name = key.partition(".")[2]
         is_in_session = key.startswith(("clinic.", "task.")) and name not in SERVER_ONLY_NAMES
         if is_in_session and name not in REQUIRED_SESSION_NAMES:
-            click.echo(f"Clinics need release 0.4.0 unless {key} has its default.", err=True)
+            click.echo(
+                f"Clinics need release 0.4.0 unless {key} has that release's default.", err=True
+            )
