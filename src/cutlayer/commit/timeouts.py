@@ -5,6 +5,8 @@ from dataclasses import dataclass
 from cutlayer.protocol.api import DEFAULT_FAILURE_SECONDS
 
 _BYTES_PER_SIZE_FACTOR = 24 << 20
+# `cutlayer status` must get its reply in time although a connected peer sends no report.
+_MAX_REPORT_SECONDS = 1.0
 
 
 @dataclass(frozen=True)
@@ -25,6 +27,7 @@ class CommitTimeouts:
         lag: how long a node admits requests while it lacks a committed version.
         computation: duration of a merge or an apply after which its node stops coordinating.
         read, admission, commit: when a waiting request of each kind fails.
+        report: how long a node waits for a connected peer's status or list of releases.
     """
 
     failure: float
@@ -43,6 +46,7 @@ class CommitTimeouts:
     read: float
     admission: float
     commit: float
+    report: float
 
 
 def create_timeouts(
@@ -73,4 +77,5 @@ def create_timeouts(
         read=2 * unit,
         admission=10 * unit,
         commit=15 * unit,
+        report=min(0.5 * failure_seconds / DEFAULT_FAILURE_SECONDS, _MAX_REPORT_SECONDS),
     )

@@ -26,6 +26,9 @@ from cutlayer.etcd.gateway import (
 from cutlayer.protocol.records import ServerAddress
 from cutlayer.system.resolver import is_host_name
 
+# Covers four round trips: TCP, TLS, the request and the commit. A timeout closes the connection,
+# so a retry is no faster. `is_own_member_stalled` needs the same value for all members.
+_BARRIER_TIMEOUT_SECONDS = 3.0
 _PEER_FETCH_TIMEOUT_SECONDS = 10.0
 _JOIN_LOOKUP_TIMEOUT_SECONDS = 30.0
 _MAINTENANCE_TIMEOUT_SECONDS = 60.0
@@ -83,7 +86,9 @@ class EtcdCluster:
 
     async def commit_barrier(self, index: int) -> int:
         """Commit a write through server `index`, and return its revision."""
-        reply = await self._gateway.call(index, "kv/put", {"key": BARRIER_KEY}, timeout=1.0)
+        reply = await self._gateway.call(
+            index, "kv/put", {"key": BARRIER_KEY}, _BARRIER_TIMEOUT_SECONDS
+        )
         return int(reply["header"]["revision"])
 
     async def find_quorum_peer(self) -> int:

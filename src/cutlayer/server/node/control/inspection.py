@@ -28,7 +28,6 @@ from cutlayer.server.node.steps.queue_balancer import estimate_required_servers
 from cutlayer.state.ledger import EMPTY_ENTRY
 from cutlayer.state.version import Version
 
-REPORT_TIMEOUT_SECONDS = 0.5
 _MAX_LISTED_NAMES = 5
 
 
@@ -74,7 +73,7 @@ class Inspection:
         if not reason and node.driver.get_status().coordinator is None:
             reason = "the servers are choosing a coordinator"
         reports, assessments = await asyncio.gather(
-            self._collect_reports(), self._forgetting.assess_clients(REPORT_TIMEOUT_SECONDS)
+            self._collect_reports(), self._forgetting.assess_clients(node.driver.timeouts.report)
         )
         if reason:
             assessments = {}  # This server may be missing a leave.
@@ -159,7 +158,7 @@ class Inspection:
             node.driver.get_status().connected_peers,
             "report",
             api.ServerReport,
-            REPORT_TIMEOUT_SECONDS,
+            node.driver.timeouts.report,
         )
         return reports | {node.index: own_report}
 

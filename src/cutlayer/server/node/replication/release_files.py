@@ -22,7 +22,6 @@ MIN_RETRY_SECONDS = 0.1
 MAX_RETRY_SECONDS = 15.0
 CHUNK_BYTES = 1 << 20
 CHUNK_TIMEOUT_SECONDS = 10.0
-REPORT_TIMEOUT_SECONDS = 0.5
 
 logger = logging.getLogger(__name__)
 
@@ -108,7 +107,7 @@ class ReleaseFiles:
         node, holders = self._node, defaultdict(set)
         peers = node.driver.get_status().connected_peers
         reports = await node.peers.collect_replies(
-            peers, "release_report", _Report, REPORT_TIMEOUT_SECONDS
+            peers, "release_report", _Report, node.driver.timeouts.report
         )
         for index, report in (reports | {node.index: self._create_report()}).items():
             for digest in report.digests if report.revision >= min_revision else ():
