@@ -8,6 +8,7 @@ import random
 import time
 from collections.abc import AsyncIterator, Callable, Iterator
 from dataclasses import dataclass, field
+from typing import Any
 
 from cutlayer.protocol.errors import (
     ConfigurationError,
@@ -129,3 +130,11 @@ async def limit_call(
             yield call
     except TimeoutError:
         raise create_timeout_error(call) from None
+
+
+def discard_task(task: asyncio.Task[Any]) -> bool:
+    """Cancel `task` and ignore its exception. Returns whether it already has a result."""
+    if task.cancel():
+        task.add_done_callback(discard_task)
+        return False
+    return not task.cancelled() and task.exception() is None

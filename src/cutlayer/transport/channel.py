@@ -18,7 +18,7 @@ from cutlayer.protocol.api import DEFAULT_FAILURE_SECONDS
 from cutlayer.protocol.errors import CutlayerError, OutcomeUnknownError, UnavailableError
 from cutlayer.protocol.public_files import FILES_PATH, compute_file_digest
 from cutlayer.system.buffers import has_buffer
-from cutlayer.transport.call import Call, generate_backoff_delays, limit_call, logger
+from cutlayer.transport.call import Call, discard_task, generate_backoff_delays, limit_call, logger
 from cutlayer.transport.connection import (
     CONNECTION_ERRORS,
     BadReplyError,
@@ -30,6 +30,7 @@ from cutlayer.transport.connection import (
     describe_error,
 )
 from cutlayer.transport.download import Download
+from cutlayer.transport.hedging import run_hedged_exchange
 from cutlayer.transport.router import CertificateValidityError, Router
 
 _MAX_UNUSABLE_REPLIES_PER_SERVER = 3
@@ -171,7 +172,7 @@ class Channel:
 
     async def cancel_move(self) -> None:
         move, self._move, self.move_prepared_at = self._move, None, None
-        if move and _discard_task(move) and (connection := move.result()):
+        if move and discard_task(move) and (connection := move.result()):
             await connection.close()
 
     async def close(self) -> None:
@@ -240,12 +241,16 @@ class Channel:
             request = Request("GET", path, b"", download.get_headers(), _MAX_DOWNLOAD_SIZE)
             if offset := len(download.content):
                 attempt = Attempt(attempt.connection, call, silence_factor=1.0)
+            previous_progress_at = attempt.connection.progress_at
             try:
                 exchange = attempt.connection.continue_download(request, download)
                 await self.watch_exchange(attempt, request, exchange)
             except CONNECTION_ERRORS as error:
                 if len(download.content) != offset and not isinstance(error, _StalledError):
                     self.move_to(attempt.connection.index)  # Only this server knows the ETag.
+                elif not download.content and attempt.connection.progress_at > previous_progress_at:
+                    # The headers follow the build, so this server's link is losing the body.
+                    self.move_to((attempt.connection.index + 1) % len(self.router.routes))
                 raise
             content = bytes(download.content)
             if digest and compute_file_digest(content) != digest:
@@ -279,7 +284,10 @@ class Channel:
             connection = attempt.connection
             connection.is_request_sent = False
             try:
-                exchange = connection.exchange(request)
+                if request.method == "GET":
+                    exchange = run_hedged_exchange(self.router, connection, request, self.move_to)
+                else:
+                    exchange = connection.exchange(request)
                 return parse_reply(await self.watch_exchange(attempt, request, exchange))
             except BaseException as error:
                 if not is_refusal(error):
@@ -406,7 +414,7 @@ class Channel:
                 self._recent_durations.append(time.monotonic() - started_at)
             return reply
         finally:
-            _discard_task(exchange)
+            discard_task(exchange)
 
     async def _find_replacement(
         self, connection: Connection, request: Request, call: Call, exchange: asyncio.Task[Any]
@@ -437,7 +445,7 @@ class Channel:
                 )
             return None
         finally:
-            if not is_claimed and _discard_task(search):
+            if not is_claimed and discard_task(search):
                 await search.result().close()
 
 
@@ -456,11 +464,3 @@ def _is_unusable_reply(error: Exception) -> bool:
     """Return whether `error` is neither an outage nor a fault of the link."""
     is_malformed = isinstance(error, BadReplyError) and not isinstance(error, WrongServerError)
     return is_malformed or type(error) is CutlayerError
-
-
-def _discard_task(task: asyncio.Task[ResultT]) -> bool:
-    """Cancel `task` and ignore its exception. Returns whether it already has a result."""
-    if task.cancel():
-        task.add_done_callback(_discard_task)
-        return False
-    return not task.cancelled() and task.exception() is None

@@ -1,0 +1,96 @@
+"""Reads from a server that passes its health probes, and answers late or never."""
+
+import asyncio
+import collections
+
+import pytest
+from aiohttp import web
+
+from cutlayer import AuthenticationError
+from tests.client.mock_cluster import MockCluster, hang
+
+
+class DelayingCluster(MockCluster):
+    """Each status or session request first awaits the next of `read_faults`."""
+
+    def __init__(self, directory, server_count):
+        super().__init__(directory, server_count)
+        self.read_faults = collections.deque()
+        self.read_indexes = []
+
+    async def _run_read_fault(self, request):
+        self.read_indexes.append(request.match_info["index"])
+        if self.read_faults:
+            await self.read_faults.popleft()()
+
+    async def _handle_status(self, request):
+        await self._run_read_fault(request)
+        return await super()._handle_status(request)
+
+    async def _handle_session(self, request):
+        await self._run_read_fault(request)
+        return await super()._handle_session(request)
+
+
+@pytest.mark.parametrize("server_count", [3, 5])
+async def test_status_is_answered_although_a_minority_loses_its_replies(tmp_path, server_count):
+    async with DelayingCluster(tmp_path, server_count) as mock:
+        admin = mock.open_admin()
+        mock.read_faults += [hang] * (server_count // 2)
+        for _ in range(2):
+            assert (await admin.get_status()).can_commit
+        assert mock.read_indexes[-1] not in mock.read_indexes[: server_count // 2]
+
+
+async def test_session_is_read_from_another_server(tmp_path):
+    async with DelayingCluster(tmp_path, 3) as mock:
+        client = await mock.join()
+        mock.read_indexes.clear()
+        mock.read_faults.append(hang)
+        await client.get_session(timeout=30)
+        assert mock.read_indexes[1] != mock.read_indexes[0]
+
+
+async def test_slow_reply_is_used_if_the_other_servers_fail(tmp_path):
+    is_last_hedge_sent = asyncio.Event()
+
+    async def refuse_request():
+        raise AuthenticationError("refused")
+
+    async def release_original():
+        is_last_hedge_sent.set()
+        await hang()
+
+    async with DelayingCluster(tmp_path, 3) as mock:
+        mock.read_faults += [is_last_hedge_sent.wait, refuse_request, release_original]
+        assert (await mock.open_admin().get_status(timeout=30)).can_commit
+        assert sorted(mock.read_indexes) == [0, 1, 2]
+
+
+async def test_reply_that_arrives_slowly_is_not_requested_again(tmp_path):
+    class SlowLinkCluster(DelayingCluster):
+        async def _handle_status(self, request):
+            body, response = (await super()._handle_status(request)).body, web.StreamResponse()
+            await response.prepare(request)
+            for _ in range(25):
+                await response.write(b" ")
+                await asyncio.sleep(0.1)
+            await response.write(body)
+            return response
+
+    async with SlowLinkCluster(tmp_path, 3) as mock:
+        assert (await mock.open_admin().get_status(timeout=30)).can_commit
+        assert len(mock.read_indexes) == 1
+
+
+async def test_download_leaves_a_server_of_which_only_the_headers_arrive(tmp_path):
+    class BodyLosingCluster(DelayingCluster):
+        async def _handle_status(self, request):
+            response = await super()._handle_status(request)
+            if self.read_indexes[-1] == self.read_indexes[0]:
+                await web.StreamResponse().prepare(request)
+                await hang()
+            return response
+
+    async with BodyLosingCluster(tmp_path, 3) as mock:
+        assert b"can_commit" in await mock.open_admin().download("/admin/status", timeout=20)
