@@ -9,7 +9,7 @@ import time
 import pytest
 from msgspec.structs import replace
 
-from cutlayer.protocol.errors import OutcomeUnknownError
+from cutlayer.protocol.errors import OutcomeUnknownError, UnavailableError
 from cutlayer.protocol.records import LedgerEntry
 from cutlayer.protocol.task import ReplaySettings
 from cutlayer.replay import block_queue
@@ -234,6 +234,21 @@ async def test_stale_server_sends_no_key_of_a_client_that_has_left(create_cluste
     assert [each["client"] for each in requests if each["type"] == "StoreBlock"] == ["b", "b"]
     for request in requests:
         assert {request.get("client"), *request.get("owners", {}).values()} - {None} == {"b"}
+
+
+async def test_server_that_commits_but_cannot_read_confirms_an_erasure(create_cluster):
+    async def fail_read():
+        raise UnavailableError("not applied: the commit log did not answer")
+
+    cluster = await create_cluster()
+    cluster.nodes[1].read_version = fail_read
+    cluster.nodes[2].is_connected = False
+    generation = cluster.version.escrow_keys[1].generation
+    cluster.commit(SetClientState("a", "left", 1.0))
+    await wait_until(lambda: cluster.version.find_erasure_time("a"))
+    key = cluster.version.escrow_keys[1]
+    assert key.generation == generation + 1
+    assert list(await cluster.nodes[1].cache._local.list_escrow_keys()) == [key.escrow_id]
 
 
 async def test_blocks_beyond_the_queues_memory_wait_on_the_disk(create_cluster, monkeypatch):

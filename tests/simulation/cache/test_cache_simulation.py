@@ -15,7 +15,7 @@ BUG_SEEDS = {
     "healthy-before-repair": 0,
     "healthy-before-verification": 8,
     "lost-on-a-majority-of-replies": 4,
-    "rotate-without-opening-shares": 23,
+    "rotate-without-opening-shares": 14,
     "expire-without-rotation": 1,
     "erase-without-rotation": 8,
     "store-after-the-tombstone": 66,
@@ -24,7 +24,7 @@ BUG_SEEDS = {
 }
 
 
-@pytest.mark.parametrize("seed", sorted({*range(6), 22, 49, *BUG_SEEDS.values()}))
+@pytest.mark.parametrize("seed", sorted({*range(6), 22, 23, 49, *BUG_SEEDS.values()}))
 def test_schedule_keeps_rows_and_erases_keys(seed):
     world = CacheWorld(seed)
     world.run()

@@ -46,7 +46,12 @@ class EscrowManager:
         if self._peers.server_count == 1:
             return
         local = self._local
-        await self._peers.confirm_version()
+        try:
+            await self._peers.confirm_version()
+        except UnavailableError:
+            # This server may reach the coordinator but not etcd. A commit confirms the version too,
+            # and this one changes nothing, because its key's generation is committed already.
+            await self._peers.submit(SetEscrowKey(self._peers.index, local.escrow_key))
         key, private_key = create_escrow_key(local.escrow_key.generation + 1)
         await local.store_escrow_key(key.escrow_id, private_key)
         await self._peers.submit(SetEscrowKey(self._peers.index, key))
