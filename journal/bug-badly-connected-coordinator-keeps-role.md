@@ -11,6 +11,6 @@
 
 **Cost.** If every coordinator has a link fault, the role moves about every 10 s. No step fails for that.
 
-**Not reproduced.** The same test once saw no leave in 45 s with one follower cut from the coordinator on etcd's ports only, and the other on the peer port only.
+The same test once saw no leave in 45 s with one follower cut from the coordinator on etcd's ports only, and the other on the peer port only. That had [another cause](bug-leave-waits-for-server-without-etcd.md).
 
 **Tests.** The last three of `tests/commit/test_progress.py`, and `tests/server/node/test_etcd_leadership.py`.

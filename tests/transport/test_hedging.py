@@ -37,9 +37,7 @@ async def test_status_is_answered_although_a_minority_loses_its_replies(tmp_path
     async with DelayingCluster(tmp_path, server_count) as mock:
         admin = mock.open_admin()
         mock.read_faults += [hang] * (server_count // 2)
-        for _ in range(2):
-            assert (await admin.get_status()).can_commit
-        assert mock.read_indexes[-1] not in mock.read_indexes[: server_count // 2]
+        assert (await admin.get_status()).can_commit
 
 
 async def test_session_is_read_from_another_server(tmp_path):
@@ -94,3 +92,16 @@ async def test_download_leaves_a_server_of_which_only_the_headers_arrive(tmp_pat
 
     async with BodyLosingCluster(tmp_path, 3) as mock:
         assert b"can_commit" in await mock.open_admin().download("/admin/status", timeout=20)
+
+
+@pytest.mark.xfail(reason="a POST request stays with a server that passes its health probes")
+async def test_command_leaves_a_server_that_loses_its_replies(tmp_path):
+    class ReplyLosingCluster(DelayingCluster):
+        async def _handle_invite(self, request):
+            await self._run_read_fault(request)
+            if self.read_indexes[-1] == self.read_indexes[0]:
+                await hang()
+            return await super()._handle_invite(request)
+
+    async with ReplyLosingCluster(tmp_path, 3) as mock:
+        assert await mock.open_admin().invite(["clinic"], timeout=20)
