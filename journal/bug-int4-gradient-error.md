@@ -29,7 +29,8 @@ tail of 0.3.0, whose clinics refuse the key.
 
 That is expensive. In one run of `python -m experiments.train_link train --images 800 --repeats 1 "" clinic.wire_format=int4` on three busy cores, a clinic at 5 Mbit/s
 uploaded 35.7 KB a sample instead of 5.1, and trained 10 samples/s instead of 55. The reference model's accuracy in `int4` was within 0.3 points of float32,
-so slow links should still choose it. An independent test, run by a model, found a further cost: a clinic on 0.3.0 cannot train in a new cluster.
+so slow links should still choose it. An independent test, run by a model, found a further cost: a clinic on 0.3.0 cannot train in a new cluster. It also found that an upgraded cluster no longer warned of
+`wire_format = "sparse"` in an edited task file, since that equals the new default. An added key now counts as an edit.
 
 `cutlayer bench --servers 3 --clients 32 --absent-clients 16 --duration 15` on 32 cores gave 15,303, 14,925 and 15,045 samples/s with all fixes of 0.6.0 and `sparse`,
 against 16,869, 17,803 and 16,709 for 0.5.0 and `int4`, in alternating runs. A sample took 39 KB on the network instead of 7.

@@ -76,7 +76,8 @@ def test_data_directory_opens_with_its_own_task_and_restores_its_backup(cluster)
 def test_trained_tail_has_no_finding_offsets_before_its_task_is_committed(tmp_path):
     task_file = REFERENCE_TASK_FILE.with_name("multilabel_task.toml")
     create_cluster_directory(tmp_path / "cluster", [ServerAddress("127.0.0.1", 1000)], task_file)
-    local_task = LocalTask(ServerDirectory(tmp_path / "cluster" / "server-0"), tmp_path)
+    directory = ServerDirectory(tmp_path / "cluster" / "server-0")
+    local_task = LocalTask(directory, tmp_path)
     version = Backup.decode(BACKUP, (FIXTURE_DIRECTORY / "cluster-id").read_text()).version
     node = Mock(local_task=local_task, driver=Mock(version=version))
     assert version.task is None and not Node.task.fget(node).task.finding_offsets
@@ -84,6 +85,11 @@ def test_trained_tail_has_no_finding_offsets_before_its_task_is_committed(tmp_pa
     node.driver.version = replace(version, batch_count=0)
     assert Node.task.fget(node).task.finding_offsets
     assert Node.task.fget(node).clinic.wire_format == "sparse"
+    committed = local_task.select_record(version)
+    assert not local_task.list_ignored_edits(committed)
+    with directory.task_file.open("a") as file:
+        file.write('\n[clinic]\nwire_format = "sparse"\n')
+    assert "the cluster uses" in local_task.list_ignored_edits(committed)[0]
 
 
 def test_cluster_recovers_from_the_backup(cluster, tmp_path):

@@ -31,7 +31,7 @@ class LocalTask:
             directory.task_file.read_text(encoding="utf-8-sig"),
         )
         former_defaults = {"task.finding_offsets": "false"}
-        if "wire_format" not in tomllib.loads(self.record.file_text).get("clinic", {}):
+        if "clinic.wire_format" not in _list_explicit_keys(self.record.file_text):
             former_defaults["clinic.wire_format"] = "int4"  # A client of 0.3.0 refuses any other.
         self._record_of_trained_tail = self.record.replace_tables(
             change_settings(self.record.decode_tables(), former_defaults)
@@ -78,16 +78,19 @@ class LocalTask:
         """
         try:
             task = load_task(self._directory.task_file)
+            keys = _list_explicit_keys(self._directory.task_file.read_text(encoding="utf-8-sig"))
             files = read_task_files(self._directory.task_directory)
             code_digest = compute_code_digest(committed.settings, files)
-        except (ConfigurationError, OSError) as error:
+        except (ConfigurationError, OSError, ValueError) as error:
             return [f"it will not start again: {error}"]
         adopted = list_settings(convert_task(tomllib.loads(committed.file_text)))
         current = list_settings(committed.settings)
+        # The default of an omitted key can have been another one when the text was adopted.
+        added_keys = keys - _list_explicit_keys(committed.file_text)
         revert = "undo the edit, or this server will not start again"
         warnings = []
         for key, value in list_settings(task).items():
-            if value not in (adopted[key], current[key]):
+            if value != current[key] and (value != adopted[key] or key in added_keys):
                 configure = f"undo the edit, or run `cutlayer configure {key}={value}`"
                 warnings.append(
                     f"its task.toml has {key} = {value}, but the cluster uses {current[key]}; "
@@ -96,3 +99,9 @@ class LocalTask:
         if code_digest != committed.code_digest:
             warnings.append(f"the tail's code or files changed on its disk; {revert}")
         return warnings
+
+
+def _list_explicit_keys(file_text: str) -> set[str]:
+    return {
+        f"{table}.{name}" for table, names in tomllib.loads(file_text).items() for name in names
+    }
