@@ -164,9 +164,9 @@ def test_shuffled_labels_are_harmful_once_the_longest_window_is_full(seed):
     assert count_rows_until_harm(outputs, labels[::-1]) in range(2048, 4097)
 
 
-def count_rows_until_harm_without_loss(outputs, labels, has_public_head=True, scale=1.0):
+def count_rows_until_harm_without_loss(outputs, labels, scale=1.0):
     """Check a joiner after every 128 rows, while the others' outputs stay at `scale * OUTPUTS`."""
-    tracker = HarmTracker(LABELS, is_multilabel=True, has_public_head=has_public_head)
+    tracker = HarmTracker(LABELS, is_multilabel=True, has_public_head=True)
     for row_count in range(128, len(labels) + 1, 128):
         conflicts = find_conflicts(outputs[:row_count], labels[:row_count], is_multilabel=True)
         if tracker.find_harm(scale * OUTPUTS, OUTPUTS > THRESHOLD, conflicts):
@@ -174,19 +174,18 @@ def count_rows_until_harm_without_loss(outputs, labels, has_public_head=True, sc
     return None
 
 
+@pytest.mark.xfail(reason="a confounder inverts correlated findings together", strict=True)
 @pytest.mark.parametrize(
-    ("known_count", "present_count", "inverted_count", "expected"),
-    [(14, 14, 14, 384), (14, 14, 2, 384), (3, 1, 3, 384), (2, 1, 2, None)],
+    ("known_count", "present_count", "inverted_count"), [(14, 14, 14), (14, 14, 2), (3, 1, 3)]
 )
 def test_several_inverted_columns_are_harmful_without_a_loss(
-    known_count, present_count, inverted_count, expected
+    known_count, present_count, inverted_count
 ):
     noise, labels = draw_rows(1024, margin=0, seed=1)
     labels[:, present_count:] = 0
     outputs = 4 * labels + noise
     labels[:, :inverted_count], labels[:, known_count:] = 1 - labels[:, :inverted_count], -1
-    assert count_rows_until_harm_without_loss(outputs, labels) == expected
-    assert count_rows_until_harm_without_loss(outputs, labels, has_public_head=False) is None
+    assert count_rows_until_harm_without_loss(outputs, labels)
 
 
 @pytest.mark.xfail(reason="a confounder gives correct labels the same outputs", strict=True)
@@ -213,13 +212,50 @@ def test_a_confounder_beside_common_predicted_findings_is_no_harm_without_a_loss
     assert count_rows_until_harm_without_loss(outputs, labels) is None
 
 
+@pytest.mark.parametrize("known_count", [2, 3, CLASS_COUNT])
+def test_a_confounder_of_nested_findings_is_no_harm_without_a_loss(known_count):
+    """Two outputs are high for healthy children. All adults have finding 0, and some have 1 too."""
+    outputs, labels = draw_rows(1024, seed=1)
+    is_child = np.arange(len(labels))[:, None] % 5 < 2
+    outputs[:, :2] += 4 * (is_child - labels[:, :2])
+    labels[:, 0], labels[:, known_count:] = 1, -1
+    labels[:, :2] *= ~is_child
+    assert list_matches(outputs, labels) == {0: 0, 1: 1}
+    assert count_rows_until_harm_without_loss(outputs, labels) is None
+
+
+def test_confounders_of_uncorrelated_findings_are_no_harm_without_a_loss():
+    """Most films have each finding. One output follows age, and the other the projection."""
+    noise, labels = draw_rows(1024, margin=0, seed=1)
+    has_confounder = np.random.default_rng(2).random(labels.shape) < 0.5
+    labels = np.where(has_confounder, labels, 1)
+    labels[:, 2:] = -1
+    outputs = 4 * has_confounder + noise
+    assert list_matches(outputs, labels) == {0: 0, 1: 1}
+    assert count_rows_until_harm_without_loss(outputs, labels) is None
+
+
+@pytest.mark.xfail(reason="correct labels of a new source give the same outputs", strict=True)
 @pytest.mark.parametrize("seed", range(5))
 @pytest.mark.parametrize("known_count", [3, CLASS_COUNT])
 def test_shuffled_labels_of_several_classes_are_harmful_without_a_loss(known_count, seed):
     outputs, labels = draw_rows(4096, seed=seed)
     labels[:, known_count:] = -1
     assert count_rows_until_harm_without_loss(outputs, labels[::-1]) in range(2048, 4097)
-    assert count_rows_until_harm_without_loss(outputs, labels[::-1], has_public_head=False) is None
+
+
+@pytest.mark.parametrize("known_count", [2, 3, CLASS_COUNT])
+@pytest.mark.parametrize("is_nested", [False, True])
+def test_a_source_on_which_the_tail_has_no_skill_is_no_harm_without_a_loss(known_count, is_nested):
+    """The outputs vary with age, and both ages have each finding equally often."""
+    noise, labels = draw_rows(4096, prevalence=0.1, margin=0, seed=1)
+    is_child = np.arange(len(labels))[:, None] % 2
+    if is_nested:
+        labels = np.maximum.accumulate(labels, axis=1)
+    labels[:, known_count:] = -1
+    outputs = 4 * is_child + noise
+    assert set(list_matches(outputs, labels).values()) == {None}
+    assert count_rows_until_harm_without_loss(outputs, labels) is None
 
 
 @pytest.mark.parametrize(

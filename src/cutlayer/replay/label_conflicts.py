@@ -114,8 +114,7 @@ class Conflict(NamedTuple):
 
     With `is_permutation`, the matches of two or more classes form a cycle. With `is_ambiguous`,
     correct labels of harder films, or of fewer cases, could explain the conflict. With
-    `is_matched`, the class's own output matches some labels, as when columns are shifted. With
-    `is_systematic`, the inversion or the randomness extends to other classes.
+    `is_matched`, the class's own output matches some labels, as when columns are shifted.
     """
 
     class_index: int
@@ -125,7 +124,6 @@ class Conflict(NamedTuple):
     is_ambiguous: bool = False
     missing: MissingLabel | None = None
     is_matched: bool = False
-    is_systematic: bool = False
 
     @property
     def output_index(self) -> int:
@@ -153,7 +151,7 @@ def find_conflicts(
     ]
     matches = _find_matches(windows, is_trained)
     if not matches:
-        return _find_misses(windows, is_multilabel, is_full=len(labels) >= WINDOW_ROW_COUNTS[-1])
+        return _find_misses(windows, is_full=len(labels) >= WINDOW_ROW_COUNTS[-1])
     permuted = matches
     if not is_multilabel:
         permuted = _filter_softmax_matches(matches, windows[:2][-1], is_trained)
@@ -164,7 +162,6 @@ def find_conflicts(
             float(windows[0].deviations[match]),
             is_permutation=_is_in_cycle(index, permuted),
             is_matched=index in matches.values(),
-            is_systematic=_is_systematic_inversion(index, matches, windows[:2][-1]),
         )
         for index, match in matches.items()
     ]
@@ -215,24 +212,7 @@ def _is_in_cycle(index: int, matches: Mapping[int, int]) -> bool:
     return False
 
 
-def _is_systematic_inversion(index: int, matches: Mapping[int, int], margins: Margins) -> bool:
-    """Return whether the labels of other findings were inverted together with those of `index`.
-
-    An inverted finding is positive on most positives and on most negatives of `index`, which no
-    confounder explains. Findings without cases, or unlearned ones, have no effect to invert. They
-    count if they are all the other findings, and at least two.
-    """
-    if matches[index] != index:
-        return False
-    signs = margins.positives.astype(np.int8) - margins.negatives
-    is_common = np.all([signs[signs[:, index] == sign].sum(axis=0) > 0 for sign in (1, -1)], axis=0)
-    if any(is_common[each] for each, match in matches.items() if match == each):
-        return True
-    is_common &= ~margins.is_judged | (margins.effects < MAX_UNRELATED_EFFECT)
-    return bool(is_common.sum() == signs.any(axis=0).sum() - 1 > 1)
-
-
-def _find_misses(windows: Sequence[Margins], is_multilabel: bool, is_full: bool) -> list[Conflict]:
+def _find_misses(windows: Sequence[Margins], is_full: bool) -> list[Conflict]:
     """Return the classes that a confident output misses, unless the tail predicts another class.
 
     An overfitted tail misses some classes of every new client. A miss is ambiguous unless the
@@ -252,26 +232,10 @@ def _find_misses(windows: Sequence[Margins], is_multilabel: bool, is_full: bool)
         )
     is_random = margins.is_judged & (effects + 2 * errors < MAX_RANDOM_EFFECT)
     is_random &= is_full and not (margins.is_judged & (effects > 3 * errors)).any()
-    is_systematic = is_full and _are_all_classes_random(margins, is_multilabel)
     return [
-        Conflict(
-            index,
-            None,
-            float(deviations[index]),
-            is_ambiguous=not is_random[index],
-            is_systematic=is_systematic,
-        )
+        Conflict(index, None, float(deviations[index]), is_ambiguous=not is_random[index])
         for index in np.flatnonzero(is_missed).tolist()
     ]
-
-
-def _are_all_classes_random(margins: Margins, is_multilabel: bool) -> bool:
-    """Return whether several classes are judged, and none has an effect in either direction."""
-    effects = np.abs(margins.effects[margins.is_judged])
-    if len(effects) < (2 if is_multilabel else 3):  # Two classes of a softmax have one effect.
-        return False
-    is_significant = effects > 3 * margins.effect_errors[margins.is_judged]
-    return bool(effects.mean() < MAX_RANDOM_EFFECT and not is_significant.any())
 
 
 def find_missing_labels(

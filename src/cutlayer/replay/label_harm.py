@@ -11,8 +11,6 @@ from cutlayer.replay.label_conflicts import Conflict, Floats, Margins, Mask, cen
 MIN_REFERENCE_LABEL_COUNT = 4
 MIN_DEVIATION_RATIO = 0.7
 """The tail's outputs vary less on the rows of a new head or population than on the others' rows."""
-MIN_SHUFFLED_DEVIATION_RATIO = 0.85
-"""A tail that has only memorized the others' rows predicts no labels either, at 0.5 to 0.75."""
 MIN_CONFIRMATION_COUNT = 2
 """A conflict at a single evaluation can be chance, unless it took the longest window."""
 MIN_PERMUTATION_COUNT = 3
@@ -32,7 +30,7 @@ def select_reference_rows(labels: Floats, max_count: int) -> NDArray[np.intp]:
 
 
 class Harm(NamedTuple):
-    """The other clients' `metric` fell by `score_loss`. A conclusive conflict has neither."""
+    """The other clients' `metric` fell by `score_loss`. A permutation has neither."""
 
     conflict: Conflict
     metric: str = ""
@@ -43,9 +41,9 @@ class HarmTracker:
     """Follows the scores of fixed held-out rows of the other clients, which have `labels`.
 
     Correct labels conflict too, if they contradict a spurious pattern that the tail has learned. So
-    a conflict is harmful only once a score has fallen. The exceptions are permutations and
-    systematic conflicts under a public head: no pattern explains them, and a tail that fits the
-    held-out rows hides the loss on other rows. Each private head has its own code for the classes.
+    a conflict is harmful only once a score has fallen. The exception is a permutation under a
+    public head: no pattern explains it, and clients that train meanwhile fit their held-out rows,
+    which hides what they lose on other rows. Each private head has its own code for the classes.
     """
 
     def __init__(self, labels: Floats, is_multilabel: bool, has_public_head: bool) -> None:
@@ -65,19 +63,14 @@ class HarmTracker:
         """Return the harm by one of the current `conflicts`, given the tail's latest results."""
         margins = Margins(outputs, self._labels, self._is_multilabel, MIN_REFERENCE_LABEL_COUNT)
         self._is_learned |= margins.is_judged & (margins.effects >= margins.min_related_effects)
-        conflicts = [each for each in conflicts if self.is_learned(each.class_index)]
-        shuffled = [each for each in conflicts if each.is_random and each.is_systematic]
-        if self._has_public_head and len(shuffled) > 1:
-            ratios = [each.deviation / margins.deviations[each.class_index] for each in shuffled]
-            if np.mean(ratios) >= MIN_SHUFFLED_DEVIATION_RATIO:
-                return Harm(shuffled[0])
         for conflict in conflicts:
             index, match = conflict.class_index, conflict.matching_index
+            if not self.is_learned(index):
+                continue
             key = index, match, conflict.missing.value if conflict.missing else None
             if self._is_confirmed(conflict, outputs, margins):
                 self._confirmation_counts[key] += 1
-                is_inverted_table = conflict.is_systematic and match == index
-                if self._has_public_head and (conflict.is_permutation or is_inverted_table):
+                if conflict.is_permutation and self._has_public_head:
                     self._permutation_counts[index, match] += 1
             if self._permutation_counts[index, match] >= MIN_PERMUTATION_COUNT:
                 return Harm(conflict)

@@ -303,10 +303,6 @@ def _describe_harm(harm: Harm, class_names: Sequence[str]) -> str:
         finding = f"its labels of {name} are the opposite of the tail's predictions"
     else:
         finding = f"its labels of {name} match the tail's predictions of {other_name} instead"
-    if not harm.metric and conflict.is_random:
-        return f"{finding}, as if they belonged to other samples"
-    if not harm.metric and conflict.is_systematic:
-        return f"{finding}, as if 0 and 1 were swapped in several columns"
     if not harm.metric:
         return f"{finding}, as if the classes were swapped"
     contrast = "" if other_name == name else f" against {other_name}"
