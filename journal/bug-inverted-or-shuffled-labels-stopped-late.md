@@ -6,7 +6,8 @@
 
 **Cause.** Every conflict except a swap needed a loss on the others' held-out rows. The tail has trained on those rows, so they lose late and little.
 
-**Fix.** Under a public head, [two more conflicts](../docs/monitoring.md#automatic-suspension) need no loss.
+**Open.** 15519ff let two more conflicts suspend without a loss, under a public head. Both rules were removed, because they
+[suspended clinics with correct labels](bug-honest-joiner-suspended-for-correlated-findings.md). Their reasoning was this:
 
 - **Several inverted columns.** One confounder can invert two findings that occur together, but its healthy rows lack both. With inverted columns, the other finding is positive on most positives and on most negatives.
 - **Several random classes.** A tail that has only memorized its rows predicts no honest joiner either. But its outputs then varied only 50 to 75% as much as on the others' rows, against 80 to 110% for shuffled labels.
@@ -16,7 +17,7 @@
 A scratch server suspended nobody, and recorded a joiner's outputs and the others' held-out outputs for 3,584 or 5,120 samples of real films. Each rule was replayed on the records.
 They cover frozen heads, three tails, both losses, 3 and 14 findings, and young and overfitted tails. Of the records, 107 have fitted offsets.
 
-| Joiner | Records | Suspended by 221c64c | Before the fix | After it |
+| Joiner | Records | Suspended by 221c64c | Without the two rules, as now | With them |
 |---|---|---|---|---|
 | Several inverted columns | 17 | 17 | 12, after 512 to 4,096 samples | 17, after 512 |
 | Shuffled, several findings | 61 | 45 | 23 | 50, mostly after 2,048 |
@@ -27,7 +28,7 @@ They cover frozen heads, three tails, both losses, 3 and 14 findings, and young 
 The same change began to apply the owners' fitted offsets to their rows, which the last row leaves out. With them, one inverted column was stopped in 22 of 25 records instead of 18, and three more
 honest joiners with a confounder were suspended for a loss. Those three records have an earlier form of the offsets. Among 20 honest records with the final form, they added none.
 
-On real servers with ResNet-18 and new seeds, inverted columns were stopped after 544 samples in 3 of 3 runs, and shuffled labels after 2,080 to 2,592 in 3 of 4. On a young small tail, shuffled labels were stopped in 1 of 2 runs,
+With the two rules, on real servers with ResNet-18 and new seeds, inverted columns were stopped after 544 samples in 3 of 3 runs, and shuffled labels after 2,080 to 2,592 in 3 of 4. On a young small tail, shuffled labels were stopped in 1 of 2 runs,
 and the miss cost 31 points of sensitivity. None of 14 honest joiners was suspended.
 
 ## What failed
@@ -43,11 +44,9 @@ and the miss cost 31 points of sensitivity. None of 14 honest joiners was suspen
 
 ## What remains
 
-- One inverted column is stopped only after a loss. That was often 20 to 30 points of sensitivity on unseen films, and once 40.
-- Shuffled labels cost up to 27 points in the 2,048 samples that tell them from hard films.
+- Inverted columns are stopped only after a loss. For one column, that was often 20 to 30 points of sensitivity on unseen films, and once 40. For several it was up to 54.
+- Shuffled labels cost up to 27 points in the 2,048 samples that tell them from hard films, and most such clinics train on after that.
 - The blame for another clinic's harm is unchanged, since the monitor has no tail without one clinic's steps. On servers, we let an honest joiner with a confounder train beside a clinic
   with the same column inverted. It was not suspended in 6 runs.
 
-**Cost.** No additional forward pass.
-
-**Tests.** `test_several_inverted_columns_are_harmful_without_a_loss` and `test_shuffled_labels_of_several_classes_are_harmful_without_a_loss`. `test_one_inverted_column_is_harmful_without_a_loss` is expected to fail.
+**Tests.** `test_one_inverted_column_is_harmful_without_a_loss`, `test_several_inverted_columns_are_harmful_without_a_loss` and `test_shuffled_labels_of_several_classes_are_harmful_without_a_loss` are expected to fail.
