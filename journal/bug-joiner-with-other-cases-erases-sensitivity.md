@@ -1,19 +1,64 @@
-# A joiner with different cases of a finding erased it for absent clinics (reduced, still open)
+# A joiner with different cases of a finding erased it for absent clinics (fixed with finding offsets, otherwise open)
 
 **Found by** an independent test of forgetting on public films, run by a model, with one server and frozen heads.
 
 **Symptom.** The joiner had adults' normal films and opacities, and children's pneumonia, all correctly labelled. With a small tail, the absent clinics'
 sensitivity to adults' pneumonia fell from 55 to 3. That script was lost. A rebuilt one fell from 87 to 51, and from 79 to 25 with ResNet-18.
 
-**Causes**, measured in a one-process emulation with the real replica, merge rule and share tracker.
+## The cause: a wrong intercept
+
+Figures are an absent clinic's AUROC / sensitivity / specificity after 20 epochs of the joiner, in a one-process emulation with the real replica and merge rule.
+They are means of two to four seeds. The small tail starts at 92 / 82 / 85.
+
+| Reference | Small tail | ResNet, from 89 / 82 / 80 |
+|---|---|---|
+| Replay and damping | 85 / 30 / 95 | 78 / 31 / 94 |
+| Both clinics keep training | 76 / 34 / 92 | 69 / 16 / 96 |
+| All three train together from the start | 75 / 24 / 96 | |
+
+So it was not forgetting. The joiner's opacities are negatives that look like the others' positives: a linear classifier separates the two with an AUROC of only 0.73.
+The offset from the label counts assumes that all clinics' negatives look alike, and left the joiner's logits about 4 too high. Only the shared tail could correct that.
+
+**Fix.** The ledger holds a [fitted offset](../docs/task-file.md#losses) for each client and finding. [Learning](../docs/learning.md#a-joiner-with-other-cases) has the results on running servers.
+
+| Option, each with damping | Absent clinic | Joiner | Why not |
+|---|---|---|---|
+| Fresh CutMix views, labelled by a frozen tail | 87 / 43 / 95 | 99.0 / 95 / 94 | |
+| Mixes of six kinds, and a squared loss on that tail's logits | 90 / 61 / 93 | 98.7 / 95 / 87 | |
+| Holding the penultimate features | 91 / 70 / 93 | 97.6 / 93 / 75 | The joiner pays instead. |
+| CutMix of cached and live rows | 91 / 74 / 90 | 94.0 / 93 / 72 | The same |
+| Distillation on live rows | 85 / 38 / 95 | 99.2 / 95 / 95 | |
+| A fitted offset in training only, which needs no stored state | 90 / 84 / 80 | | The joiner's specificity for pneumonia is 23. |
+| A fixed random shift of the joiner's channels, by which the tail can recognize it | 91 / 86 / 79 | 99.3 / 96 / 97 | It changes the tail's input, and so every use of an export. It might serve any loss. |
+| **A fitted offset** | **91 / 80 / 87** | **99.0 / 95 / 97** | |
+
+With a constant rate of 0.05, training together from the start reached 91 / 82 / 86, and removing damping cost 5 points of sensitivity, so it stays.
+That rate let the last batches decide: a joiner with sorted rows ended at a sensitivity and specificity of 50 / 60, against 92 / 83 with the falling rate and 93 / 67 without fitted offsets.
+
+**A wrong step.** `restore` at first rolled the offsets back. An independent test of releases, run by a model, found that a release from before the restore then got the backup's offsets,
+which moved probabilities by 0.12. Now only a step changes them.
+
+**What remains.**
+
+- Other losses promise that a prediction is the tail's own output, and clinics on 0.5.0 would omit the offsets from releases and model files. Neither gets any.
+- In the linear test `overlapping_cases`, the sensitivity ends near 90 instead of 74, but the specificity near 82 instead of 94. Without replay's label term it was 86.
+- Offsets did not reduce the harm of shuffled labels, or of a joiner with healthy children and adults' pneumonia after clinics whose children all had it.
+
+**Cost.** Feature level 4, backup format 5, and new format versions of a clinic's files. A program that scores an export must add the offsets. The fit takes about 150 µs for each step.
+
+**Tests.** `equal_cases` in `tests/server/worker/test_joiner_with_other_cases.py`, and both `test_fitted_offsets.py`. `overlapping_cases` and `equal_cases_cross_entropy` are expected to fail.
+
+## The first attempt: damping
+
+**Presumed causes**, measured in a one-process emulation with the real replica, merge rule and share tracker.
 
 - The tail memorizes the replayed rows. Their positives' mean logit rose from 1.4 to 1.9 while that of fresh films fell from 1.6 to 0.8. The joiner's loss keeps
-  pushing rows that are already correct, so this never settles. The offsets were not at fault.
+  pushing rows that are already correct, so this never settles.
 - Heavy replay lowered the merge's rate but not the local one. A pass weighs eight batches, and its local step overshot, which cost 30 points of specificity at first.
 
-**Fix.** The local rate falls with the merge's, and live gradients are [damped](../docs/replay.md#damping). [Learning](../docs/learning.md#a-joiner-with-other-cases) has the results.
+**Change.** The local rate falls with the merge's, and live gradients are [damped](../docs/replay.md#damping).
 
-**What remains.** Misclassified rows keep their gradient, and replay still memorizes. A second independent test, run by a model, measured a fall from 78 to 43 after
+**What remained.** Misclassified rows keep their gradient, and replay still memorizes. A second independent test, run by a model, measured a fall from 78 to 43 after
 20 epochs, and from 83 to 47 after eight on three servers. It also found that nothing was damped while other clinics kept training. That is fixed, but such runs
 still lost 3.5 and 4.4 points of AUROC, and 9 and 35 of sensitivity, against about 8 and 42.
 

@@ -2,7 +2,6 @@
 
 from collections.abc import Sequence
 
-from msgspec import UNSET
 from msgspec.structs import replace
 
 from cutlayer.commit.actions import CachePolicy, MergeResult
@@ -63,11 +62,6 @@ def merge_round(
         index, key = min(version.escrow_keys.items())
         registry.escrow_keys[index] = replace(key, generation=key.generation + 1)
 
-    if registry.restored_offsets is not None:
-        for name, entry in (version.ledger | ledger).items():
-            offsets = registry.restored_offsets.get(name, ())
-            if entry.label_counts and offsets != entry.get_fitted_offsets():  # A leaver has none.
-                ledger[name] = replace(entry, fitted_offsets=offsets or UNSET)
     for name, record in registry.clients.items():
         if record.state == "left":
             # Only the last step ID outlives a leave: the rest derives from the client's data.

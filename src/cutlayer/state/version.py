@@ -212,10 +212,10 @@ def apply_changes(
 def _extend_ledger(
     ledger: dict[str, LedgerEntry], changes: Mapping[str, LedgerEntry]
 ) -> dict[str, LedgerEntry]:
-    """Apply `changes`, appending the digests of new steps. A leave's entry has none."""
+    """Apply `changes`, appending their digests to the earlier ones. A leave's entry has none."""
     result = apply_changes(ledger, changes)
     for client, entry in changes.items():
-        if entry.recent_digests and client in ledger and entry.step_id != ledger[client].step_id:
+        if entry.recent_digests and client in ledger:
             digests = ledger[client].get_short_digests() + entry.recent_digests
             result[client] = msgspec.structs.replace(
                 entry, recent_digests=digests[-MAX_PENDING_STEPS * SHORT_DIGEST_SIZE :]

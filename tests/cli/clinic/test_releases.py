@@ -184,9 +184,10 @@ def test_offline_model_has_the_fitted_offsets_of_the_servers(cluster, dataset, c
         run(*train, "--epochs", 2)
     assert finetune_offsets() != first_offsets
     run(*train, "--epochs", 2)
-    assert finetune_offsets() == client.get_session().fitted_offsets != first_offsets
+    second_offsets = client.get_session().fitted_offsets
+    assert finetune_offsets() == second_offsets != first_offsets
     run_admin(cluster, "restore", tmp_path / "backup")
-    assert finetune_offsets() == first_offsets
+    assert finetune_offsets() == second_offsets
     run(*train, "--epochs", 3)
     last_offsets = client.get_session().fitted_offsets
     client.leave()

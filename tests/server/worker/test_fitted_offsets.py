@@ -81,22 +81,19 @@ def test_client_of_an_earlier_release_gets_no_offsets(cluster, monkeypatch):
         torch.testing.assert_close(client.predict(ACTIVATIONS), ACTIVATIONS)
 
 
-def test_restore_rolls_offsets_back_except_those_of_a_leaver(cluster, tmp_path):
-    with (
-        join_client(cluster, "early") as early,
-        join_client(cluster, "late") as late,
-        join_client(cluster, "leaver") as leaver,
-    ):
-        saved_offsets = train_steps(early, 1)
-        assert train_steps(leaver, 1)
-        read_backup(cluster, tmp_path / "before")
-        assert train_steps(early, 2) != saved_offsets
-        assert train_steps(late, 2)
-        leaver.leave()
-        recent_digests = early.get_session().recent_digests
-        run_command(cluster, "restore", tmp_path / "before")
-        assert early.get_session().fitted_offsets == saved_offsets
-        assert early.get_session().recent_digests == recent_digests
-        assert late.get_session().fitted_offsets == ()
-        assert not read_backup(cluster, tmp_path / "after").version.ledger["leaver"].fitted_offsets
-        assert train_steps(late, 1) == pytest.approx(saved_offsets, abs=0.1)
+def test_release_that_is_first_used_after_a_restore_keeps_its_predictions(cluster, tmp_path):
+    with join_client(cluster, "restored") as client:
+        saved_offsets = train_steps(client, 1)
+        run_command(cluster, "backup", tmp_path / "backup")
+        assert train_steps(client, 2) != saved_offsets
+        expected = client.predict(ACTIVATIONS)
+        run_command(cluster, "release", "spring")
+        run_command(cluster, "restore", tmp_path / "backup")
+        torch.testing.assert_close(client.predict(ACTIVATIONS, release="spring"), expected)
+
+
+def test_leave_erases_the_offsets(cluster, tmp_path):
+    with join_client(cluster, "leaver") as client:
+        assert train_steps(client, 1)
+        client.leave()
+    assert not read_backup(cluster, tmp_path / "backup").version.ledger["leaver"].fitted_offsets

@@ -264,8 +264,6 @@ def _fit_to_export(
                 "run this command while a server is reachable, and before `leave`",
                 err=True,
             )
-    elif checkpoint.fitted_offsets and is_from_server:  # A `restore` changes them without a step.
-        checkpoint, _ = _update_from_ledger(checkpoint, run.state, proxy)
     if checkpoint.update_count and find_running_statistics(tail):
         if is_unscaled_export:
             input_scaling = checkpoint.input_scaling

@@ -180,11 +180,7 @@ class Administration:
                 for release in saved.confirmed
                 if release not in table.confirmed
             ]
-        entries = backup.version.ledger.items()
-        offsets = {name: entry.fitted_offsets for name, entry in entries if entry.fitted_offsets}
-        command = registry.RestoreTail(
-            backup.version.tensors, number, request.seen_version, offsets or UNSET
-        )
+        command = registry.RestoreTail(backup.version.tensors, number, request.seen_version)
         version = await self._submit_command(command, backup_version=number)
         for restore in version.restores:
             if restore.backup_number == number and restore.number > request.seen_version:
