@@ -7,7 +7,9 @@ steps since the recovery, and a suspended clinic trained. One of three servers r
 
 **Cause.** The node took the recovery's version number from the `recovery` file, which only `recover` writes.
 
-**Fix.** `recover` derives `min_server_generation` from that number, so every directory has a lower bound on its snapshots. No other attempt was made.
+**Fix.** `recover` derives `min_server_generation` from that number, so a replacement has a lower bound on its snapshots.
+A second independent test showed that a cluster which an earlier release recovered has none; that case is expected to fail. Its address revision could serve as the bound,
+but an abandoned recovery can have raised that in the original servers, and the check would then stop them.
 As with the directories of `recover`, data of a cluster that was too young for a snapshot is not recognized by this check.
 
 The same test replaced all three servers and started them on empty disks. They formed an empty cluster, which `status` took for the originals of an abandoned recovery,

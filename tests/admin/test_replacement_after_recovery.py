@@ -1,11 +1,18 @@
 """A directory from `replace-server` has no recovery file, yet belongs to the recovered cluster."""
 
+import contextlib
 import shutil
+
+import pytest
+from msgspec import UNSET
+from msgspec.structs import replace
 
 from cutlayer import Client
 from cutlayer.bench.cluster.local import LocalCluster, wait_until
 from cutlayer.bench.counting.tail import COUNTING_TASK_FILE
 from cutlayer.commit.chain import DELTAS_PER_SNAPSHOT
+from cutlayer.deployment.directories import ServerDirectory, write_config
+from cutlayer.protocol.errors import UnavailableError
 from tests.admin.harness import make_counting_batch, recover_cluster, run_command
 
 
@@ -15,7 +22,11 @@ def train_until_snapshot(cluster, name):
             client.train_step(*make_counting_batch())
 
 
-def test_replacement_opens_only_data_from_after_the_recovery(tmp_path):
+OLD_RECOVERY_MARK = pytest.mark.xfail(reason="0.5.0 left no record of a recovery", strict=True)
+
+
+@pytest.mark.parametrize("is_old_recovery", [False, pytest.param(True, marks=OLD_RECOVERY_MARK)])
+def test_replacement_opens_only_data_from_after_the_recovery(tmp_path, is_old_recovery):
     with LocalCluster(tmp_path / "cluster", 1, COUNTING_TASK_FILE) as cluster:
         directory, data_directory = cluster.get_server_directory(0), cluster.get_data_directory(0)
         train_until_snapshot(cluster, "earlier")
@@ -30,10 +41,17 @@ def test_replacement_opens_only_data_from_after_the_recovery(tmp_path):
         new_data = data_directory.rename(tmp_path / "new-data")
         shutil.rmtree(directory)
         (tmp_path / "replacement").rename(directory)
+        if is_old_recovery:
+            server = ServerDirectory(directory)
+            write_config(server.config_file, replace(server.config, min_server_generation=UNSET))
+
+        def has_exited_or_started():
+            with contextlib.suppress(UnavailableError):
+                return not cluster.is_running(0) or cluster.admin.get_status().can_commit
 
         old_data.rename(data_directory)
         cluster.start(0)
-        wait_until(lambda: not cluster.is_running(0))
+        wait_until(has_exited_or_started)
         assert "is from before the recovery" in cluster.get_log_file(0).read_text()
 
         shutil.rmtree(data_directory)
