@@ -21,10 +21,17 @@ its continuation rows, and the image is skipped if the results differ. Such a ro
 - With continuation rows in the checks of unused columns, a note in such a row refused the table.
 - A continuation row's view counts only if the image cell names several files. Otherwise a lateral film that was not exported would skip the frontal one.
 
-**Cost.** Without a patient column, a record that lacks its image cannot always be told from a further reader or finding, and now skips
-the image above in more cases. Many of them stop the command until they are deleted.
+**Regression.** An independent test of this fix, run by a model, used a list of examinations in which some have no film. Another reader, or
+any text in the label cell such as `cancelled`, made these rows continue, and up to 56 of 90 good films were skipped. Now another examination's
+ID or date, known by its header, makes a row separate, and one reader's further label must name or resemble a finding. Comparing every unused column
+was rejected, because a second reader's comment or reading date differs too. A named finding of another examination skips the image as before,
+since the image cell may be a patient's directory.
+
+**Cost.** Without another patient or examination in a known column, a record that lacks its image cannot be told from a further reader or finding, and skips
+the image above. Many of them stop the command until they are deleted. An unknown synonym of a finding beside an empty image cell is reported, and skips nothing.
 
 **Open.** In CSV, a cell that was merged over rows with their own image cells equals a missing value. Filling it would give an unread film another film's label,
 and an unknown patient another's ID, so it stays empty (`test_patient_cell_merged_over_two_images`).
 
 **Tests.** `tests/clinic/scans/test_continuation_rows.py` compares 1,200 seeded tables with their written-out forms. One run of 12,000 passed too.
+`test_examinations_without_a_film_change_no_sample` covers the regression.

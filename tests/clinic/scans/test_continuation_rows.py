@@ -4,8 +4,10 @@ import random
 
 import pytest
 
+from cutlayer.clinic.scans.class_coverage import ListedImage, describe_class_losses
 from cutlayer.clinic.scans.image_directory import ImageDirectory
 from cutlayer.clinic.scans.labels import LabelOptions, read_labels
+from cutlayer.clinic.scans.problems import Problem
 from cutlayer.clinic.scans.samples import collect_samples
 from cutlayer.protocol.errors import ConfigurationError
 from tests.clinic.scans.test_samples import cache, decoded_paths  # noqa: F401
@@ -109,6 +111,68 @@ def test_abbreviated_table_gives_no_other_label_or_patient(collect, marks):
     assert actual_count > expected_count / 3 > TABLE_COUNT
 
 
+def add_examinations(generator, rows):
+    """Add a column of examinations to `rows`, and examinations without a film below each image."""
+    choose, header = generator.choice, rows[0]
+    extended = [[*header, choose(["Accession", "Acc. No.", "StudyDate", "exam_id"])]]
+    for _, group in itertools.groupby(rows[1:], key=lambda row: row[header.index("image")]):
+        extended += [[*row, f"A{len(extended)}"] for row in group]
+        for _ in range(choose([0, 1, 2])):
+            cells = dict(zip(header, extended[-1], strict=False)) | {
+                "image": "",
+                "label": choose(["cancelled", "no show", "No Finding", ""]),
+                "reader": choose(["R1", "R2", "R3"]),
+                "view": choose(["PA", "lateral"]),
+                **{name: choose("01") for name in CLASSES},
+            }
+            extended.append([*map(cells.get, header), f"A{len(extended)}"])
+    return extended
+
+
+def test_examinations_without_a_film_change_no_sample(collect):
+    for seed in range(TABLE_COUNT):
+        generator = random.Random(seed)
+        rows, options = create_table(generator)
+        extended = add_examinations(generator, rows)
+        options["ignored_columns"] = ["seen", "qc", "Hospital No", extended[0][-1]]
+        expected = get_results(collect(rows, **options))
+        assert get_results(collect(extended, **options)) == expected, seed
+
+
+def test_measurements_beside_a_label_column_change_no_sample(collect):
+    for seed in range(TABLE_COUNT):
+        generator = random.Random(seed)
+        rows, options = create_table(generator)
+        if "label" not in rows[0]:
+            continue
+        options["ignored_columns"] = ["seen", "qc", "Hospital No"]
+        options["unreported"] = generator.choice(["unknown", "negative"])
+        header, *rows = abbreviate_table(generator, rows, [""])
+        cell, column = generator.choice(["12 mm", "0.83", "3"]), header.index("label")
+        extended = [[*row, cell if row[column] == "Effusion" else ""] for row in rows]
+        expected = get_results(collect([header, *rows], **options))
+        assert get_results(collect([[*header, "Effusion"], *extended], **options)) == expected, seed
+
+
+def test_counts_below_the_label_column_mention_no_finding(collect):
+    rows = ["image,label,age", "f0.png,Edema,50", "f1.png,Edema,61", ",Edema,2", ",Effusion,0"]
+    assert [sample.label for sample in collect(rows, unreported="unknown").samples] == [(1, -1)]
+
+
+@pytest.mark.parametrize("unreported", ["unknown", "negative"])
+def test_healthy_blank_row_mentions_the_class_no_finding(tmp_path, unreported):
+    (path := tmp_path / "labels.csv").write_text("image,label\nf0.png,Edema\nf1.png,\n")
+    options = LabelOptions(blank_rows="healthy", unreported=unreported)
+    rows = read_labels(path, ["Edema", "No Finding"], True, options).rows
+    assert [row.label for row in rows] == [(1, 0), (0, 1)]
+
+
+def test_loss_to_continuation_rows_does_not_suggest_subset():
+    image = ListedImage(True, class_indices={0}, problems=[Problem(3, "missing_image", "empty")])
+    (message,) = describe_class_losses([image] * 5, CLASSES, True)
+    assert "--subset" not in message
+
+
 def test_ditto_marks_outside_the_image_and_labels_change_nothing(collect):
     def get_outcome(rows, options):
         try:
@@ -142,6 +206,7 @@ def test_ditto_marks_outside_the_image_and_labels_change_nothing(collect):
         (["image,label,note", "f0.png,Edema,", ",,checked", "f1.png,,"], {"blank_rows": "healthy"}),
         (["image,label,reader", "f0.png,Edema,R1", ",No Finding,R2"], {}),
         (["image,label", "f0.png,Edema", ",Hernia"], {"ignores_other_findings": True}),
+        (["image,label,patient", "f0.png,Edema,P1", ",cancelled,P1"], {}),
     ],
 )
 def test_row_without_an_image_that_changes_no_label_skips_nothing(collect, rows, options):
@@ -161,6 +226,10 @@ def test_row_without_an_image_that_changes_no_label_skips_nothing(collect, rows,
             {"conditions": ["exclude!=yes"]},
         ),
         (["image,label,x,y", "f0.png,Edema,1,2", ",Efusion,3,4"], {}),
+        (["image,label,StudyDate", "S0,Edema,2026-01-05", ",Effusion,2026-02-09"], {}),
+        (["image,reader,Edema,date", "f0.png,R1,0,2026-01-05", ",R2,1,2026-02-09"], {}),
+        (["image,reader,Edema,Accession", "f0.png,R1,0,A1", ",R2,1,-"], {}),
+        (["image,reader,Edema,note,Accession", "f0.png,R1,0,,A1", ",R2,1,left,mild,A1"], {}),
         (
             ["image,label,reader", "f0.png,Edema,R1", ",,R2", ",,R3"],
             {"blank_rows": "healthy", "reader_rule": "majority"},

@@ -117,8 +117,9 @@ def _describe_loss(subject: str, lost: Sequence[ListedImage], usable_count: int)
     causes = [min(i.problems, key=lambda p: p.reason == "conflicting_rows") for i in lost]
     ((reason, count),) = Counter(problem.reason for problem in causes).most_common(1)
     example = next(problem for problem in causes if problem.reason == reason)
+    may_be_subset = reason == "missing_image" and any(image.is_missing for image in lost)
     return (
         f"{len(lost)} of {len(lost) + usable_count} images {subject} are skipped, "
         f"{count} as {reason} (row {example.row}: {example.message})"
-        + ("; if they were left out on purpose, pass --subset" if reason == "missing_image" else "")
+        + ("; if they were left out on purpose, pass --subset" if may_be_subset else "")
     )

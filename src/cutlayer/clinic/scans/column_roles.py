@@ -3,6 +3,7 @@
 import itertools
 
 from cutlayer.clinic.scans.columns import (
+    EXAMINATION_HEADER,
     HEADER_GROUPS,
     VIEW_HEADERS,
     find_columns,
@@ -35,6 +36,7 @@ class ColumnRoles:
         self._options = options
         self._role_columns: dict[str, int | None] = {}
         self._view_columns: list[int] = []
+        self._examination_columns: list[int] = []
         self._header_keys: set[str] = set()
 
     @property
@@ -74,6 +76,9 @@ class ColumnRoles:
                 )
         self.no_finding_columns = [
             column for column, cell in enumerate(header) if self._classes.means_no_finding(cell)
+        ]
+        self._examination_columns = [
+            i for i, cell in enumerate(header) if EXAMINATION_HEADER.fullmatch(normalize_text(cell))
         ]
         header = self._hide_ignored_columns(header)
         self._view_columns = [i for name in VIEW_HEADERS for i in find_columns(header, [name])]
@@ -149,6 +154,9 @@ class ColumnRoles:
 
     def get_label_cells(self, cells: Cells) -> Cells:
         return [cells[i] if i < len(cells) else "" for i in self.list_label_columns()]
+
+    def get_examination_cells(self, cells: Cells) -> Cells:
+        return [cells[i] if i < len(cells) else "" for i in self._examination_columns]
 
     def list_unused_columns(self) -> list[int]:
         used_columns = self._find_used_columns()

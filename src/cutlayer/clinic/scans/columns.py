@@ -43,6 +43,12 @@ HEADER_GROUPS: dict[str, list[tuple[str, ...]]] = {
 
 VIEW_HEADERS = ("view", "projection", "view position", "ap/pa", "frontal/lateral")
 
+EXAMINATION_HEADER = re.compile(
+    r"(accession|acc\.?|study|exam(ination)?|visit|order|acquisition)"
+    r"((instance)?u?id|n(o|r|um|umber)\.?|#|date(/?time)?)|accession"
+)
+"""The normalized header of an examination's ID or date. A plain `date` may be that of a reading."""
+
 _PRESENCE_HEADERS = ("present", "presence", "positive", "value", "result", "status", "assertion")
 _FINDING_VALUES = create_finding_values(blank="unknown", uncertain="unknown")
 _POSITIVE_KEYS = {"present", "pos", *(k for k, v in _FINDING_VALUES.items() if v == POSITIVE)}

@@ -46,6 +46,14 @@ def _has_other_reader(parser: RowParser, cells: Cells, above: Cells) -> bool:
     return get_cell(cells, "reader") not in ("", get_cell(above, "reader"))
 
 
+def _has_other_examination(parser: RowParser, cells: Cells, above: Cells) -> bool:
+    if len(cells) > max(len(above), len(parser.roles.header)):
+        return False  # An unquoted separator may have shifted `cells`.
+    pairs = zip(*map(parser.roles.get_examination_cells, (cells, above)), strict=True)
+    # These cells have the same placeholders and number formats as patient IDs.
+    return any(itertools.starmap(are_different_patients, pairs))
+
+
 def _may_continue(parser: RowParser, cells: Cells, above: Cells, has_formula: bool) -> bool:
     """Return False if `cells`, with an empty image cell, are totals or a record without a film."""
     roles = parser.roles
@@ -55,6 +63,9 @@ def _may_continue(parser: RowParser, cells: Cells, above: Cells, has_formula: bo
         return False
     if parser.has_totals(cells) or roles.is_further_header(above):
         return False
+    if _has_other_examination(parser, cells, above):
+        # Named findings add up, and the image cell may name a directory of several examinations.
+        return parser.has_named_findings and (has_formula or parser.may_add_finding(cells))
     if _has_other_reader(parser, cells, above):
         return True
     if has_formula:

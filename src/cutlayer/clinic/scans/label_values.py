@@ -152,17 +152,24 @@ class ClassNames:
                 f"--ignore-other-findings leaves label {names[0]!r} without a class, since the "
                 "task is not multilabel; pass --alias, or leave such rows out with --where"
             )
-        keys = self._indices.keys() - _NO_FINDING_NAMES
-        if similar := [
-            name
-            for name in names
-            if any(key in normalize_text(name) or normalize_text(name) in key for key in keys)
-            or difflib.get_close_matches(normalize_text(name), keys, cutoff=_MIN_SIMILARITY)
-        ]:
+        if similar := [name for name in names if self._resembles_finding(normalize_text(name))]:
             raise ConfigurationError(
                 f"--ignore-other-findings would ignore {similar}, which resemble findings of the "
                 "task; pass --alias NAME=CLASS or --alias NAME= for each (NAME may contain *)"
             )
+
+    def _resembles_finding(self, key: str) -> bool:
+        keys = self._indices.keys() - _NO_FINDING_NAMES
+        return any(other in key or key in other for other in keys) or bool(
+            difflib.get_close_matches(key, keys, cutoff=_MIN_SIMILARITY)
+        )
+
+    def may_name_finding(self, text: str) -> bool:
+        """Return whether `text` has a finding, its misspelling or an alias, unlike `cancelled`."""
+        return self.is_known(text) or any(
+            key in self._other_indices or self._resembles_finding(key)
+            for key in self.split_findings(text)
+        )
 
     def is_missing(self, text: str) -> bool:
         """Return whether a label cell is empty, or only says that nobody has read the image."""

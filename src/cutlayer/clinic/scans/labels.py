@@ -64,14 +64,15 @@ def _parse_table(
     own_numbers = expanded.rows.keys() - continued_numbers
     table, notes = _select_rows(roles, expanded, options.conditions, views)
     _restore_label_cells(roles, table, original, own_numbers & table.rows.keys())
-    notes += parser.inspect_labels(table)
     image_header = roles.get_cell(table.header, "image")
     image_rows = {
         number: cells
         for number, cells in table.rows.items()
         if roles.get_cell(original.rows[number], "image")
     }
-    patient_headers = roles.list_possible_patient_headers(Table(table.header, image_rows))
+    image_table = Table(table.header, image_rows)
+    notes += parser.inspect_labels(table, image_table)
+    patient_headers = roles.list_possible_patient_headers(image_table)
     label_file = LabelFile(
         rows=[],
         rejected_rows=[],

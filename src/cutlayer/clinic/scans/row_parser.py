@@ -52,16 +52,19 @@ class RowParser:
         self._parse_label = functools.cache(self._parse_label_cell)
         self._find_named_classes = functools.cache(self._classes.find_named_classes)
 
-    def inspect_labels(self, table: Table) -> list[str]:
-        """Prepare for the labels in `table`, and return notes for the user."""
+    def inspect_labels(self, table: Table, image_table: Table) -> list[str]:
+        """Prepare for the labels in `table`, and return notes for the user.
+
+        `image_table` has the rows of `table` whose image cell is not empty in the file.
+        """
         # Some programs end every row with a separator, and the header without one.
         cell_counts = statistics.multimode(map(len, table.rows.values()))
         self._max_cell_count = max(len(table.header), min(cell_counts, default=0))
         if (column := self.roles.label_column) is None:
-            return self._describe_finding_columns() + self._find_unreported_findings(table)
+            return self._describe_finding_columns() + self._find_unreported_findings(image_table)
         texts = Counter(table.get_column(column))
         notes = self._classes.resolve_other_names(texts, self._options.ignores_other_findings)
-        notes += self._find_unreported_findings(table)
+        notes += self._find_unreported_findings(image_table)
         if self.roles.finding_columns:
             return [
                 f"The labels come from column {table.header[column]!r}, and the "
@@ -112,12 +115,17 @@ class RowParser:
 
     def may_add_finding(self, cells: Cells) -> bool:
         if self.has_named_findings:
-            return self._classes.count_findings(self.roles.get_cell(cells, "label")) > 0
+            label = self.roles.get_cell(cells, "label")
+            return self._classes.count_findings(label) > 0 and (
+                self._options.ignores_other_findings or self._classes.may_name_finding(label)
+            )
         return self._is_multilabel and bool(self.find_possible_classes(cells))
 
     def has_totals(self, cells: Cells) -> bool:
         """Return whether a label cell has a number that is no class and no value of a finding."""
         label = self.roles.get_cell(cells, "label")
+        if self._classes.is_known(label) or self._classes.means_no_finding(label):
+            return False  # Beside a label, a finding's column may hold sizes or scores.
         indices = range(len(self._class_names) if self._classes.accepts_indices else 0)
         return normalize_text(label) not in map(str, indices) and any(
             re.search(r"\b\d", cell)
@@ -255,7 +263,7 @@ class RowParser:
             if (
                 indices
                 and (mentioned := indices & self._find_mentioned_findings(cells))
-                and self._is_image_row(cells)
+                and not (self.has_totals(cells) or self.roles.is_further_header(cells))
             ):
                 indices -= mentioned
         if not (indices and self._is_multilabel):
@@ -267,19 +275,16 @@ class RowParser:
         ]
 
     def _find_mentioned_findings(self, cells: Cells) -> set[int]:
+        if self._options.blank_rows == "healthy" and not any(self.roles.get_label_cells(cells)):
+            return set(self._find_named_classes("No Finding"))
         indices = {i for c, i in self.roles.finding_columns.items() if any(cells[c : c + 1])}
         return indices.union(self._find_named_classes(self.roles.get_cell(cells, "label")))
-
-    def _is_image_row(self, cells: Cells) -> bool:
-        """Return False for totals, a legend without an image cell, and a further header."""
-        return bool(self.roles.get_cell(cells, "image")) and not (
-            self.has_totals(cells) or self.roles.is_further_header(cells)
-        )
 
     def _apply_unreported(self, label: Sequence[int]) -> tuple[int, ...]:
         values = list(label)
         for index in self._unreported_indices:
-            values[index] = POLICIES[self._options.unreported]
+            if values[index] != POSITIVE:  # A continuation row may have an unreported finding.
+                values[index] = POLICIES[self._options.unreported]
         return tuple(values)
 
     def _check_agreement(self, label: tuple[int, ...], cells: Cells) -> None:
