@@ -105,7 +105,8 @@ def read_config(
     try:
         content = path.read_bytes()
         version = msgspec.json.decode(content, type=ConfigFile).format_version
-        if not FORMAT_VERSION <= version <= (max_version := config_type.max_format_version):
+        max_version = config_type.max_format_version
+        if not FORMAT_VERSION <= version <= max_version:
             raise FormatVersionError(
                 f"{path} has format_version {version}; this release reads {max_version}"
             )
