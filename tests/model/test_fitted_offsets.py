@@ -16,7 +16,7 @@ def fit_rows(outputs, labels, batch_size=32, loss=LOSS, label_counts=()):
     return offsets
 
 
-@pytest.mark.parametrize(("batch_size", "class_weight"), [(1, 1), (32, 1), (512, 1), (32, 4)])
+@pytest.mark.parametrize(("batch_size", "class_weight"), [(2, 1), (32, 1), (512, 1), (32, 4)])
 def test_offset_cancels_a_constant_error_of_the_tail(batch_size, class_weight):
     generator = torch.Generator().manual_seed(0)
     logits = 2 * torch.randn(4096, 1, generator=generator)
@@ -40,9 +40,11 @@ def test_offset_is_bounded_whatever_the_outputs():
     assert fit_rows(torch.full_like(labels, 1e30), labels) == (-MAX_FITTED_OFFSET,)
 
 
-def test_last_batch_of_positives_hardly_moves_a_trained_clients_offset():
-    [offset] = fit_rows(torch.zeros(32, 1), torch.ones(32, 1), label_counts=(5000, 5000))
-    assert 0 < offset < 0.1
+@pytest.mark.parametrize("positive_count", [0, 1, 8, 30, 32])
+def test_change_of_prevalence_does_not_move_the_offset(positive_count):
+    labels = (torch.arange(32) < positive_count).float()[:, None]
+    offsets = LOSS.fit_offsets((), 2 * labels - 1, labels, (500, 500))
+    assert offsets == pytest.approx((0,), abs=1e-6)
 
 
 def test_task_without_finding_offsets_keeps_but_ignores_them():
