@@ -269,3 +269,9 @@ def test_ditto_mark_repeats_the_empty_cell_of_an_image(collect, row, expected):
 def test_patient_cell_merged_over_two_images(collect):
     inventory = collect(["patient,image,label", "P1,f0.png,Edema", ",f1.png,Edema"])
     assert [sample.patient for sample in inventory.samples] == ["P1", "P1"]
+
+
+@pytest.mark.xfail(reason="the row equals that of a later second reading", strict=True)
+def test_examination_without_a_film_under_a_plain_date_keeps_the_image_above(collect):
+    rows = ["image,reader,Edema,Effusion,date", "f0.png,R1,0,1,2026-01-05", ",R2,1,0,2026-02-09"]
+    assert [sample.label for sample in collect(rows).samples] == [(0, 1)]
