@@ -113,7 +113,7 @@ def test_wrong_clock_neither_dates_nor_expires_points(cluster, state_directory, 
 def test_report_has_the_true_time_after_a_majority_of_clocks_was_ahead(
     cluster, state_directory, client_name
 ):
-    wait_until(lambda: cluster.admin.get_status().feature_level >= 3)
+    wait_until(lambda: cluster.admin.get_status().feature_level >= 4)
     for prefix, accuracy in ((build_clock_prefix("+1d"), 0.5), ([], 0.75)):
         for index in (1, 2):
             cluster.kill(index)

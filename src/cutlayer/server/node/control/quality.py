@@ -61,8 +61,8 @@ class QualityApi:
             return scores_time, store.find_next_time("report", name, scores_time)
 
         reported_at, order_time = await self._replica.call_store(find_times)
-        has_older_servers = self._node.driver.version.feature_level < 3
-        if has_older_servers:  # They order the reports by `reported_at`.
+        feature_level = self._node.driver.version.feature_level
+        if feature_level < 4:  # Older servers order the reports by `reported_at`.
             reported_at = order_time
         quality = ClientQuality(**asdict(report), reported_at=reported_at)
         scores = msgspec.json.encode(report.get_scores()).decode()
@@ -70,7 +70,7 @@ class QualityApi:
             HistoryPoint("report", name, order_time, msgspec.json.encode(quality).decode()),
             HistoryPoint("scores", name, reported_at, scores),
         ]
-        if name not in self._replica.reports and not has_older_servers:
+        if name not in self._replica.reports and feature_level >= 3:
             points.append(HistoryPoint("first_scores", name, reported_at, scores))
         await self._replica.publish_points(points)
 
