@@ -71,11 +71,10 @@ class ScriptedCluster:
         version = max((each.chain.version for each in self.machines), key=lambda v: v.number)
         return list(get_counts(version, client)[:step_count])
 
-    def request_step(self, index, client, step_id, digest=b"original", label_counts=(), **options):
+    def request_step(self, index, client, step_id, digest=b"original", **options):
         request_id = next(self._request_ids)
         identity = Identity("client", client, client)
-        step = Step(client, step_id, digest, 1, label_counts, 0.0, False, 0.0)
-        self._requests[request_id] = (index, step)
+        self._requests[request_id] = (index, Step(client, step_id, digest, 1, (), 0.0, False, 0.0))
         self.machines[index].add_request(
             AdmissionQuery(request_id, identity, step_id, digest, **options)
         )

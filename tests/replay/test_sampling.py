@@ -112,10 +112,7 @@ def test_mix_of_a_custom_loss_may_rise_if_either_row_may():
     codec = RowCodec(TaskSettings("", (4,), 3, "module:function"), (4,))
     targets = np.array([[1, 1, 1, 0], [0, 0.5, -1, 0]])
     rows = codec.quantize_rows(np.eye(2, 4, dtype=np.float32), targets)
-    rows["boxes"][..., 1] = 2
-    mixed = codec.mix_rows(rows, rows[::-1], np.zeros(2, int))[1]
-    assert mixed[:, 1:].tolist() == [[0.5, -1, 0]] * 2
-    assert ((mixed[:, 0] > 0.5) & (mixed[:, 0] < 0.501)).all()
+    assert codec.mix_rows(rows, rows[::-1], np.zeros(2, int))[1].tolist() == [[1, 0.5, -1, 0]] * 2
 
 
 def test_clients_are_drawn_equally_whatever_they_hold(tmp_path):

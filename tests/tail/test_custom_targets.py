@@ -49,14 +49,14 @@ def test_loss_that_is_undefined_on_a_probe_gives_no_direction():
 
 @pytest.mark.parametrize(("change", "expected"), [(1, [0, 1, 1, 0]), (-1, [-1, 0, -1, 0])])
 def test_replay_holds_neither_an_improved_output_nor_an_untrained_one(change, expected):
-    outputs = torch.full((2, 4), float(change), requires_grad=True)
-    targets = torch.tensor([[1, 0, 0.5, -1], [0.3, 0, 0.5, -1]])
-    replay = ReplayBatch(None, torch.zeros(2, 4), targets, torch.empty(2, 0), None)
-    compute_replay_losses(CustomLoss(None), outputs, replay).sum().backward()
-    assert outputs.grad.sign().tolist() == [expected] * 2
+    outputs = torch.full((1, 4), float(change), requires_grad=True)
+    targets = torch.tensor([[1, 0, 0.5, -1]])
+    replay = ReplayBatch(None, torch.zeros(1, 4), targets, torch.empty(1, 0), None)
+    compute_replay_losses(CustomLoss(None), outputs, replay).backward()
+    assert outputs.grad.sign().tolist() == [expected]
 
 
-@pytest.mark.xfail(reason="only a LogitLoss has label counts to show a lacked class", strict=True)
+@pytest.mark.xfail(reason="a custom loss has no label counts to show a lacked class", strict=True)
 def test_class_that_a_client_never_has_is_free_to_rise():
     targets = find_targets(compute_masked_loss, torch.tensor([[1.0, 0, 0], [0, 1, 0]]))
     outputs = torch.full((2, 3), -2.0, requires_grad=True)
@@ -65,7 +65,7 @@ def test_class_that_a_client_never_has_is_free_to_rise():
     assert not outputs.grad[:, 2].any()
 
 
-@pytest.mark.xfail(reason="only a LogitLoss is damped and has a label term", strict=True)
+@pytest.mark.xfail(reason="a custom loss has no offsets and no replayed label term", strict=True)
 def test_replay_cancels_a_joiners_negatives():
     """The joiner has no positives, and the tail cannot tell its rows from the owner's positives."""
     outputs = torch.zeros(2, 3, requires_grad=True)

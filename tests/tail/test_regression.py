@@ -25,17 +25,11 @@ def test_only_an_output_that_moves_away_from_its_label_is_damped(target, expecte
     assert tracker.damping.tolist() == expected
 
 
-@pytest.mark.parametrize("target", [-1, 0.4])
+@pytest.mark.parametrize("target", [-1, 0.5])
 def test_unknown_and_mixed_targets_cause_no_damping(target):
     tracker = RegressionTracker()
     add_gains(tracker, [-0.3, 0.3], target)
     assert tracker.damping is None
-
-
-def test_row_without_labels_regresses_if_it_moves_against_its_stored_prediction():
-    tracker, stored = RegressionTracker(), torch.tensor([[0.8, 0.2]] * 16)
-    tracker.add_rows(stored - 0.1, stored, torch.full_like(stored, 0.5))
-    assert tracker.damping.tolist() == [1, 0]
 
 
 def test_fall_from_a_peak_is_damped_until_the_output_recovers():
@@ -55,10 +49,10 @@ def test_damping_of_an_output_ends_when_no_rows_have_its_label():
     assert tracker.damping.item() < 0.01
 
 
-def compute_gradients(loss, logits, labels, damping, earlier_count=1):
+def compute_gradients(loss, logits, labels, damping):
     """Return the plain and the damped gradient."""
     outputs = torch.tensor(logits, requires_grad=True)
-    counts = torch.tensor(loss.count_labels(labels)).float() + earlier_count
+    counts = torch.tensor(loss.count_labels(labels)).float()
     damped = damp_correct_gradients(loss, outputs, labels, counts, torch.tensor(damping))
     values = [loss.compute(each, labels, counts) for each in (outputs, damped)]
     return [torch.autograd.grad(value, outputs)[0] for value in values]
@@ -69,6 +63,15 @@ def test_misclassified_finding_keeps_its_gradient():
     loss = MultilabelLoss(False)
     plain, damped = compute_gradients(loss, logits, labels, [0.75, 0])
     torch.testing.assert_close(damped, plain * torch.tensor([[0.25, 1], [0.25, 1], [1, 1]]))
+
+
+@pytest.mark.parametrize(
+    ("loss", "labels"),
+    [(MultilabelLoss(False), [[1.0, 0, 0], [0, 1, 0]]), (CrossEntropyLoss(3, False), [0, 1])],
+)
+def test_row_that_is_wrongly_given_a_class_that_its_client_lacks_keeps_its_gradient(loss, labels):
+    plain, damped = compute_gradients(loss, [[-1.0, -1, 3]] * 2, torch.tensor(labels), [0.0, 0, 1])
+    torch.testing.assert_close(damped, plain)
 
 
 def test_softmax_gradient_is_damped_between_regressed_classes_that_are_ranked_correctly():
@@ -105,23 +108,8 @@ def test_head_gets_the_exact_gradient_while_the_tails_is_damped():
     assert not np.allclose(gradient, plain_gradient, atol=1e-4)
 
 
-@pytest.mark.parametrize(("name", "is_damped"), [("cross_entropy", True), ("nll_loss", False)])
-def test_custom_loss_is_damped_only_if_it_takes_logits(name, is_damped):
-    task = create_task(loss=f"torch.nn.functional:{name}")
-    (plain_output, plain_gradient), (output, gradient) = (
-        train_after_regression(task, each) for each in (False, True)
+def test_custom_loss_is_not_damped():
+    task = create_task(loss="torch.nn.functional:cross_entropy")
+    np.testing.assert_array_equal(
+        *(train_after_regression(task, each)[1] for each in (False, True))
     )
-    torch.testing.assert_close(output.gradient, plain_output.gradient)
-    assert np.array_equal(gradient, plain_gradient) != is_damped
-
-
-@pytest.mark.parametrize(
-    ("loss", "labels"),
-    [(MultilabelLoss(False), [[1.0, 0, 0], [0, 1, 0]]), (CrossEntropyLoss(3, False), [0, 1])],
-)
-def test_client_without_positives_does_not_lower_a_regressed_class(loss, labels):
-    """The tail gives the third class to the first row, as it does to absent clients' positives."""
-    logits = [[-1.0, -1, 1], [1, -1, -2]]
-    plain, damped = compute_gradients(loss, logits, torch.tensor(labels), [0.0, 0, 1], 0)
-    assert plain[:, 2].all() and not damped[:, 2].any()
-    assert damped[0, 0] < 0 and damped[1, 0] == plain[1, 0]

@@ -178,10 +178,7 @@ class CommitMachine:
         Publish or Refuse follows for each. A sum cannot be split up, so a replica's steps must
         be withdrawn all together.
         """
-        level, task = self.chain.version.feature_level, self.chain.version.task
-        if level < 3 and task and task.settings.task.has_custom_loss:
-            # A worker of release 0.5.0 fails on label counts under a custom loss.
-            steps = {key: replace(step, label_counts=()) for key, step in steps.items()}
+        level = self.chain.version.feature_level
         admitted = {
             request_id: replace(step, admitted_version=omit_below_level_3(number, level))
             for request_id, step in steps.items()

@@ -38,9 +38,8 @@ class Loss(ABC):
     def add_label_counts(self, label_counts: LabelCounts, labels: Tensor) -> LabelCounts:
         """Return `label_counts`, which is empty for a new client, plus those of `labels`."""
         batch_counts = self.count_labels(labels)
-        if not (label_counts and batch_counts):
-            return label_counts or tuple(batch_counts)
-        return tuple(map(sum, zip(label_counts, batch_counts, strict=True)))
+        previous_counts = label_counts or (0,) * len(batch_counts)
+        return tuple(map(sum, zip(previous_counts, batch_counts, strict=True)))
 
     def add_offset(self, outputs: Tensor, label_counts: Tensor) -> Tensor:
         """Return the logits that a client trains: `outputs` plus what its label mix explains."""
@@ -294,20 +293,19 @@ class CustomLoss(Loss):
     """The user's function, as it is. Replay matches the teacher's outputs by squared error."""
 
     def __init__(self, function: Callable[[Tensor, Tensor], Tensor]) -> None:
-        self.function = function
+        self._function = function
 
     def count_labels(self, labels: Tensor) -> list[int]:
         return []
 
     def compute(self, outputs: Tensor, labels: Tensor, label_counts: Tensor) -> Tensor:
-        return self.function(outputs, labels.clone())
+        return self._function(outputs, labels.clone())
 
     def compute_distillation(
         self, outputs: Tensor, teacher_outputs: Tensor, targets: Tensor, label_counts: Tensor
     ) -> Tensor:
         changes = (outputs - teacher_outputs).reshape(len(outputs), -1)
-        # As with findings, the output of a mix may rise if either row calls for it.
-        is_improved = ((changes > 0) == (targets > 0)) & (targets != UNDIRECTED_TARGET)
+        is_improved = torch.where(changes > 0, targets == 1, targets == 0)
         return (changes.square() * ((targets >= 0) & ~is_improved)).mean(dim=1)
 
     def compute_soft_label_loss(

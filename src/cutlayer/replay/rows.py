@@ -181,11 +181,10 @@ class RowCodec:
         fractions = np.prod((boxes[..., 1] - boxes[..., 0]) / self._shape[1:], axis=1)[:, None]
         targets = (1 - fractions) * rows["targets"] + fractions * partners["targets"]
         if self._task.has_custom_loss:
-            # An even mix of a 0 and a 1 must not be read as undirected.
-            targets[np.isclose(targets, UNDIRECTED_TARGET)] += 1e-4
+            # As with findings, an output may rise if either row calls for it.
             pairs = np.stack([rows["targets"], partners["targets"]])
             is_undirected = (pairs == UNDIRECTED_TARGET).any(axis=0)
-            targets = np.where(is_undirected, UNDIRECTED_TARGET, targets)
+            targets = np.where(is_undirected, UNDIRECTED_TARGET, pairs.max(axis=0))
         targets[np.minimum(rows["targets"], partners["targets"]) < 0] = UNKNOWN_LABEL
         return activations.reshape(-1, *self._task.activation_shape), targets.astype(np.float32)
 

@@ -9,7 +9,6 @@ from torch.utils._pytree import tree_leaves, tree_map_only
 
 from cutlayer.model.losses import UNDIRECTED_TARGET, Loss
 from cutlayer.protocol.tensors import UNKNOWN_LABEL
-from cutlayer.tail.logit_loss import LogitLoss
 
 _PROBE_SHIFTS = (-2.0, 0.0, 2.0)
 """Multiples of the largest output, so that every output passes zero and any target near it."""
@@ -33,12 +32,7 @@ def find_custom_targets(
         return None
     never_falls, never_rises = (gradients >= 0).all(dim=0), (gradients <= 0).all(dim=0)
     targets = torch.where(never_falls == never_rises, UNDIRECTED_TARGET, never_rises.float())
-    is_ignored = never_falls & never_rises
-    targets = targets.masked_fill(is_ignored, UNKNOWN_LABEL)
-    if isinstance(loss, LogitLoss) and (hard := loss.convert_labels(labels)).shape == targets.shape:
-        # Replay would train a soft label's direction as if it were a hard label.
-        return torch.where((hard >= 0) | is_ignored, hard, UNDIRECTED_TARGET)
-    return targets
+    return targets.masked_fill(never_falls & never_rises, UNKNOWN_LABEL)
 
 
 def _compute_gradient(loss: Loss, outputs: object, labels: Tensor, shift: float) -> object:

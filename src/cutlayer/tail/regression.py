@@ -3,7 +3,7 @@
 A loss keeps widening the margin of rows that are already classified correctly. Replay does not
 cancel that gradient, because the tail learns the few replayed rows as exceptions.
 
-A custom loss is damped only as a `LogitLoss`: other outputs may be scores with any threshold.
+A custom loss is never damped: its outputs may be probabilities or scores with any threshold.
 """
 
 from functools import partial
@@ -11,7 +11,7 @@ from functools import partial
 import torch
 from torch import Tensor
 
-from cutlayer.model.losses import UNDIRECTED_TARGET, BuiltinLoss, MultilabelLoss
+from cutlayer.model.losses import BuiltinLoss, MultilabelLoss
 
 FULL_DAMPING_REGRESSION = 0.03
 """At this fall of the mean probability of the correct label, an output is damped entirely."""
@@ -38,11 +38,7 @@ class RegressionTracker:
     def add_rows(
         self, probabilities: Tensor, stored_probabilities: Tensor, targets: Tensor
     ) -> None:
-        """All arguments are (rows, outputs). Only targets of 0 and 1 count.
-
-        The stored prediction replaces UNDIRECTED_TARGET, as in the rows of releases up to 0.5.0.
-        """
-        targets = torch.where(targets == UNDIRECTED_TARGET, stored_probabilities.round(), targets)
+        """All arguments are (rows, outputs). Only targets of 0 and 1 count."""
         is_labeled = torch.stack([targets == 0, targets == 1])
         gains = ((probabilities - stored_probabilities) * (2 * targets - 1)).nan_to_num(0)
         label_counts = is_labeled.sum(dim=1)
@@ -59,24 +55,19 @@ class RegressionTracker:
 def damp_correct_gradients(
     loss: BuiltinLoss, outputs: Tensor, labels: Tensor, label_counts: Tensor, damping: Tensor
 ) -> Tensor:
-    """Return a copy of `outputs` whose gradient is scaled by 1 - `damping` where it is correct.
-
-    A class of which the client has no positives is damped in every row. Without offsets, its
-    misclassified negatives would otherwise lower that output until none is left.
-    """
+    """Return a copy of `outputs` whose gradient is scaled by 1 - `damping` where it is correct."""
     logits, factors = loss.add_offset(outputs.detach(), label_counts), 1 - damping.to(outputs)
-    outputs, is_lacked = outputs.clone(), label_counts[: len(factors)] == 0
+    outputs = outputs.clone()
     if isinstance(loss, MultilabelLoss):
-        is_correct = (logits > 0) == (labels == 1)
-        hook = partial(torch.mul, torch.where(is_correct | is_lacked, factors, 1))
+        hook = partial(torch.mul, torch.where((logits > 0) == (labels == 1), factors, 1))
     else:
-        hook = partial(_damp_softmax_gradient, logits, labels[:, None], factors, is_lacked)
+        hook = partial(_damp_softmax_gradient, logits, labels[:, None], factors)
     outputs.register_hook(hook)  # type: ignore[no-untyped-call]
     return outputs
 
 
 def _damp_softmax_gradient(
-    logits: Tensor, labels: Tensor, factors: Tensor, is_lacked: Tensor, gradient: Tensor
+    logits: Tensor, labels: Tensor, factors: Tensor, gradient: Tensor
 ) -> Tensor:
     """Scale each class that ranks below the label by the larger of both factors. Rows sum to 0.
 
@@ -84,5 +75,4 @@ def _damp_softmax_gradient(
     """
     is_correct = logits < logits.gather(1, labels)
     damped = torch.where(is_correct, gradient * torch.maximum(factors, factors[labels]), gradient)
-    damped = torch.where(is_lacked, gradient * factors, damped)
     return damped.scatter_add(1, labels, -damped.sum(dim=1, keepdim=True))

@@ -20,7 +20,7 @@ class ReplayBatch:
         targets: (R, class_count) soft labels; negative where a multilabel finding is unknown.
             A custom loss has one for each output value; see `find_custom_targets`.
         owner_label_counts: (R, K), the label counts of each row's client, as the ledger holds
-            them. A custom loss has none, unless it is a `LogitLoss`.
+            them. A custom loss ignores them.
         weights: (R,), the final multiplier of each row's loss. They are on the scale of a live
             batch of `REFERENCE_BATCH_SIZE` rows, whose weights sum to 1.
         is_teacher_stale: (R,) bool, true where a restore has rolled the teacher back. Such a row

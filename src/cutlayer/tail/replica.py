@@ -31,7 +31,6 @@ from cutlayer.tail.cpu.workspace import reserve_huge_pages
 from cutlayer.tail.custom_targets import find_custom_targets
 from cutlayer.tail.grouping import GroupLimits, find_group_limits
 from cutlayer.tail.local_step import create_local_optimizer
-from cutlayer.tail.logit_loss import LogitLoss, recognize_logit_loss
 from cutlayer.tail.merge import MAX_GRADIENT, schedule
 from cutlayer.tail.regression import RegressionTracker, damp_correct_gradients
 from cutlayer.tail.replay_loss import ReplayBatch, compute_replay_losses
@@ -165,8 +164,7 @@ class Replica:
     def set_task(self, task: Task) -> None:
         """Use other tunable settings. The local learning rate follows at the next `rebase`."""
         self._task = task
-        loss = create_loss(task, self._task_directory)
-        self._loss = recognize_logit_loss(loss, task.task.class_count)
+        self._loss = create_loss(task, self._task_directory)
 
     @convert_allocation_failure()
     def rebase(
@@ -296,7 +294,7 @@ class Replica:
     @convert_allocation_failure()
     def measure_regression(self, rows: ReplayBatch) -> None:
         """Score absent clients' held-out `rows` on the local weights. Raises InvalidBatchError."""
-        if not isinstance(self._loss, BuiltinLoss | LogitLoss):
+        if not isinstance(self._loss, BuiltinLoss):
             return
         with self._local.preserve_buffers(), torch.no_grad(), reject_batch_on_error():
             outputs = self._local.forward(rows.activations, training=False).to("cpu", torch.float32)
@@ -420,9 +418,6 @@ class Replica:
             }
             if damping is not None and isinstance(self._loss, BuiltinLoss):
                 damp_gradients = partial(damp_correct_gradients, self._loss, damping=damping)
-                outputs = list(map(damp_gradients, outputs, labels, count_tensors))
-            elif damping is not None and isinstance(self._loss, LogitLoss):
-                damp_gradients = partial(self._loss.damp_gradients, damping=damping)
                 outputs = list(map(damp_gradients, outputs, labels, count_tensors))
             losses = list(map(self._loss.compute, outputs, labels, count_tensors))
             gradients, stacks = model.differentiate(

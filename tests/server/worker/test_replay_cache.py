@@ -214,12 +214,6 @@ def test_batch_that_does_not_fit_its_input_gain_is_not_cached(tmp_path, mismatch
     assert (selection is None) == bool(mismatch_row_count)
 
 
-def test_owner_without_label_counts_is_replayed_with_one_that_has_them(tmp_path):
-    cache = create_cache(tmp_path)
-    update_clients(cache, {"a": ClientCache(), "b": ClientCache(label_counts=(0, 5))})
-    assert cache._create_batch(ROWS, 1).owner_label_counts[:2].tolist() == [[1, 1], [0, 5]]
-
-
 async def test_rows_queued_in_a_crashed_cache_process_are_collected_again(tmp_path):
     cache, inbox = create_cache(tmp_path), create_inbox()
     quota = get_quota(ReplaySettings(), {}).get_row_limit(1)

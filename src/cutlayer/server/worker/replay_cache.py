@@ -193,13 +193,11 @@ class WorkerCache:
         if len(owners) < len(rows.owners):  # One left or was suspended while this thread read.
             return None
         offsets = [torch.tensor(owner.fitted_offsets) for owner in owners]
-        # Under a custom loss, releases up to 0.5.0 counted no labels.
-        label_counts = [torch.tensor(owner.label_counts).float() for owner in owners]
         return ReplayBatch(
             activations=view_as_tensor(rows.activations),
             teacher_outputs=torch.from_numpy(rows.teacher_outputs),
             targets=torch.from_numpy(rows.targets),
-            owner_label_counts=pad_sequence(label_counts, batch_first=True, padding_value=1),
+            owner_label_counts=torch.tensor([owner.label_counts for owner in owners]).float(),
             weights=torch.full((len(owners),), row_weight / REFERENCE_BATCH_SIZE),
             is_teacher_stale=torch.tensor(list(map(self.is_rolled_back, rows.teacher_versions))),
             owner_offsets=pad_sequence(offsets, batch_first=True)

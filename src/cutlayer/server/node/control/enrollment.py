@@ -135,8 +135,7 @@ class Enrollment:
             state=record.state,
             last_step_id=entry.step_id,
             recent_digests=entry.get_short_digests().hex(),
-            # A client would adjust its probabilities by them.
-            label_counts=() if node.task.task.has_custom_loss else entry.label_counts,
+            label_counts=entry.label_counts,
             fitted_offsets=entry.get_fitted_offsets(),
             sample_count=entry.sample_count,
             version=version.number,
