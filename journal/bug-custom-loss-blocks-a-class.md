@@ -1,21 +1,21 @@
-# A custom loss blocked a new class, and joiners without cases lowered it (reduced, still open)
+# A custom loss blocks a new class, and joiners without cases lower it (open; a fix was reverted)
 
 **Found by** independent tests of forgetting on real films, run by a model. [The earlier attempts](bug-replay-erases-finding-that-owners-lacked.md) left it open.
 
 **Symptom.** After six clinics without COVID-19 had stopped, a seventh reached a sensitivity of 0 to it under a custom loss. Twelve joiners without cases
 cost its only teacher 15 to 30 points under a custom loss, and 13 to 21 without offsets.
 
-**Causes.** A custom loss was replayed by squared distance, which holds a logit of -9 as firmly as one of 0. It also had no label counts, label term or damping.
-And without offsets, a joiner's misclassified negatives kept lowering a class that it never has.
+**Causes.** A custom loss is replayed by squared distance, which holds a logit of -9 as firmly as one of 0. It also has no label counts, label term or damping.
+And without offsets, a joiner's misclassified negatives keep lowering a class that it never has.
 
-**Fix.** A worker probes the loss once with hard labels. If it [takes logits](../docs/replay.md#what-replay-holds), replay and damping use the built-in loss with
-the same class weights, and the ledger counts its labels from feature level 3. Live batches still get the user's function. Under every such loss,
-a regressed class is damped in all rows of a client that has no positives of it.
+**The attempt** (fdedfe4 and c910325). A worker probed the loss once with hard labels. If its gradient faded as a softmax's or a sigmoid's does, replay and damping used the built-in loss with
+the same class weights, and the ledger counted its labels. Live batches still got the user's function. Under such a loss and the built-in ones,
+a regressed class was damped in all rows of a client that had no positives of it.
 
 **Results.** The table has the teacher's sensitivity to COVID-19 before and after the joiners, one pair for each seed, on one server with frozen heads and a small new tail.
 Runs with one seed differ by about 5 points. Joint training is plain PyTorch on the pooled films, without and with the joiners'. What it loses is a correct shift of the prior.
 
-| Case | Joint training | Before the fix | After it |
+| Case | Joint training | Without the attempt | With it |
 |---|---|---|---|
 | Six earlier clinics, one joiner: custom sigmoid loss | 81, 80; 78, 77 | 0, 0 | 79, 71 |
 | The same, custom softmax loss | | 0, 0 | 65, 62 |
@@ -27,20 +27,29 @@ Runs with one seed differ by about 5 points. Joint training is plain PyTorch on 
 In one run with a custom loss, a joiner with films of other sources reached an AUROC of 98 for its new finding instead of 79. Its false positives of COVID-19 stayed at 0.2%.
 
 **Rows of 0.5.0** have no labels, and the first version kept their squared distance. After a real upgrade they still held the new class at 0, and twelve joiners took a teacher from 56 to 15.
-The built-in divergence alone released the class, but protected no better. Their stored predictions now also stand in for labels in the damping. The new class then reached 43 to 48
-under a sigmoid and 15 to 30 under a softmax. The teacher fell from 56 to 34 and from 60 to 37, against 64 to 9 and 58 to 12 before the fix.
+The built-in divergence alone released the class, but protected no better. Their stored predictions then also stood in for labels in the damping. The new class then reached 43 to 48
+under a sigmoid and 15 to 30 under a softmax. The teacher fell from 56 to 34 and from 60 to 37, against 64 to 9 and 58 to 12 without the attempt.
 
 **What failed.**
 
-- Giving a mixed row the larger of its two labels cost 1.6 points of mean AUROC. It now has their mean by area, as with a built-in loss.
+- Giving a mixed row the larger of its two labels cost 1.6 points of mean AUROC. The attempt used their mean by area, as with a built-in loss.
 - Under a softmax, damping a lacked class only if the label's class had regressed too still lost 24 and 25 points.
 - With `finding_offsets = false`, measuring the regression after the positive weights lost 9 and 16 points. Applying a lacked class's label term only above its
   owner's threshold lost 3 and 13. Both are within the noise, so neither was kept, and that setting has not clearly improved.
 
-**Open.** Other custom losses, such as those on probabilities or on several outputs, keep the squared distance and are not damped. `tests/tail/test_custom_targets.py` and
-`test_replay_cancels_a_joiners_negatives_without_offsets` have the expected failures.
+**Why it was reverted.** An independent test of the change, run by a model on real servers, found four regressions. Accuracies are on synthetic rows.
 
-**Cost.** Up to 20 calls of the loss when a worker starts or a setting changes, and a second pass for a damped step with a trained head. Neither was timed.
+| Case | Without the attempt | With it | Cause |
+|---|---|---|---|
+| An absent clinic with one-hot, soft or smoothed labels, after one joiner | 0.97, 0.95, 0.88 | 0.04, 0.02, 0.08 | Its label counts were all 0, so none of its outputs was held. Labels of -1 and 1 failed too. |
+| A joiner with correct labels of two of four classes, with `balance_labels = false`; with a custom loss | 0.74; 0.83 | 0.27; 0.38 | A row that the tail wrongly gave a lacked class had no gradient to correct it. |
+| A rolling upgrade from 221c64c under a custom loss | No failure | Older servers fail a clinic's steps | They are at feature level 3 too, and fail on label counts. |
+| A clinic's first batch after an upgrade has one class | All classes are held | Only that class is held | The counts did not cover its cached rows. |
 
-**Tests.** `tests/server/worker/test_custom_loss.py`, `tests/tail/test_logit_loss.py`, `test_client_without_positives_does_not_lower_a_regressed_class`
-and `tests/commit/test_custom_label_counts.py`.
+A probe shows what a function does with the probe's labels, not what a clinic's labels mean. Holding every output of a clinic with other labels
+would have repaired only the first case. It was not built.
+
+**Open.** `tests/server/worker/test_custom_loss.py`, `tests/tail/test_custom_targets.py` and `test_replay_cancels_a_joiners_negatives_without_offsets` have the expected failures.
+Also, a stored softmax output that exceeds its soft label can be free to fall, if the random signs of its row's probes happen to agree.
+
+**Tests of the regressions.** `tests/tail/test_custom_label_forms.py` and `test_row_that_is_wrongly_given_a_class_that_its_client_lacks_keeps_its_gradient`.

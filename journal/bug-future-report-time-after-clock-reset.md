@@ -13,7 +13,8 @@ Queries and downsampling skip a clinic's scores that are dated after its latest 
 
 **Cost.** A report under clocks that are behind hides the clinic's later-dated scores until its next report under right clocks. A date can be up to a minute late,
 if a misdated point is in its interval. The mean scores of 600 clinics with a year of points and a report each took 0.8 to 1.2 s, against 0.7 to 1.1 s (three runs each).
-The format is unchanged. Below feature level 3 the old rule applies, because release 0.5.0 orders by `reported_at`.
+The format is unchanged. Below feature level 4 the old rule applies, because older servers order by `reported_at`.
+The first version switched at level 3, which 221c64c already had. An independent review, run by a model, found that; `tests/server/node/test_report_order.py` shows it.
 
 **Limit.** A point that was made under the wrong clocks keeps its date.
 

@@ -35,7 +35,7 @@ depends on, and for their direction. Its rows have payload version 3, which rele
 
 ## A joiner's negatives without offsets (open)
 
-[A later fix](bug-custom-loss-blocks-a-class.md) reduced this, and gave a custom loss on logits a label term.
+[A later attempt](bug-custom-loss-blocks-a-class.md) reduced this, but caused worse bugs and was reverted.
 [Damping](bug-joiner-with-other-cases-erases-sensitivity.md) now covers the built-in losses. In one run each with the small tail, one joiner then cost 20 points with
 `balance_labels = false`, 3 with `cross_entropy` too, and 12 with `finding_offsets = false`. The rest of this section precedes it.
 

@@ -32,3 +32,8 @@ def test_every_output_is_pulled_back_to_its_stored_value(name, labels):
     replay = ReplayBatch(None, stored_outputs, targets, label_counts, None)
     compute_replay_losses(loss, outputs, replay).sum().backward()
     assert torch.equal(outputs.grad.sign(), -stored_outputs.sign())
+
+
+def test_custom_loss_has_no_label_counts_because_older_workers_fail_on_them():
+    harness = Harness(create_task(loss="torch.nn.functional:cross_entropy"))
+    assert harness.train(create_batch())[0].label_counts == ()
