@@ -44,10 +44,13 @@ under a sigmoid and 15 to 30 under a softmax. The teacher fell from 56 to 34 and
 | An absent clinic with one-hot, soft or smoothed labels, after one joiner | 0.97, 0.95, 0.88 | 0.04, 0.02, 0.08 | Its label counts were all 0, so none of its outputs was held. Labels of -1 and 1 failed too. |
 | A joiner with correct labels of two of four classes, with `balance_labels = false`; with a custom loss | 0.74; 0.83 | 0.27; 0.38 | A row that the tail wrongly gave a lacked class had no gradient to correct it. |
 | A rolling upgrade from 221c64c under a custom loss | No failure | Older servers fail a clinic's steps | They are at feature level 3 too, and fail on label counts. |
-| A clinic's first batch after an upgrade has one class | All classes are held | Only that class is held | The counts did not cover its cached rows. |
+| A clinic's first batch after an upgrade has one class | 0.97 | 0.34 | The counts did not cover its cached rows. |
 
 A probe shows what a function does with the probe's labels, not what a clinic's labels mean. Holding every output of a clinic with other labels
 would have repaired only the first case. It was not built.
+
+After the revert, all four cases passed on real servers. Under 15 custom losses, one joiner cost an absent clinic 4 to 11 points of accuracy, but 15 with `mse_loss` and
+21 with `multi_margin_loss`, which cost 18 before the attempt. Four of the losses, run beside the code from before the attempt, were within 2 points of it.
 
 **Open.** `tests/server/worker/test_custom_loss.py`, `tests/tail/test_custom_targets.py` and `test_replay_cancels_a_joiners_negatives_without_offsets` have the expected failures.
 Also, a stored softmax output that exceeds its soft label can be free to fall, if the random signs of its row's probes happen to agree.
