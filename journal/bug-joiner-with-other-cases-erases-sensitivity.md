@@ -33,7 +33,8 @@ The offset from the label counts assumes that all clinics' negatives look alike,
 | **A fitted offset** | **91 / 80 / 87** | **99.0 / 95 / 97** | |
 
 With a constant rate of 0.05, training together from the start reached 91 / 82 / 86, and removing damping cost 5 points of sensitivity, so it stays.
-That rate let the last batches decide: a joiner with sorted rows ended at a sensitivity and specificity of 50 / 60, against 92 / 83 with the falling rate and 93 / 67 without fitted offsets.
+That rate let the last batches decide: a joiner with sorted rows ended at a sensitivity and specificity of 50 / 60, against 92 / 83 with a falling rate and 93 / 67 without fitted offsets.
+That was [not enough](bug-fitted-offset-follows-last-labels.md).
 
 **A wrong step.** `restore` at first rolled the offsets back. An independent test of releases, run by a model, found that a release from before the restore then got the backup's offsets,
 which moved probabilities by 0.12. Now only a step changes them.
@@ -44,7 +45,7 @@ which moved probabilities by 0.12. Now only a step changes them.
 - In the linear test `overlapping_cases`, the sensitivity ends near 90 instead of 74, but the specificity near 82 instead of 94. Without replay's label term it was 86.
 - Offsets did not reduce the harm of shuffled labels, or of a joiner with healthy children and adults' pneumonia after clinics whose children all had it.
 
-**Cost.** Feature level 4, backup format 5, and new format versions of a clinic's files. A program that scores an export must add the offsets. The fit takes about 150 µs for each step.
+**Cost.** Feature level 4, backup format 5, and new format versions of a clinic's files. A program that scores an export must add the offsets. The fit took about 150 µs for each step, before it reweighted the labels.
 
 **Tests.** `equal_cases` in `tests/server/worker/test_joiner_with_other_cases.py`, and both `test_fitted_offsets.py`. `overlapping_cases` and `equal_cases_cross_entropy` are expected to fail.
 
