@@ -4,6 +4,7 @@ import asyncio
 import collections
 
 import pytest
+import torch
 from aiohttp import web
 
 from cutlayer import AuthenticationError
@@ -49,6 +50,33 @@ async def test_session_is_read_from_another_server(tmp_path):
         assert mock.read_indexes[1] != mock.read_indexes[0]
 
 
+async def test_pending_step_leaves_a_server_that_loses_its_session_replies(tmp_path):
+    class SessionLosingCluster(DelayingCluster):
+        is_faulty = False
+
+        async def _run_read_fault(self, request):
+            await super()._run_read_fault(request)
+            if self.is_faulty and self.read_indexes[-1] == self.read_indexes[0]:
+                await hang()
+
+    async def disconnect_after_gradient(attempt):
+        await attempt.apply()
+        await attempt.send_gradient()
+        await is_gradient_returned.wait()
+        mock.read_indexes.clear()
+        mock.is_faulty = True
+        attempt.disconnect()
+
+    is_gradient_returned = asyncio.Event()
+    async with SessionLosingCluster(tmp_path, 3) as mock:
+        client = await mock.join()
+        mock.faults.append(disconnect_after_gradient)
+        await client.submit_step(torch.ones(2, 64, 16, 16), torch.zeros(2, dtype=torch.long))
+        is_gradient_returned.set()
+        await client.flush(timeout=30)
+        assert mock.read_indexes[-1] != mock.read_indexes[0]
+
+
 async def test_slow_reply_is_used_if_the_other_servers_fail(tmp_path):
     is_last_hedge_sent = asyncio.Event()
 
@@ -81,12 +109,24 @@ async def test_reply_that_arrives_slowly_is_not_requested_again(tmp_path):
         assert len(mock.read_indexes) == 1
 
 
-async def test_download_leaves_a_server_of_which_only_the_headers_arrive(tmp_path):
+PARTIAL_BODY_MARK = pytest.mark.xfail(reason="only the same server can resume a download")
+
+
+@pytest.mark.parametrize("prefix", [b"", pytest.param(b" ", marks=PARTIAL_BODY_MARK)])
+async def test_download_leaves_a_server_of_which_only_the_headers_arrive(tmp_path, prefix):
     class BodyLosingCluster(DelayingCluster):
         async def _handle_status(self, request):
             response = await super()._handle_status(request)
             if self.read_indexes[-1] == self.read_indexes[0]:
-                await web.StreamResponse().prepare(request)
+                stream = web.StreamResponse()
+                if "Range" in request.headers:
+                    stream.set_status(206)
+                    stream.headers["Content-Range"] = "bytes 1-99/100"
+                if prefix:
+                    stream.etag = "first"
+                await stream.prepare(request)
+                if prefix and "Range" not in request.headers:
+                    await stream.write(prefix)
                 await hang()
             return response
 

@@ -40,6 +40,7 @@ from cutlayer.transport.call import Call, limit_call, logger
 from cutlayer.transport.channel import Attempt, is_refusal
 from cutlayer.transport.connection import Request, decode_message
 from cutlayer.transport.finalization import Ending, add_exit_check, remove_exit_check
+from cutlayer.transport.hedging import run_hedged_exchange
 
 _MAX_MOVE_DELAY_SECONDS = 1.0
 _OUTLIER_FACTOR = 3.0
@@ -347,8 +348,11 @@ class StepWindow:
         if not (self._steps[0].is_returned and self._steps[0].may_be_applied):
             return False
         request = Request("GET", "/session", headers=self._session.get_receipt_headers())
-        exchange = attempt.connection.exchange(request)
-        reply = await self._channel.watch_exchange(attempt, request, exchange)
+        channel = self._channel
+        exchange = run_hedged_exchange(channel.router, attempt.connection, request, channel.move_to)
+        reply = await channel.watch_exchange(attempt, request, exchange)
+        if attempt.connection.is_aborted:
+            raise ConnectionAbortedError("another server answered the session request first")
         session = decode_message(reply.body, SessionReply)
         self._session.observe_version(session.version, session.receipt)
         digests, step_count = bytes.fromhex(session.recent_digests), len(self._steps)
