@@ -37,3 +37,12 @@ def test_every_output_is_pulled_back_to_its_stored_value(name, labels):
 def test_custom_loss_has_no_label_counts_because_older_workers_fail_on_them():
     harness = Harness(create_task(loss="torch.nn.functional:cross_entropy"))
     assert harness.train(create_batch())[0].label_counts == ()
+
+
+@pytest.mark.xfail(reason="a row's three probes can all exceed its soft label", strict=True)
+def test_softmax_output_above_its_soft_label_is_held_in_both_directions():
+    loss = Harness(create_task(loss="torch.nn.functional:cross_entropy")).replica._loss
+    one_hot = ONE_HOT.repeat(32, 1)
+    labels = 0.7 * one_hot + 0.3 / CLASS_COUNT
+    targets = find_custom_targets(loss, 5 * one_hot, labels, lambda outputs, _: outputs)
+    assert (targets[one_hot == 1] > 0).all()
