@@ -52,6 +52,8 @@ would have repaired only the first case. It was not built.
 After the revert, all four cases passed on real servers. Under 15 custom losses, one joiner cost an absent clinic 4 to 11 points of accuracy, but 15 with `mse_loss` and
 21 with `multi_margin_loss`, which cost 18 before the attempt. Four of the losses, run beside the code from before the attempt, were within 2 points of it.
 
+An earlier independent test on real films, run by a model, measured losses of 24 to 36 points with a custom loss, and 14 in one run with a built-in one. The README gives those.
+
 **Open.** `tests/server/worker/test_custom_loss.py`, `tests/tail/test_custom_targets.py` and `test_replay_cancels_a_joiners_negatives_without_offsets` have the expected failures.
 Also, a stored softmax output that exceeds its soft label can be free to fall, if the random signs of its row's probes happen to agree.
 

@@ -15,3 +15,6 @@ it would restart a member that is only as slow as its peers. A report timeout wi
 **Limit.** A swap still has 1.5 s, and takes a follower two round trips. Nothing above 0.55 s was run.
 
 **Tests.** `tests/etcd/test_cluster.py` and `tests/server/node/test_distant_peers.py`.
+
+A second independent test found that at 0.4 s and the default failure timeout, no step committed for 60 s after etcd's leader was killed. With `--failure-timeout 3`,
+a failover at 0.48 s took 9 s, so the manual now asks for that.

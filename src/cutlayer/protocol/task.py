@@ -102,7 +102,7 @@ class ClinicSettings(Settings, frozen=True):
     overlap_steps: Tunable[bool] = False
     overlap_above_seconds: Tunable[Limit] = 0.2  # Slower gradients turn `overlap_steps` on.
     # For Trainer, unless its Client names one. `convert_task` gives a new task "sparse" if its
-    # heads train. "int4" sends a tenth of the bytes, but can move their gradient by 40%; choose it
+    # heads train. "int4" sends 1/8 of the bytes, but can move their gradient by 40%; choose it
     # for slow links (journal/bug-int4-gradient-error.md).
     wire_format: Tunable[WireFormat] = "int4"
     views: Tunable[tuple[str, ...]] = ()  # Such as ("PA", "AP"). Empty means those two.
