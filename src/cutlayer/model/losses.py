@@ -24,11 +24,12 @@ FITTED_PROBABILITY = 0.9
 would only memorize the row."""
 UNDIRECTED_TARGET = 0.5
 """The target of a custom loss's output for which neither a rise nor a fall is always better."""
-MAX_OFFSET_RATE, MIN_OFFSET_RATE = 0.2, 0.01
+MAX_OFFSET_RATE, MIN_OFFSET_RATE = 0.1, 0.005
 """A label moves a fitted offset by at most its rate, whatever the size of its batch."""
 OFFSET_DECAY_LABEL_COUNT = 512
 """The rate is halved after this many labels, so that the last batches do not decide an offset."""
 MAX_FITTED_OFFSET = 8.0
+MIN_UNIFORM_BATCH_PROBABILITY = 0.02
 _MASKED_LOGIT = -1e9
 
 
@@ -199,7 +200,9 @@ class MultilabelLoss(BuiltinLoss):
         counts = outputs.new_tensor(label_counts)
         probabilities = self.add_offset(self.add_fitted_offsets(outputs, offsets), counts).sigmoid()
         weights = torch.where(labels == 1, self.class_weights, 1) / self.class_weights.clamp(min=1)
-        weights = weights * _weight_to_prevalence(labels, counts)
+        # Any other weights than those of `compute` would drive the offset and the tail apart.
+        is_fitted = _find_trained_findings(counts) & ~_find_selected_findings(labels, counts)
+        weights = weights * (labels >= 0) * is_fitted
         gradients = (weights * (probabilities - labels)).sum(dim=0)
         # With the curvature, a large batch takes at most a Newton step.
         curvatures = (weights * probabilities * (1 - probabilities)).sum(dim=0)
@@ -272,16 +275,15 @@ class MultilabelLoss(BuiltinLoss):
         return (negatives / positives).clamp(1.0, self._max_positive_weight)
 
 
-def _weight_to_prevalence(labels: Tensor, label_counts: Tensor) -> Tensor:
-    """Return weights up to 1 that give a batch the prevalences of `label_counts`.
+def _find_selected_findings(labels: Tensor, label_counts: Tensor) -> Tensor:
+    """Return which findings have one value in all `labels`, unlike a random sample of the client.
 
-    So a change of prevalence moves no fitted offset, and a batch with one label value weighs 0.
+    Such a batch is sorted or a supplement of one class, so it says nothing about calibration.
     """
-    is_labeled = torch.stack([labels == 1, labels == 0]).float()
-    batch_counts = is_labeled.sum(dim=1, keepdim=True)
-    frequencies = functional.normalize(label_counts.view(2, 1, -1) + OFFSET_PSEUDOCOUNT, 1, dim=0)
-    total_weights = (batch_counts / frequencies).amin(dim=0)
-    return (is_labeled * total_weights * frequencies / batch_counts.clamp(min=1)).sum(dim=0)
+    batch_counts = torch.stack([labels == 1, labels == 0]).sum(dim=1)
+    frequencies = functional.normalize(label_counts.view(2, -1), 1, dim=0)
+    is_improbable = (frequencies**batch_counts).prod(dim=0) < MIN_UNIFORM_BATCH_PROBABILITY
+    return is_improbable & (batch_counts.amin(dim=0) == 0)
 
 
 def _find_trained_findings(label_counts: Tensor) -> Tensor:
