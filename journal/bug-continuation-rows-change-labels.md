@@ -27,11 +27,24 @@ ID or date, known by its header, makes a row separate, and one reader's further 
 was rejected, because a second reader's comment or reading date differs too. A named finding of another examination skips the image as before,
 since the image cell may be a patient's directory.
 
+**Further regressions.** Another independent test, run by a model, found four more cases.
+
+| Symptom | Fix |
+|---|---|
+| The second reader's row of an examination without a film continued the film above it. 16 of 60 good films were skipped. | Its empty patient and examination cells mean those of that examination. The image above is not forgotten, since a later row may state its patient again. |
+| Under `--ignore-other-findings --readers majority`, another examination's `cancelled` voted against the film above. | Another examination's label must name or resemble a finding, under any option. |
+| 6 of 66 films in patients' directories trained with an earlier visit's label. | If the image cell equals the patient cell and a row omits both, another examination does not make the row separate. |
+| 3 of 60 films trained without the finding in `,,pleural fluid` or `,,Effusion 2 cm`. | A row with only a label continues if it resembles a finding, or if it omits the patient above and has no number. |
+
+Skipping every cell that matches several files below another examination's label was rejected. A study's directory above an examination without a film
+has the same rows, and `test_examinations_without_a_film_change_no_sample` requires that it trains.
+
 **Cost.** Without another patient or examination in a known column, a record that lacks its image cannot be told from a further reader or finding, and skips
-the image above. Many of them stop the command until they are deleted. An unknown synonym of a finding beside an empty image cell is reported, and skips nothing.
+the image above. Many of them stop the command until they are deleted. A note or a count such as `Edema: 12`, alone in the label column, can skip the image above too.
 
 **Open.** In CSV, a cell that was merged over rows with their own image cells equals a missing value. Filling it would give an unread film another film's label,
-and an unknown patient another's ID, so it stays empty (`test_patient_cell_merged_over_two_images`).
+and an unknown patient another's ID, so it stays empty (`test_patient_cell_merged_over_two_images`). An unknown synonym in any other row equals `cancelled`, and a further examination
+in any other directory equals one without a film. Both are reported, and skip nothing (`test_merged_image_cell_with_another_label_skips_the_image`).
 
 **Tests.** `tests/clinic/scans/test_continuation_rows.py` compares 1,200 seeded tables with their written-out forms. One run of 12,000 passed too.
 `test_examinations_without_a_film_change_no_sample` covers the regression.

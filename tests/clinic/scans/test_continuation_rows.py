@@ -207,6 +207,18 @@ def test_ditto_marks_outside_the_image_and_labels_change_nothing(collect):
         (["image,label,reader", "f0.png,Edema,R1", ",No Finding,R2"], {}),
         (["image,label", "f0.png,Edema", ",Hernia"], {"ignores_other_findings": True}),
         (["image,label,patient", "f0.png,Edema,P1", ",cancelled,P1"], {}),
+        (["image,label,patient,date", "f0.png,Edema,P1,2026-01-05", ",cancelled,,2026-02-09"], {}),
+        (["image,label,patient", "f0.png,Edema,P1", ",60 films,"], {}),
+        (
+            ["image,Accession,reader,label", "f0.png,A1,R1,Edema", ",A2,R2,cancelled"],
+            {"ignores_other_findings": True, "reader_rule": "majority"},
+        ),
+        (["image,patient,reader,Edema", "f0.png,P1,R1,1", ",P2,R1,n.d.", ",,R2,n.d."], {}),
+        (
+            ["image,Accession,reader,Edema", "f0.png,A1,R1,1", ",A2,R1,0", ",,R2,0", ",,R3,0"],
+            {"reader_rule": "majority"},
+        ),
+        (["image,patient,label", "f0.png,P1,Edema", ",P2,Edema", ",,Effusion"], {}),
     ],
 )
 def test_row_without_an_image_that_changes_no_label_skips_nothing(collect, rows, options):
@@ -226,6 +238,16 @@ def test_row_without_an_image_that_changes_no_label_skips_nothing(collect, rows,
             {"conditions": ["exclude!=yes"]},
         ),
         (["image,label,x,y", "f0.png,Edema,1,2", ",Efusion,3,4"], {}),
+        (["image,patient,label", "f0.png,P1,Edema", ",,pleural fluid"], {}),
+        (["image,label", "f0.png,Edema", ",Effusion 2 cm"], {}),
+        (["image,patient,label", "f0.png,P1,Edema", ",P2,Edema", ",P1,Effusion"], {}),
+        (["patient,image,label", "P1,f0.png,Edema", "Page 2,,", ",,Effusion"], {}),
+        (["image,Accession,label", "S0,A1,Edema", ",A2,cancelled", ",A3,Effusion"], {}),
+        (["image,patient,Accession,Edema", "S0,S0,A1,1", ",,A2,0"], {}),
+        (
+            ["image,patient,Accession,label", "S0,S0,A1,Edema", ",,A2,Effusion"],
+            {"is_multilabel": False},
+        ),
         (["image,label,StudyDate", "S0,Edema,2026-01-05", ",Effusion,2026-02-09"], {}),
         (["image,reader,Edema,date", "f0.png,R1,0,2026-01-05", ",R2,1,2026-02-09"], {}),
         (["image,reader,Edema,Accession", "f0.png,R1,0,A1", ",R2,1,-"], {}),
@@ -269,6 +291,19 @@ def test_ditto_mark_repeats_the_empty_cell_of_an_image(collect, row, expected):
 def test_patient_cell_merged_over_two_images(collect):
     inventory = collect(["patient,image,label", "P1,f0.png,Edema", ",f1.png,Edema"])
     assert [sample.patient for sample in inventory.samples] == ["P1", "P1"]
+
+
+@pytest.mark.xfail(reason="the row equals that of an examination without a film", strict=True)
+@pytest.mark.parametrize(
+    "rows",
+    [
+        ["image,StudyDate,Edema", "S0,2026-01-05,1", ",2026-02-09,0"],
+        ["image,patient,label", "f0.png,P1,Edema", ",P1,pleural fluid"],
+    ],
+    ids=["directory_of_two_examinations", "unknown_synonym"],
+)
+def test_merged_image_cell_with_another_label_skips_the_image(collect, rows):
+    assert collect(rows).samples == []
 
 
 @pytest.mark.xfail(reason="the row equals that of a later second reading", strict=True)

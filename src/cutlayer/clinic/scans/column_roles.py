@@ -155,6 +155,10 @@ class ColumnRoles:
     def get_label_cells(self, cells: Cells) -> Cells:
         return [cells[i] if i < len(cells) else "" for i in self.list_label_columns()]
 
+    def list_record_columns(self) -> list[int | None]:
+        """Return the columns that identify a patient or an examination."""
+        return [self.patient_column, *self._examination_columns]
+
     def get_examination_cells(self, cells: Cells) -> Cells:
         return [cells[i] if i < len(cells) else "" for i in self._examination_columns]
 

@@ -23,22 +23,40 @@ def expand_table(
     roles, label_columns = parser.roles, parser.roles.list_label_columns()
     expanded = resolve_ditto_marks(table, roles, options.conditions)
     numbers = set()
-    first = above = Cells()
+    first = above = separate = Cells()
     for number, cells in expanded.rows.items():
         image = roles.get_cell(cells, "image")
         if image and image == roles.get_cell(table.rows[number], "image"):
-            first = above = cells
-        elif above and (image or _may_continue(parser, cells, above, number in formula_numbers)):
+            first, above, separate = cells, cells, []
+            continue
+        # Below a record without a film, an empty patient or examination cell is that record's.
+        record = _fill_cells(cells, separate, roles.list_record_columns())
+        if above and (image or _may_continue(parser, record, above, number in formula_numbers)):
             # In a column that the image's first row leaves empty, an empty cell is a value.
             columns = {i for i, cell in enumerate(first) if cell}.difference(label_columns)
             is_healthy = options.blank_rows == "healthy" and _has_other_reader(parser, cells, above)
             if not (is_healthy or any(roles.get_label_cells(cells))):
                 columns.update(label_columns)
-            pairs = enumerate(itertools.zip_longest(cells, above, fillvalue=""))
-            above = [own or (cell if i in columns else "") for i, (own, cell) in pairs]
+            above, separate = _fill_cells(cells, above, columns), []
             expanded.rows[number] = above
             numbers.add(number)
+        elif sum(map(bool, cells)) > 1 and (  # A single cell may be a heading.
+            _has_other_patient(parser, record, above)
+            or _has_other_examination(parser, record, above)
+        ):
+            separate = record
     return expanded, numbers
+
+
+def _fill_cells(cells: Cells, above: Cells, columns: Container[int | None]) -> Cells:
+    pairs = enumerate(itertools.zip_longest(cells, above, fillvalue=""))
+    return [own or (cell if i in columns else "") for i, (own, cell) in pairs]
+
+
+def _has_other_patient(parser: RowParser, cells: Cells, above: Cells) -> bool:
+    patient, patient_above = (parser.roles.get_cell(row, "patient") for row in (cells, above))
+    # An unquoted separator can shift a finding into the patient cell.
+    return are_different_patients(patient, patient_above) and not parser.names_finding(patient)
 
 
 def _has_other_reader(parser: RowParser, cells: Cells, above: Cells) -> bool:
@@ -58,14 +76,19 @@ def _may_continue(parser: RowParser, cells: Cells, above: Cells, has_formula: bo
     """Return False if `cells`, with an empty image cell, are totals or a record without a film."""
     roles = parser.roles
     patient, patient_above = roles.get_cell(cells, "patient"), roles.get_cell(above, "patient")
-    # An unquoted separator can shift a finding into the patient cell.
-    if are_different_patients(patient, patient_above) and not parser.names_finding(patient):
+    omits_patient = bool(patient_above) and not patient
+    if _has_other_patient(parser, cells, above) or roles.is_further_header(above):
         return False
-    if parser.has_totals(cells) or roles.is_further_header(above):
-        return False
+    has_single_cell = sum(map(bool, cells)) == 1
+    if parser.has_totals(cells):
+        return has_single_cell and parser.may_name_finding(cells)  # As in `Effusion 2 cm`.
+    if has_single_cell and parser.may_name_finding(cells, accepts_unknown_name=omits_patient):
+        return True
     if _has_other_examination(parser, cells, above):
+        if omits_patient and patient_above == roles.get_cell(above, "image"):
+            return True  # The image cell names the films of all of this patient's examinations.
         # Named findings add up, and the image cell may name a directory of several examinations.
-        return parser.has_named_findings and (has_formula or parser.may_add_finding(cells))
+        return parser.has_named_findings and (has_formula or parser.may_name_finding(cells))
     if _has_other_reader(parser, cells, above):
         return True
     if has_formula:
@@ -74,7 +97,7 @@ def _may_continue(parser: RowParser, cells: Cells, above: Cells, has_formula: bo
         return True
     if not parser.may_add_finding(cells):
         return False  # One reader would contradict the row above.
-    if parser.has_named_findings or (patient_above and not patient):
+    if parser.has_named_findings or omits_patient:
         return True
     # A column per finding needs no second row, so another name or date marks another record.
     role_columns = {*roles.list_label_columns(), *roles.list_attribute_columns()}

@@ -115,11 +115,16 @@ class RowParser:
 
     def may_add_finding(self, cells: Cells) -> bool:
         if self.has_named_findings:
-            label = self.roles.get_cell(cells, "label")
-            return self._classes.count_findings(label) > 0 and (
-                self._options.ignores_other_findings or self._classes.may_name_finding(label)
-            )
+            return self.may_name_finding(cells, self._options.ignores_other_findings)
         return self._is_multilabel and bool(self.find_possible_classes(cells))
+
+    def may_name_finding(self, cells: Cells, accepts_unknown_name: bool = False) -> bool:
+        label = self.roles.get_cell(cells, "label")
+        return (
+            self.has_named_findings
+            and self._classes.count_findings(label) > 0
+            and (accepts_unknown_name or self._classes.may_name_finding(label))
+        )
 
     def has_totals(self, cells: Cells) -> bool:
         """Return whether a label cell has a number that is no class and no value of a finding."""
