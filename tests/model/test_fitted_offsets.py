@@ -63,3 +63,10 @@ def test_task_without_finding_offsets_keeps_but_ignores_them():
     loss, outputs = MultilabelLoss(True), torch.zeros(4, 1)
     assert loss.fit_offsets((2.0,), outputs, torch.ones(4, 1), (8, 8)) == (2.0,)
     assert torch.equal(loss.adjust_predictions(outputs, (8, 8), (2.0,)), outputs)
+
+
+def test_class_weight_does_not_slow_the_offset_of_a_rare_finding():
+    labels = (torch.arange(8192) % 200 == 0).float()[:, None]
+    loss = MultilabelLoss(True, [20], finding_offsets=True)
+    outputs = torch.zeros_like(labels) + loss.class_weights.log() - 2
+    assert fit_rows(outputs, labels, loss=loss) == pytest.approx((2,), abs=0.3)

@@ -25,7 +25,7 @@ would only memorize the row."""
 UNDIRECTED_TARGET = 0.5
 """The target of a custom loss's output for which neither a rise nor a fall is always better."""
 MAX_OFFSET_RATE, MIN_OFFSET_RATE = 0.1, 0.005
-"""A label moves a fitted offset by at most its rate, whatever the size of its batch."""
+"""A label moves a fitted offset by at most its rate times its class weight."""
 OFFSET_DECAY_LABEL_COUNT = 512
 """The rate is halved after this many labels, so that the last batches do not decide an offset."""
 MAX_FITTED_OFFSET = 8.0
@@ -199,7 +199,7 @@ class MultilabelLoss(BuiltinLoss):
             return offsets
         counts = outputs.new_tensor(label_counts)
         probabilities = self.add_offset(self.add_fitted_offsets(outputs, offsets), counts).sigmoid()
-        weights = torch.where(labels == 1, self.class_weights, 1) / self.class_weights.clamp(min=1)
+        weights = torch.where(labels == 1, self.class_weights, 1)
         # Any other weights than those of `compute` would drive the offset and the tail apart.
         is_fitted = _find_trained_findings(counts) & ~_find_selected_findings(labels, counts)
         weights = weights * (labels >= 0) * is_fitted
