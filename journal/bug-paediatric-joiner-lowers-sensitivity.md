@@ -52,9 +52,11 @@ Each cell has three seeds. The joiner's final AUROC for pneumonia was 99.4 to 99
 | Unchanged | 5.5, 8.1, 12.5 | 41, 39, 24 | |
 | Switching with a margin of 0.06 | 0.3, 2.0, 3.1 | 9, 14, 10 | [Young rows undo later learning](bug-young-rows-undo-later-learning.md) again: in one run the sensitivity to COVID-19 fell from 74 to 41, against 82 to 84 unchanged. |
 | Positives admitted four times as often, up to a prevalence of 1/7 | 3.6, 3.6, 4.8 | 6, -23, -17 | It biases the label term. Probabilities of pneumonia end 1.7 to 1.8 times too high, and the sensitivity to opacity falls by 12 to 20. |
-| `LABEL_WEIGHT = 0` | 3.3, 2.8, 6.6 | 11, 20, 3 | LW0 |
+| `LABEL_WEIGHT = 0` | 3.3, 2.8, 6.6 | 11, 20, 3 | After young pilots, a large clinic reached a sensitivity to COVID-19 of 61 instead of 82, in one run. The term also [gains accuracy](replay-shares.md#rows-against-weight). |
 
-**Next step.** NEXT
+**Next step.** Fade the label term of a client's rows with the number of times that they have been replayed since its last step. A young network would keep the term, and a long absence would not overfit.
+Removing it halved the loss, and two runs with a sole teacher of COVID-19 lost at most 5 points without it. The fade is untried.
+Separately, score each finding's sensitivity at the owner's prevalence for the warning, and measure its false alarms again. About 10 held-out positives may still be too few.
 
 **Tests.** `tests/server/worker/test_replay_overfitting.py` is expected to fail: its sensitivity falls from 76 to 64, and ends at 77 with `LABEL_WEIGHT = 0`.
-On films, run the scenario `weak-finding` of `python -m experiments.learning film-forgetting`. SCEN
+On films, run the scenario `weak-finding` of `python -m experiments.learning film-forgetting`. With ResNet-18 and frozen heads, one run lost 8.2 points of AUROC and 18 of sensitivity, without a warning.
