@@ -45,7 +45,7 @@ which moved probabilities by 0.12. Now only a step changes them.
 - In the linear test `overlapping_cases`, the sensitivity ends near 90 instead of 74, but the specificity near 82 instead of 94. Without replay's label term it was 86.
 - Offsets did not reduce the harm of shuffled labels, or of a joiner with healthy children and adults' pneumonia after clinics whose children all had it.
 
-**Cost.** Feature level 4, backup format 5, and new format versions of a clinic's files. A program that scores an export must add the offsets. The fit took about 150 µs for each step, before it reweighted the labels.
+**Cost.** Feature level 4, backup format 5, and new format versions of a clinic's files. A program that scores an export must add the offsets. The fit took about 150 µs for each step, in its first version.
 
 **Tests.** `equal_cases` in `tests/server/worker/test_joiner_with_other_cases.py`, and both `test_fitted_offsets.py`. `overlapping_cases` and `equal_cases_cross_entropy` are expected to fail.
 
