@@ -28,7 +28,10 @@ def report_accuracy(client, accuracy):
 
 def read_history_files(cluster, index):
     paths = cluster.get_data_directory(index).glob(f"{FILE_NAME}*")
-    return b"".join(path.read_bytes() for path in paths)
+    try:
+        return b"".join(path.read_bytes() for path in paths)
+    except FileNotFoundError:  # The server has renamed or deleted a listed file.
+        return read_history_files(cluster, index)
 
 
 def read_event_files(directory):
