@@ -115,6 +115,12 @@ def network(tmp_path_factory):
     yield from run_network(tmp_path_factory.mktemp("cache"), 3, "cross_entropy")
 
 
+@pytest.fixture
+def isolated_network(tmp_path):
+    """In `network`, an earlier test's leave can still replace the cache processes."""
+    yield from run_network(tmp_path, 3, "cross_entropy")
+
+
 @pytest.fixture(params=["multilabel", "linear_tail:compute_loss"])
 def other_network(tmp_path, request):
     yield from run_network(tmp_path, 1, request.param)
@@ -142,8 +148,8 @@ def test_absent_client_is_replayed_unless_it_is_suspended_or_has_left(network):
     assert not network.is_replayed(client.feature)
 
 
-def test_suspension_ends_the_replay_while_the_cache_processes_hang(network):
-    client = network.add_absent_client()
+def test_suspension_ends_the_replay_while_the_cache_processes_hang(isolated_network):
+    network, client = isolated_network, isolated_network.add_absent_client()
     wait_until(lambda: network.is_replayed(client.feature))
     processes = [list_processes(network.cluster, "cache", index)[0] for index in range(3)]
     for process in processes:
