@@ -8,6 +8,7 @@ import torch
 from aiohttp import web
 
 from cutlayer import AuthenticationError
+from cutlayer.transport.router import Router
 from tests.client.mock_cluster import MockCluster, hang
 
 
@@ -18,9 +19,12 @@ class DelayingCluster(MockCluster):
         super().__init__(directory, server_count)
         self.read_faults = collections.deque()
         self.read_indexes = []
+        self.faulty_index = None
 
     async def _run_read_fault(self, request):
         self.read_indexes.append(request.match_info["index"])
+        if self.read_indexes[-1] == self.faulty_index:
+            await hang()
         if self.read_faults:
             await self.read_faults.popleft()()
 
@@ -39,6 +43,20 @@ async def test_status_is_answered_although_a_minority_loses_its_replies(tmp_path
         admin = mock.open_admin()
         mock.read_faults += [hang] * (server_count // 2)
         assert (await admin.get_status()).can_commit
+
+
+async def test_read_is_not_repeated_only_on_unavailable_servers(tmp_path, monkeypatch):
+    monkeypatch.setattr(Router, "shuffle_indexes", lambda router: list(range(len(router.routes))))
+    async with DelayingCluster(tmp_path, 7) as mock:
+        client = await mock.join()
+        await client.get_session()
+        mock.faulty_index = mock.read_indexes[-1]
+        other_indexes = [index for index in range(7) if index != mock.faulty_index]
+        mock.unavailable_indexes.update(other_indexes[:3])
+        mock.read_indexes.clear()
+        await client.get_session(timeout=30)
+        assert mock.read_indexes[0] == mock.faulty_index
+        assert mock.read_indexes[-1] in other_indexes[3:]
 
 
 async def test_session_is_read_from_another_server(tmp_path):

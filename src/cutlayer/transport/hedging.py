@@ -7,7 +7,7 @@ caller cannot tell which, and a short timeout leaves no time to try one server a
 import asyncio
 import math
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 
 from cutlayer.transport.call import Call, discard_task
 from cutlayer.transport.connection import Connection, Reply, Request
@@ -25,33 +25,37 @@ async def run_hedged_exchange(
     """
     started_at = time.monotonic()
 
-    async def send_hedge(index: int, silence: float) -> Reply:
+    async def send_hedge(delays: Mapping[int, float], silence: float) -> tuple[int, Reply]:
         while (delay := max(started_at, connection.progress_at) + silence - time.monotonic()) > 0:
             await asyncio.sleep(delay)
         call = Call("the hedged request", math.inf, is_warning_due=False)
-        other = await router.find_server(call, {index: 0.0})
+        other = await router.find_server(call, delays)
         try:
-            return await other.exchange(request)
+            return other.index, await other.exchange(request)
         finally:
             await other.close()
 
-    indexes = [index for index in router.shuffle_indexes() if index != connection.index]
+    delays = router.schedule_probes(last=connection.index)
+    probes = [probe for probe in delays.items() if probe[0] != connection.index]
+    hedge_count = min(len(probes), len(_HEDGE_SILENCES_SECONDS))
     original = asyncio.create_task(connection.exchange(request))
-    hedges = {
-        asyncio.create_task(send_hedge(index, silence)): index
-        for index, silence in zip(indexes, _HEDGE_SILENCES_SECONDS, strict=False)
-    }
-    pending = {original, *hedges}
+    # The hedges partition the other servers, so one finds any available server.
+    hedges = [
+        asyncio.create_task(send_hedge(dict(probes[rank::hedge_count]), silence))
+        for rank, silence in enumerate(_HEDGE_SILENCES_SECONDS[:hedge_count])
+    ]
+    pending: set[asyncio.Task[object]] = {original, *hedges}
     try:
         while True:
-            done, pending = await asyncio.wait(pending, return_when=asyncio.FIRST_COMPLETED)
+            _, pending = await asyncio.wait(pending, return_when=asyncio.FIRST_COMPLETED)
             if original.done():
                 return original.result()
-            for hedge in done:
-                if hedge.exception() is None:
+            for hedge in hedges:
+                if hedge.done() and hedge.exception() is None:
+                    index, reply = hedge.result()
                     connection.abort()
-                    move_to(hedges[hedge])
-                    return hedge.result()
+                    move_to(index)
+                    return reply
     finally:
         for task in (original, *hedges):
             discard_task(task)
