@@ -140,6 +140,7 @@ class StateDirectory:
         self.acknowledged_file = self.path / "acknowledged"
         self.direct_steps_file = self.path / "direct-steps.json"
         self.training_directory = self.path / "training"
+        self.direct_steps_lock_file = self.training_directory / "direct-steps.lock"
 
     def read_config(self) -> ClientConfig:
         hint = "run `cutlayer join INVITATION --state DIR` or Client.join first"

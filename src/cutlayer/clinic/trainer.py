@@ -9,6 +9,7 @@ import time
 from collections.abc import Callable, Iterable, Iterator, Sequence, Sized
 from typing import Any, cast, get_args
 
+import filelock
 import msgspec
 import torch
 from torch import Tensor, nn
@@ -160,7 +161,8 @@ class Trainer:
             try:
                 for session in self._generate_sessions():
                     previous_epoch = summary.completed_epochs
-                    plan = self._plan_epoch(session, sample_ids, batch_size, epochs, summary)
+                    with self._lock_direct_steps():
+                        plan = self._plan_epoch(session, sample_ids, batch_size, epochs, summary)
                     if summary.completed_epochs >= epochs:
                         break
                     if not summary.trained_steps:
@@ -345,8 +347,14 @@ class Trainer:
         if plan.fence:
             self._store.save_schedule(plan.schedule.add_fence(plan.fence, digest))
         state = StateDirectory(self._client.state_directory)
-        if plan.has_pending_direct_steps and (steps := state.read_direct_steps()):
-            state.write_direct_steps(steps.add_scheduled_digest(digest))
+        with self._lock_direct_steps():
+            if plan.has_pending_direct_steps and (steps := state.read_direct_steps()):
+                state.write_direct_steps(steps.add_scheduled_digest(digest))
+
+    def _lock_direct_steps(self) -> contextlib.AbstractContextManager[object]:
+        """Exclude the programs that record their own steps in the state directory."""
+        path = StateDirectory(self._client.state_directory).direct_steps_lock_file
+        return filelock.FileLock(path, mode=0o600)
 
     def _train_epoch(
         self,

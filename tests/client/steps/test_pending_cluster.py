@@ -1,5 +1,6 @@
 """Pending steps on real servers, whose tail counts how often each sample trained it."""
 
+import concurrent.futures
 import itertools
 import os
 import shutil
@@ -14,9 +15,10 @@ import safetensors.torch
 import torch
 from torch.utils.data import TensorDataset
 
-from cutlayer import Client, OutcomeUnknownError, Trainer, UnavailableError
+from cutlayer import Client, ConfigurationError, OutcomeUnknownError, Trainer, UnavailableError
 from cutlayer.bench.cluster.local import LocalCluster
 from cutlayer.client.state import DirectSteps, StateDirectory
+from cutlayer.clinic.checkpoint import CheckpointStore
 from tests.scan_files import write_scans
 
 SAMPLE_COUNT = 4096
@@ -257,6 +259,52 @@ def test_resent_direct_step_is_counted_once(counting_cluster, client_name):
         for _ in range(2):
             client.train_step(torch.ones(8, 2), torch.full((8,), SAMPLE_COUNT - 22), step_id=1)
     assert StateDirectory(state_directory).read_direct_steps().sent_sample_count == 8
+
+
+def test_direct_step_while_a_trainer_plans_skips_no_sample(
+    counting_cluster, client_name, monkeypatch
+):
+    samples = range(700, 720)
+    dataset = TensorDataset(torch.ones(len(samples), 1), torch.tensor(samples))
+    (state_directory,) = counting_cluster.join_clients([client_name])
+    save_schedule, futures = CheckpointStore.save_schedule, []
+
+    def send_direct_step(label):
+        with Client(state_directory) as client:
+            client.train_step(torch.ones(8, 2), torch.full((8,), label))
+
+    def save_schedule_during_step(store, schedule):
+        if not futures:
+            futures.append(executor.submit(send_direct_step, samples.stop + 1))
+            concurrent.futures.wait(futures, timeout=2)
+        save_schedule(store, schedule)
+
+    send_direct_step(samples.stop)
+    monkeypatch.setattr(CheckpointStore, "save_schedule", save_schedule_during_step)
+    with concurrent.futures.ThreadPoolExecutor() as executor, Client(state_directory) as client:
+        Trainer(client, torch.nn.Linear(1, 2)).train(dataset, 2, batch_size=8)
+        futures[0].result()
+    assert read_counts(counting_cluster, samples) == [2] * len(samples)
+
+
+def test_direct_step_that_cannot_be_recorded_is_refused_if_there_is_a_schedule(
+    counting_cluster, client_name, monkeypatch
+):
+    samples = range(730, 750)
+    dataset = TensorDataset(torch.ones(len(samples), 1), torch.tensor(samples))
+    batch = torch.ones(8, 2), torch.full((8,), samples.stop)
+    (state_directory,) = counting_cluster.join_clients([client_name])
+    with Client(state_directory) as client:
+        trainer = Trainer(client, torch.nn.Linear(1, 2))
+        trainer.train(dataset, 1, batch_size=8)
+        with monkeypatch.context() as patch:
+            patch.setattr(StateDirectory, "write_direct_steps", Mock(side_effect=OSError("full")))
+            with pytest.raises(ConfigurationError, match="This call trained nothing"):
+                client.train_step(*batch)
+        client.train_step(*batch)
+        trainer.train(dataset, 2, batch_size=8)
+        assert client.get_session().sample_count == 2 * len(samples) + 8
+    assert read_counts(counting_cluster, samples) == [2] * len(samples)
 
 
 def test_older_copy_with_direct_steps_repeats_no_epoch(counting_cluster, client_name, tmp_path):

@@ -8,9 +8,10 @@ import functools
 import math
 import operator
 import sys
-from collections.abc import AsyncIterator, Iterator
+from collections.abc import AsyncIterator
 from dataclasses import dataclass
 
+import filelock
 import msgspec
 import psutil
 import torch
@@ -166,12 +167,35 @@ class BatchSender:
         return result
 
     async def _record_direct_step(self, key: StepKey, row_count: int, call: Call) -> None:
-        """Tell the next Trainer which samples are not its own. A full disk must not fail a step."""
-        state, steps = self._session.state, None
-        with self._disable_recording_on_error():
-            steps = state.read_direct_steps()
-        if not self._can_record_direct_steps:
-            return
+        """Tell Trainer which samples are not its own.
+
+        A full disk fails the step only if a Trainer has a position that the step would move.
+        """
+        state = self._session.state
+        if state.training_directory.exists():
+            try:
+                async with filelock.AsyncFileLock(
+                    state.direct_steps_lock_file, mode=0o600, run_in_executor=False
+                ):
+                    await self._update_direct_steps(key, row_count, call, needs_sync=True)
+            except OSError as error:
+                raise errors.ConfigurationError(
+                    f"cannot record the step in {state.direct_steps_file}: {error}. This call "
+                    "trained nothing; free space there, or make the state directory writable"
+                ) from error
+        elif self._can_record_direct_steps:
+            try:
+                # Without a schedule, it loses no epoch if all steps after a reboot count as direct.
+                await self._update_direct_steps(key, row_count, call, needs_sync=False)
+            except (OSError, errors.ConfigurationError, errors.FormatVersionError) as error:
+                self._can_record_direct_steps = False
+                logger.warning("cannot update %s: %s", state.direct_steps_file, error)
+
+    async def _update_direct_steps(
+        self, key: StepKey, row_count: int, call: Call, *, needs_sync: bool
+    ) -> None:
+        state = self._session.state
+        steps = state.read_direct_steps()
         previous_id = key.step_id - 1
         is_consecutive = (
             steps is not None
@@ -188,23 +212,13 @@ class BatchSender:
                 return
             steps = (steps or DirectSteps(first_sample_count=0)).follow_ledger(session)
         steps = steps.add_step(key.step_id, key.digest, row_count)
-        # Without a schedule, no epoch is lost if every later step counts as direct after a reboot.
-        needs_sync = state.training_directory.exists()
         steps = msgspec.structs.replace(steps, boot_time=None if needs_sync else psutil.boot_time())
         # If a Trainer has just deleted the file, the next step creates it again.
-        with self._disable_recording_on_error(), contextlib.suppress(FileNotFoundError):
+        with contextlib.suppress(FileNotFoundError):
             if is_consecutive and not needs_sync:
                 state.overwrite_direct_steps(steps)
             else:
                 await asyncio.to_thread(state.write_direct_steps, steps)
-
-    @contextlib.contextmanager
-    def _disable_recording_on_error(self) -> Iterator[None]:
-        try:
-            yield
-        except (OSError, errors.CutlayerError) as error:
-            self._can_record_direct_steps = False
-            logger.warning("cannot update %s: %s", self._session.state.direct_steps_file, error)
 
     @contextlib.asynccontextmanager
     async def _limit_call(self, digest: bytes, timeout: float | None) -> AsyncIterator[Call]:
@@ -275,7 +289,7 @@ class BatchSender:
             await self._window.wait_for_capacity(step_id, len(batch.body), call)
         self._window.raise_unreported_error()
         await self._check_size(batch, call)
-        if self._can_record_direct_steps and not step.is_scheduled:
+        if not step.is_scheduled:
             await self._record_direct_step(key, batch.shape[0], call)
         if is_pipelined:
             await step.held_lock.aclose()
