@@ -26,13 +26,14 @@ class ShareModel:
     def sample_counts(self):
         return {client: entry.sample_count for client, entry in self.ledger.items()}
 
-    def train(self, clients, batch_count, batches_per_update=8):
+    def train(self, clients, batch_count, batches_per_update=8, row_count=32):
         for senders in self.generator.choice(clients, batch_count).reshape(-1, batches_per_update):
             for client in senders.tolist():
                 self.batch_count += 1
                 step_id = self.ledger.get(str(client), LedgerEntry()).step_id + 1
-                counts = tuple(int(32 * step_id * each) for each in self.get_frequencies(client))
-                entry = LedgerEntry(step_id, b"", counts, self.batch_count, 32 * step_id)
+                sample_count = row_count * step_id
+                counts = tuple(int(sample_count * each) for each in self.get_frequencies(client))
+                entry = LedgerEntry(step_id, b"", counts, self.batch_count, sample_count)
                 self.ledger[str(client)] = entry
             self.tracker.update_plan(self.ledger, self.suspended)
         return self.tracker.plan
@@ -185,3 +186,24 @@ def test_absent_teacher_is_listed_beside_a_joiner_with_as_many_positives():
     plan = model.train([1, 2, 3], 1024)
     assert plan.weight < MAX_WEIGHT
     assert plan.absent_clients == {"0"}
+
+
+@pytest.mark.parametrize("client_count", [1, 3])
+@pytest.mark.parametrize("row_count", [128, 512])
+@pytest.mark.parametrize("sample_count", [1024, 32_768])
+def test_absence_does_not_depend_on_a_joiners_batch_size(client_count, row_count, sample_count):
+    plan, expected = (
+        ShareModel(client_count).train([client_count], sample_count // size, 512 // size, size)
+        for size in (row_count, 32)
+    )
+    assert plan.absent_clients == expected.absent_clients == set(map(str, range(client_count)))
+    assert plan.weight == pytest.approx(expected.weight)
+    assert plan.draw_weights == pytest.approx(expected.draw_weights)
+
+
+def test_clients_that_all_send_large_batches_are_not_absent():
+    model = ShareModel(1)
+    model.ledger, model.batch_count = {}, 0
+    plan = model.train(range(24), 64 * 24, 24, row_count=512)
+    assert plan.weight == MIN_WEIGHT
+    assert not plan.absent_clients

@@ -15,6 +15,7 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
+from cutlayer.model.batch_size import REFERENCE_BATCH_SIZE
 from cutlayer.protocol.records import LedgerEntry
 
 Floats = NDArray[np.float64]
@@ -139,9 +140,12 @@ def _weigh_clients(
     ).T.clip(min=1)
     full_fractions = np.minimum(1, sample_counts / FULL_SHARE_SAMPLE_COUNT)
     # Each client's share of all samples up to its last step, which later joiners do not change.
-    mean_batch_size = sample_counts.sum() / step_counts.sum()
-    former_shares = full_fractions * np.minimum(1, sample_counts / batch_indices / mean_batch_size)
+    earlier_sizes, later_sizes = _estimate_batch_sizes(sample_counts, step_counts, batch_indices)
+    former_shares = full_fractions * np.minimum(1, sample_counts / batch_indices / earlier_sizes)
     missed_counts = (batch_indices.max() - batch_indices) * np.maximum(fair_shares, former_shares)
+    # A larger batch of another client counts as several of this client's.
+    own_sizes = (sample_counts / step_counts).clip(min=REFERENCE_BATCH_SIZE)
+    missed_counts *= (later_sizes / own_sizes).clip(min=1)
     absences = np.minimum(1, missed_counts / ABSENT_BATCH_COUNT)
     absent_shares = absences * np.minimum(former_shares, MAX_SHARE_FACTOR * fair_shares)
 
@@ -155,6 +159,30 @@ def _weigh_clients(
     shares = np.maximum(fair_shares, label_shares.max(axis=1, initial=0))
     absent_fraction = (absences @ label_shares).max(initial=absent_shares.sum())
     return float(absent_fraction), np.maximum(deficits * shares, absent_shares), absences
+
+
+def _estimate_batch_sizes(
+    sample_counts: Floats, step_counts: Floats, batch_indices: Floats
+) -> tuple[Floats, Floats]:
+    """Return the mean size of all batches up to each client's last step, and of those after it.
+
+    The ledger has only totals. So, going back in time, a client's batches enter a pool at its last
+    step, and each interval between two last steps takes batches of the mean size from that pool.
+    """
+    order = np.argsort(-batch_indices)
+    intervals = -np.diff(batch_indices[order], prepend=batch_indices.max())
+    columns = intervals.tolist(), sample_counts[order].tolist(), step_counts[order].tolist()
+    added_samples = added_steps = taken_samples = taken_steps = 0.0
+    totals = []
+    for interval, sample_count, step_count in zip(*columns, strict=True):
+        if count := min(interval, added_steps - taken_steps):
+            taken_samples += count * (added_samples - taken_samples) / (added_steps - taken_steps)
+            taken_steps += count
+        totals.append((taken_samples, taken_steps))
+        added_samples, added_steps = added_samples + sample_count, added_steps + step_count
+    later_samples, later_steps = np.array(totals)[order.argsort()].T
+    earlier_sizes = (added_samples - later_samples) / (added_steps - later_steps)
+    return earlier_sizes, later_samples / later_steps.clip(min=1)
 
 
 def _compute_weight(excess: float, min_weight: float) -> float:
