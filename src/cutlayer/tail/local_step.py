@@ -49,7 +49,7 @@ class LocalOptimizer(ABC):
         """Descend along `factors @ gradients`, and write or add that product to `slot`."""
 
     @abstractmethod
-    def repeat_steps(self, slots: Sequence[FlatArray]) -> None:
+    def repeat_steps(self, slots: Sequence[FlatArray], learning_rates: Sequence[float]) -> None:
         """Take the steps that `slots` sum again, directly after `BoundModule.load`."""
 
     @abstractmethod
@@ -99,11 +99,11 @@ class CpuOptimizer(LocalOptimizer):
                 if packed is not None:
                     pack_weight(parameter, packed)
 
-    def repeat_steps(self, slots: Sequence[FlatArray]) -> None:
+    def repeat_steps(self, slots: Sequence[FlatArray], learning_rates: Sequence[float]) -> None:
         weights = self._weights.numpy()
         for span in split_span(slice(0, len(weights)), CACHED_SPAN_LENGTH):
-            for slot in slots:
-                kernels.subtract_step(slot[span], self.learning_rate, weights[span])
+            for slot, learning_rate in zip(slots, learning_rates, strict=True):
+                kernels.subtract_step(slot[span], learning_rate, weights[span])
 
     def flush_slot(self) -> None:
         """Each step is written straight to its slot."""
@@ -130,12 +130,12 @@ class AcceleratorOptimizer(LocalOptimizer):
         self._sum = self._sum.add_(step) if accumulate else step
         self._open_slot = slot[: len(step)]
 
-    def repeat_steps(self, slots: Sequence[FlatArray]) -> None:
-        for slot in slots:
+    def repeat_steps(self, slots: Sequence[FlatArray], learning_rates: Sequence[float]) -> None:
+        for slot, learning_rate in zip(slots, learning_rates, strict=True):
             step = self._sum
             if not np.may_share_memory(slot, self._open_slot):
                 step = torch.from_numpy(slot[: len(step)]).to(step.device)
-            self._weights.sub_(step, alpha=self.learning_rate)
+            self._weights.sub_(step, alpha=learning_rate)
 
     def flush_slot(self) -> None:
         torch.from_numpy(self._open_slot).copy_(self._sum)

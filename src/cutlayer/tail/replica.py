@@ -30,6 +30,7 @@ from cutlayer.tail.cpu import kernels
 from cutlayer.tail.cpu.workspace import reserve_huge_pages
 from cutlayer.tail.custom_targets import find_custom_targets
 from cutlayer.tail.grouping import GroupLimits, find_group_limits
+from cutlayer.tail.local_rates import LocalRateLimiter
 from cutlayer.tail.local_step import create_local_optimizer
 from cutlayer.tail.merge import MAX_GRADIENT, schedule
 from cutlayer.tail.regression import RegressionTracker, damp_correct_gradients
@@ -155,7 +156,9 @@ class Replica:
         self.group_limits = GroupLimits()
         if task.merge.rule != "mean":  # Its replicas are defined by one step for each batch.
             self.group_limits = find_group_limits(self._local, task.task.activation_shape)
-        self._optimizer = create_local_optimizer(self._local, task.merge.local_learning_rate)
+        self._local_rate = task.merge.local_learning_rate
+        self._rate_limiter = LocalRateLimiter()
+        self._optimizer = create_local_optimizer(self._local, self._local_rate)
 
     @property
     def problem(self) -> str:
@@ -185,11 +188,12 @@ class Replica:
             has_trained_statistics=self._local.input_scaler.has_trained_statistics(),
         ).local
         # It falls as the merge's rate does. Otherwise the steps of heavy replay overshoot.
-        self._optimizer.learning_rate = local_rate * math.sqrt(self._merge_weight)
+        self._local_rate = local_rate * math.sqrt(self._merge_weight)
         self.should_group_batches = schedule.should_group_batches(
             self._task.merge, merged_sample_count
         )
-        self._optimizer.repeat_steps(unmerged_slots)
+        factors = map(self._rate_limiter.get_slot_factor, unmerged_slots)
+        self._optimizer.repeat_steps(unmerged_slots, [self._local_rate * each for each in factors])
 
     def load_committed(self, weights: FlatArray) -> None:
         """Copy the weights that `recompute` and `predict` use."""
@@ -337,19 +341,22 @@ class Replica:
             slot_suffix = self._collect_buffers(buffers, sum(row_counts))
         gradients = self._optimizer.collect_gradients(stacks, len(steps) + bool(replay))
         norms, factors = list(gradients.norms), []
+        batch_weights = [schedule.get_batch_weight(settings, each) for each in row_counts]
+        replay_weight = replay.weights.sum().item() if replay else 0.0
         if replay:
             # Rows that weigh as much as several batches get the norm of as many independent ones.
-            limit = settings.max_gradient_norm * math.sqrt(replay.weights.sum())
+            limit = settings.max_gradient_norm * math.sqrt(replay_weight)
             factors.append(self._get_clip_factor("the replay gradient", norms.pop(0), limit))
         for index, (row_count, norm) in enumerate(zip(row_counts, norms, strict=True)):
             limit = schedule.get_gradient_limit(settings, row_count)
             clip_factor = self._get_clip_factor("the tail's gradient", norm, limit)
-            batch_weight = schedule.get_batch_weight(settings, row_count)
-            factors.append(batch_weight * clip_factor)
+            factors.append(batch_weights[index] * clip_factor)
             slot_suffix[-1] += schedule.get_round_weight(settings, row_count, self._merge_weight)
             outputs[index] = replace(outputs[index], clipped=clip_factor < 1)
 
         weights = np.array(factors, np.float32) * schedule.get_group_factor(settings, row_counts)
+        rate_factor = self._rate_limiter.add_pass(batch_weights, replay_weight, slot, accumulate)
+        self._optimizer.learning_rate = self._local_rate * rate_factor
         self._optimizer.take_step(gradients, weights, slot, accumulate)
         if not accumulate:
             slot[layout.parameter_count :] = 0

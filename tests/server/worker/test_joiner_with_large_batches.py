@@ -1,6 +1,5 @@
 """A joiner of the same population leaves an absent client's sensitivity, at any batch size."""
 
-import pytest
 import torch
 
 from cutlayer import Client
@@ -36,7 +35,6 @@ def draw_rows(generator, row_count):
     return (1 + 0.2 * (features.repeat(1, 16)[..., None, None] + noise)).relu(), labels
 
 
-@pytest.mark.xfail(reason="the sensitivity oscillates under batches of 512", strict=False)
 def test_absent_client_keeps_its_sensitivity(tmp_path):
     (tmp_path / "task.toml").write_text(TASK)
     (tmp_path / "convolutional.py").write_text(TAIL)
