@@ -129,14 +129,19 @@ def add_examinations(generator, rows):
     return extended
 
 
-def test_examinations_without_a_film_change_no_sample(collect):
+def test_examinations_without_a_film_change_no_label_and_skip_only_directories(collect):
     for seed in range(TABLE_COUNT):
         generator = random.Random(seed)
         rows, options = create_table(generator)
         extended = add_examinations(generator, rows)
         options["ignored_columns"] = ["seen", "qc", "Hospital No", extended[0][-1]]
         expected = get_results(collect(rows, **options))
-        assert get_results(collect(extended, **options)) == expected, seed
+        inventory = collect(extended, **options)
+        skipped_names = expected.keys() - (results := get_results(inventory)).keys()
+        assert results.items() <= expected.items(), seed
+        for name in skipped_names:
+            assert name.startswith("S"), seed
+            assert any(f"may give image {name!r}" in p.message for p in inventory.problems), seed
 
 
 def test_measurements_beside_a_label_column_change_no_sample(collect):
@@ -294,16 +299,36 @@ def test_patient_cell_merged_over_two_images(collect):
 
 
 @pytest.mark.xfail(reason="the row equals that of an examination without a film", strict=True)
+def test_merged_image_cell_with_an_unknown_synonym_skips_the_image(collect):
+    assert collect(["image,patient,label", "f0.png,P1,Edema", ",P1,pleural fluid"]).samples == []
+
+
 @pytest.mark.parametrize(
     "rows",
     [
-        ["image,StudyDate,Edema", "S0,2026-01-05,1", ",2026-02-09,0"],
-        ["image,patient,label", "f0.png,P1,Edema", ",P1,pleural fluid"],
+        ["image,StudyDate,Edema", "{},2026-01-05,1", ",2026-02-09,0"],
+        ["image,patient,StudyDate,Edema", "{},P1,2026-01-05,0", ",P1,2026-02-09,1"],
+        ["image,patient,StudyDate,label", "{},P1,2026-01-05,Edema", ",P1,2026-02-09,No Finding"],
+        ["image,patient,Date,Edema", "{},P1,2026-01-05,1", ",,2026-02-09,0"],
+        ["image,reader,StudyDate,Edema", "{},R1,2026-01-05,1", ",R2,2026-02-09,0"],
     ],
-    ids=["directory_of_two_examinations", "unknown_synonym"],
 )
-def test_merged_image_cell_with_another_label_skips_the_image(collect, rows):
-    assert collect(rows).samples == []
+def test_later_examination_with_another_label_skips_a_directory_but_no_single_film(collect, rows):
+    assert collect([row.format("S0") for row in rows]).samples == []
+    assert len(collect([row.format("f0.png") for row in rows]).samples) == 1
+
+
+@pytest.mark.parametrize(
+    "rows",
+    [
+        ["image,Accession,Edema", "S0,S0,1", ",S9,0"],
+        ["image,StudyDate,Edema", "S0,2026-01-05,1", ",2026-02-09,1"],
+        ["image,patient,StudyDate,Edema", "S0,P1,2026-01-05,1", ",P2,2026-02-09,0"],
+    ],
+    ids=["own_examination", "same_label", "other_patient"],
+)
+def test_examination_without_a_film_keeps_a_directory_that_it_cannot_contradict(collect, rows):
+    assert len(collect(rows).samples) == 2
 
 
 @pytest.mark.xfail(reason="the row equals that of a later second reading", strict=True)

@@ -89,6 +89,17 @@ def test_merged_cell_applies_to_each_of_its_rows(read):
     assert [row.patient for row in read(workbook).rows] == ["P1", "P1", ""]
 
 
+def test_merged_cell_applies_to_each_of_its_columns(read):
+    workbook = openpyxl.Workbook()
+    for row in [["Films"], ["image", *CLASSES], ["January"], ["a", "x"], ["b", "not read"]]:
+        workbook.active.append(row)
+    workbook.active.append(["c", 0, None, 1])
+    for cell_range in ["A1:D1", "A3:D3", "B4:C4", "B5:D5", "B6:C6"]:
+        workbook.active.merge_cells(cell_range)
+    label_file = read(workbook, is_multilabel=True)
+    assert list_rows(label_file) == [("a", (1, 1, 0), ""), ("c", (0, 0, 1), "")]
+
+
 def test_error_cell_and_empty_column_are_not_silently_negative(read):
     workbook = openpyxl.Workbook()
     for row in [["image", *CLASSES, "Flu"], ["a", "#REF!", 1], ["b", 1, 0]]:

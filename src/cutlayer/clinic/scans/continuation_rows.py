@@ -1,5 +1,6 @@
 """Rows without an image of their own that may describe the image above them."""
 
+import contextlib
 import itertools
 from collections.abc import Container, Sequence
 
@@ -8,9 +9,12 @@ from cutlayer.clinic.scans.ditto_marks import resolve_ditto_marks
 from cutlayer.clinic.scans.label_rows import LabelFile, LabelOptions, LabelRow, RejectedRow
 from cutlayer.clinic.scans.label_values import Label, list_class_indices
 from cutlayer.clinic.scans.patients import are_different_patients
-from cutlayer.clinic.scans.problems import Problem
+from cutlayer.clinic.scans.problems import Problem, RowError
 from cutlayer.clinic.scans.row_parser import EMPTY_IMAGE_MESSAGE, RowParser
 from cutlayer.clinic.scans.table import Cells, Table
+from cutlayer.protocol.errors import ConfigurationError
+
+_MIN_EMBEDDED_ID_LENGTH = 4
 
 
 def expand_table(
@@ -103,6 +107,33 @@ def _may_continue(parser: RowParser, cells: Cells, above: Cells, has_formula: bo
     role_columns = {*roles.list_label_columns(), *roles.list_attribute_columns()}
     pairs = enumerate(itertools.zip_longest(cells, above, fillvalue=""))
     return all(own in ("", cell) for i, (own, cell) in pairs if i not in role_columns)
+
+
+def find_shared_image_cells(expanded: Table, parser: RowParser) -> dict[int, str]:
+    """Map each row without an image that may be a later examination to the image cell above it.
+
+    If that cell names several files, some may be this examination's. Rows with the same label are
+    omitted, and so are image cells that state their own examination.
+    """
+    roles, image_cells, above = parser.roles, {}, Cells()
+    for number, cells in expanded.rows.items():
+        if image := roles.get_cell(cells, "image"):
+            # A short ID, such as a visit's number, can occur in any name.
+            is_one_examination = any(
+                cell == image or (len(cell) >= _MIN_EMBEDDED_ID_LENGTH and cell in image)
+                for cell in roles.get_examination_cells(cells)
+            )
+            above = [] if is_one_examination else cells
+        elif _has_other_patient(parser, cells, above):
+            above = []
+        elif roles.get_cell(above, "patient") or _has_other_examination(parser, cells, above):
+            columns = set(range(len(above))).difference(roles.list_label_columns())
+            # The caller reports these errors, unless a condition excludes the row.
+            with contextlib.suppress(RowError, ConfigurationError):
+                row = parser.parse_row(number, _fill_cells(cells, above, columns), False)
+                if row.label != parser.parse_row(number, above, False).label:
+                    image_cells[number] = row.image
+    return image_cells
 
 
 def reject_continuation_rows(label_file: LabelFile, numbers: Container[int]) -> None:

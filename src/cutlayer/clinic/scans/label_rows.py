@@ -52,11 +52,15 @@ class LabelRow:
 
 @dataclass(frozen=True)
 class RejectedRow:
-    """A skipped row, with the image and the classes to which it may refer."""
+    """A skipped row, with the image and the classes to which it may refer.
+
+    It may also refer to `shared_image`, the cell above it, if that names several files.
+    """
 
     problem: Problem
     image: str
     class_indices: set[int]
+    shared_image: str = ""
 
 
 @dataclass(frozen=True)

@@ -251,6 +251,9 @@ def _group_rows(
         if row.problem.reason != "missing_label"
         for name in _list_names(matches[row.image])
     }
+    for rejected in label_file.rejected_rows:
+        if len(names := _list_names(matches.get(rejected.shared_image, []))) > 1:
+            rejected_numbers.update(dict.fromkeys(names, rejected.problem.row))
     problems = label_file.problems
     rows_by_name = defaultdict(list)
     for row in label_file.rows:

@@ -32,6 +32,10 @@ _WORKBOOK_SIGNATURES = (b"PK\x03\x04", b"\xd0\xcf\x11\xe0")
 Cells = list[str]
 
 
+class _CoveredCell(str):
+    """An empty cell of a workbook that is merged with the one to its left."""
+
+
 @dataclass(frozen=True)
 class Table:
     """A header, and the non-empty rows below it by row number. Cells are stripped.
@@ -81,7 +85,9 @@ def read_table(
         rows = enumerate(cell_rows, start=1)
         for _, cells in itertools.islice(rows, _MAX_HEADER_ROW):
             if is_header(cells):
-                filled_rows = {number: row for number, row in rows if any(row)}
+                filled_rows = {
+                    number: _fill_covered_cells(row, cells) for number, row in rows if any(row)
+                }
                 tables[name] = Table(cells, filled_rows, may_be_truncated)
                 break
             widest_row = max(widest_row, cells, key=lambda row: sum(map(bool, row)))
@@ -90,6 +96,16 @@ def read_table(
     if len(tables) > 1:
         raise ConfigurationError(f"sheets {list(tables)} all have labels; choose one with --sheet")
     return next(iter(tables.values()), Table(widest_row, {}))
+
+
+def _fill_covered_cells(row: Cells, header: Cells) -> Cells:
+    """Repeat a merged cell in each of its columns that has a header, unless `row` is a heading."""
+    if _CoveredCell not in map(type, row) or sum(map(bool, row)) == 1:
+        return row
+    values = Cells()
+    for cell in row:
+        values.append(values[-1] if isinstance(cell, _CoveredCell) else cell)
+    return [value if name else cell for cell, value, name in zip(row, values, header, strict=True)]
 
 
 @contextlib.contextmanager
@@ -146,9 +162,10 @@ def _read_sheet(workbook: CalamineWorkbook, content: bytes, name: str) -> Iterat
     for row_index, column in find_uncalculated_cells(content, name):
         if row_index < len(rows) and rows[row_index][column : column + 1] in ([""], [0]):
             rows[row_index][column] = UNCALCULATED_CELL
-    for (top, column), (bottom, _) in sheet.merged_cell_ranges:
-        for row in rows[top + 1 : bottom + 1]:
+    for (top, column), (bottom, right) in sheet.merged_cell_ranges:
+        for row in rows[top : bottom + 1]:
             row[column : column + 1] = rows[top][column : column + 1]
+            row[column + 1 : right + 1] = [_CoveredCell() for _ in row[column + 1 : right + 1]]
     return (list(map(_format_cell, row)) for row in rows)
 
 
@@ -191,6 +208,8 @@ def _check_ditto_marks(record: list[str], delimiter: str) -> None:
 
 
 def _format_cell(cell: object) -> str:
+    if isinstance(cell, _CoveredCell):
+        return cell
     if isinstance(cell, CellError):
         return cell.value
     if isinstance(cell, float) and cell.is_integer():
