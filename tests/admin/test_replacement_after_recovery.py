@@ -22,10 +22,7 @@ def train_until_snapshot(cluster, name):
             client.train_step(*make_counting_batch())
 
 
-OLD_RECOVERY_MARK = pytest.mark.xfail(reason="0.5.0 left no record of a recovery", strict=True)
-
-
-@pytest.mark.parametrize("is_old_recovery", [False, pytest.param(True, marks=OLD_RECOVERY_MARK)])
+@pytest.mark.parametrize("is_old_recovery", [False, True])
 def test_replacement_opens_only_data_from_after_the_recovery(tmp_path, is_old_recovery):
     with LocalCluster(tmp_path / "cluster", 1, COUNTING_TASK_FILE) as cluster:
         directory, data_directory = cluster.get_server_directory(0), cluster.get_data_directory(0)

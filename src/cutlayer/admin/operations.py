@@ -5,6 +5,7 @@ from typing import Literal
 
 from cutlayer.admin.client import COMMAND_TIMEOUT_SECONDS, AsyncAdmin
 from cutlayer.deployment.membership import get_membership_file, read_membership
+from cutlayer.deployment.min_version import compute_min_version
 from cutlayer.protocol import operations
 from cutlayer.protocol.errors import ConfigurationError, InvalidRequestError, OutcomeUnknownError
 from cutlayer.protocol.invitation import check_client_name
@@ -60,13 +61,19 @@ async def set_server_address(admin: AsyncAdmin, index: int, address: ServerAddre
 
 async def read_server_generations(admin: AsyncAdmin) -> operations.GenerationsReply:
     """Return the generation of the latest directory with which each server has run."""
-    return await admin.call(
-        "GET",
-        "/admin/server-generations",
-        None,
-        operations.GenerationsReply,
-        COMMAND_TIMEOUT_SECONDS,
-    )
+    try:
+        return await admin.call(
+            "GET",
+            "/admin/server-generations",
+            None,
+            operations.GenerationsReply,
+            COMMAND_TIMEOUT_SECONDS,
+        )
+    except InvalidRequestError:  # A server before 0.6.0 has neither the route nor generations.
+        return operations.GenerationsReply(
+            [0] * len(admin.directory.config.servers),
+            min_version=compute_min_version(await admin.read_version()),
+        )
 
 
 async def create_backup(admin: AsyncAdmin, timeout: float = COMMAND_TIMEOUT_SECONDS) -> bytes:

@@ -207,6 +207,7 @@ class ServerDirectory(CredentialDirectory):
         super().__init__(path)
         self.config_file = self.path / "server.json"
         self.recovery_file = self.path / "recovery"
+        self.min_version_file = self.path / "min-version"
         self.default_data_directory = self.path / "data"
         self.identify = functools.lru_cache(maxsize=4096)(self._identify_caller)
 

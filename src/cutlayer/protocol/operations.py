@@ -49,10 +49,14 @@ class ServerAddressRequest(msgspec.Struct, frozen=True):
 
 
 class GenerationsReply(msgspec.Struct, frozen=True):
-    """Reply of GET /v1/admin/server-generations: each server's highest known generation."""
+    """Reply of GET /v1/admin/server-generations: each server's highest known generation.
+
+    Versions below `min_version` are from before the latest recovery.
+    """
 
     generations: list[int]
     min_server_generation: int | msgspec.UnsetType = msgspec.UNSET
+    min_version: int = 0
 
 
 class RestoreRequest(msgspec.Struct, frozen=True):

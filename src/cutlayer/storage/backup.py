@@ -1,5 +1,6 @@
 """The backup file, and the first version of a cluster that is recovered from one."""
 
+import logging
 import struct
 import time
 
@@ -16,7 +17,7 @@ from cutlayer.deployment.membership import (
     may_span_recovery,
 )
 from cutlayer.protocol.checked_format import check_format_version
-from cutlayer.protocol.errors import FormatVersionError, InvalidRequestError
+from cutlayer.protocol.errors import CutlayerError, FormatVersionError, InvalidRequestError
 from cutlayer.protocol.records import SHORT_DIGEST_SIZE, Recovery, ServerAddress, find_short_digest
 from cutlayer.protocol.task import Task
 from cutlayer.state.ledger import EMPTY_ENTRY
@@ -29,6 +30,8 @@ FORMAT_VERSION = 5
 _MAGIC = b"cutlayer backup\n"
 _HEADER = struct.Struct(f">{len(_MAGIC)}sI32s")
 """Magic, format version, and the BLAKE3 digest of the content."""
+
+logger = logging.getLogger(__name__)
 
 
 class Backup(msgspec.Struct, frozen=True):
@@ -203,11 +206,19 @@ class Backup(msgspec.Struct, frozen=True):
 
 def read_recovery_file(directory: ServerDirectory, tensors: Tensors) -> Backup | None:
     """Return the backup that `cutlayer recover` put in `directory`; `tensors` are the task's."""
-    if not directory.recovery_file.exists():
-        return None
-    backup = Backup.decode(directory.recovery_file.read_bytes(), directory.config.cluster_id)
-    backup.check_task(directory.task, tensors)
+    if backup := decode_recovery_file(directory):
+        backup.check_task(directory.task, tensors)
     return backup
+
+
+def decode_recovery_file(directory: ServerDirectory) -> Backup | None:
+    """Return None if the file is missing or damaged."""
+    path, cluster_id = directory.recovery_file, directory.config.cluster_id
+    try:
+        return Backup.decode(path.read_bytes(), cluster_id) if path.exists() else None
+    except (OSError, CutlayerError) as error:
+        logger.warning("skipping %s: %s", path, error)
+        return None
 
 
 def create_first_record(version: Version) -> CommitRecord:

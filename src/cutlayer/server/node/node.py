@@ -19,7 +19,7 @@ from cutlayer.commit.messages import Message
 from cutlayer.commit.timeouts import create_timeouts
 from cutlayer.deployment.directories import ServerDirectory
 from cutlayer.deployment.generations import GenerationTable, get_certificate_name
-from cutlayer.deployment.membership import VERSIONS_PER_GENERATION
+from cutlayer.deployment.min_version import read_min_version
 from cutlayer.etcd.disk_tracker import DiskReport
 from cutlayer.etcd.log import EtcdLog
 from cutlayer.etcd.member import EtcdMember
@@ -97,11 +97,14 @@ class Node:
         initial = create_first_record(first)
         if recovered := read_recovery_file(directory, first.tensors):
             first, initial = recovered.version, recovered.get_first_record()
+        elif directory.recovery_file.exists() and not snapshot:
+            raise ConfigurationError(
+                f"{directory.recovery_file} is unreadable or damaged, and {data_directory} has no "
+                "version; copy that file from another server, or run `cutlayer recover` again"
+            )
         local_task.check_committed(first)
         local_task.check_tensors((snapshot or first).tensors, first.tensors)
-        # A directory from `replace-server` has no recovery file.
-        min_number = initial.number or (config.min_server_generation or 0) * VERSIONS_PER_GENERATION
-        if snapshot and snapshot.number < min_number:
+        if snapshot and snapshot.number < (initial.number or read_min_version(directory)):
             raise ConfigurationError(f"{data_directory} is from before the recovery; delete it")
         store_owner(directory, data_directory)
         context = Context(

@@ -22,6 +22,7 @@ from cutlayer.deployment.directories import (
     write_config,
 )
 from cutlayer.deployment.generations import create_generation, get_certificate_name
+from cutlayer.deployment.min_version import write_min_version
 from cutlayer.model.layout import Layout, build_tail
 from cutlayer.model.normalization import calibrate_statistics
 from cutlayer.model.safetensors_file import add_checksum, read_safetensors
@@ -203,6 +204,8 @@ def write_server_directory(
             config, min_server_generation=cluster.min_server_generation
         )
     copy_shared_files(admin, [admin.get_ca_key_file("client")], server.path)
+    if cluster and cluster.min_version:
+        write_min_version(server, cluster.min_version)
     host = config.servers[index].host
     generation = create_generation(max(replaced_generation + 1, config.min_server_generation or 0))
     server.write_credentials(

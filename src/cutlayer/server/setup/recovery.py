@@ -35,7 +35,7 @@ from cutlayer.server.setup.initialize import (
 )
 from cutlayer.state.profile import Profile, find_conflict
 from cutlayer.state.version import Version, apply_changes
-from cutlayer.storage.backup import Backup, describe_membership
+from cutlayer.storage.backup import Backup, decode_recovery_file, describe_membership
 from cutlayer.storage.releases import ReleaseStore
 from cutlayer.storage.task_code import compute_code_digest, read_task_files
 from cutlayer.storage.versions import VersionStore
@@ -116,8 +116,8 @@ def _read_evidence(path: Path, backup: Backup) -> RegistrySnapshot:
         if server.config_file.exists():
             _check_cluster_id(server.config.cluster_id, backup)
             membership = _read_data_directory(server.default_data_directory, backup)
-            if server.recovery_file.exists():
-                membership = membership.merge(_read_evidence(server.recovery_file, backup))
+            if recovered := decode_recovery_file(server):
+                membership = membership.merge(recovered.membership)
             return membership
         # Version files hold no cluster ID, but a client's key belongs to one cluster.
         membership = _read_data_directory(path, backup)

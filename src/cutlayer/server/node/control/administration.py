@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from cutlayer.deployment.directories import check_addresses, parse_address, store_addresses
 from cutlayer.deployment.generations import get_certificate_name
 from cutlayer.deployment.membership import RegistrySnapshot
+from cutlayer.deployment.min_version import compute_min_version
 from cutlayer.protocol import operations
 from cutlayer.protocol.errors import InvalidRequestError
 from cutlayer.protocol.records import Identity
@@ -81,10 +82,13 @@ class Administration:
     async def _list_generations(
         self, identity: Identity, body: bytes
     ) -> operations.GenerationsReply:
+        version = await self._driver.read()
+        epoch = self._driver.get_status().heartbeats[self._node.index].record.epoch
         latest, indexes = self._node.peers.generations.latest, range(len(self._node.servers))
         return operations.GenerationsReply(
             [latest.get(get_certificate_name(index), 0) for index in indexes],
             self._node.directory.config.min_server_generation,
+            compute_min_version(version.number, version.servers_revision, epoch),
         )
 
     async def _list_invitations(

@@ -1,16 +1,18 @@
 """Erases a client that has left from the file that `cutlayer recover` gave this server."""
 
 import logging
-import time
 from concurrent.futures import ThreadPoolExecutor
 
 from msgspec.structs import replace
 
+from cutlayer.commit.log import CommitRecord
 from cutlayer.deployment.directories import ServerDirectory
-from cutlayer.protocol.errors import CutlayerError
 from cutlayer.state.version import Version
-from cutlayer.storage.backup import Backup, describe_membership
+from cutlayer.storage.backup import Backup, decode_recovery_file
 from cutlayer.system.files import write_atomically
+
+_UNKNOWN_FIRST_RECORD = CommitRecord(0, 0, b"", coordinator=-1)
+"""It precedes the file's version, so a commit log that starts over raises the alarm."""
 
 logger = logging.getLogger(__name__)
 
@@ -19,6 +21,7 @@ class RecoveryFileEraser:
     """Replaces the file's version with a committed one that has every known tombstone.
 
     An edited version would differ from the peers' copies under the same digest.
+    A damaged file is replaced too.
     """
 
     def __init__(self, directory: ServerDirectory) -> None:
@@ -40,22 +43,23 @@ class RecoveryFileEraser:
                 self._thread.submit(self._rewrite_file, version)
 
     def _rewrite_file(self, version: Version) -> None:
-        """After a failure, the next version or the next start repeats this."""
-        directory, path = self._directory, self._directory.recovery_file
+        """The next version repeats a failed erasure, and the next start a failed repair."""
+        path, left_clients = self._directory.recovery_file, _list_left_clients(version)
+        stored = decode_recovery_file(self._directory)
+        if stored and left_clients <= _list_left_clients(stored.version):
+            return
+        backup = replace(
+            Backup.from_version(self._directory, version),
+            version=version,
+            first_record=stored.get_first_record() if stored else _UNKNOWN_FIRST_RECORD,
+        )
         try:
-            backup = Backup.decode(path.read_bytes(), directory.config.cluster_id)
-            if _list_left_clients(version) - _list_left_clients(backup.version):
-                backup = replace(
-                    backup,
-                    created_at=time.time(),
-                    version=version,
-                    retiring_keys=describe_membership(version).retiring_keys,
-                    first_record=backup.get_first_record(),
-                )
-                write_atomically(path, backup.encode())
-        except (OSError, CutlayerError) as error:
-            logger.error("cannot erase the clients that left from %s: %s", path, error)
-            self._erased_clients = None
+            write_atomically(path, backup.encode())
+        except OSError as error:
+            action = "erase the clients that left from" if left_clients else "repair"
+            logger.error("cannot %s %s: %s", action, path, error)
+            if left_clients:
+                self._erased_clients = None
 
 
 def _list_left_clients(version: Version) -> set[str]:
