@@ -38,8 +38,10 @@ def format_report(report: ErasureReport) -> str:
     if report.unrecoverable_at is not None:
         keys = f"became unrecoverable at {_format_time(report.unrecoverable_at)}"
     rows = [(address, _format_time(time)) for address, time in report.erased_servers.items()]
-    for address in report.pending_servers:
-        if address in report.replaced_servers:
+    # The replaced machines come last. After a recovery, a current server can have their address.
+    current_count = len(report.pending_servers) - len(report.replaced_servers)
+    for index, address in enumerate(report.pending_servers):
+        if index >= current_count:
             rows.append(
                 (address, "never confirmed: it was replaced, and its disk must be destroyed")
             )

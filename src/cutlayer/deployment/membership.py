@@ -28,6 +28,8 @@ class RegistrySnapshot(ConfigFile, frozen=True, kw_only=True):
     `retiring_keys` are the fingerprints that an open invitation of `version` would replace.
     A recovery drops the invitations, which may have been redeemed, so the keys that were retiring
     before `recovery_number` stay in `earlier_retiring_keys`.
+    `pending_erasures` has, by leaver, the addresses of its servers that have not confirmed.
+    A leaver without an entry is from a release that did not record them.
     """
 
     version: int = 0
@@ -35,6 +37,7 @@ class RegistrySnapshot(ConfigFile, frozen=True, kw_only=True):
     retiring_keys: frozenset[str] = frozenset()
     recovery_number: int = 0
     earlier_retiring_keys: frozenset[str] = frozenset()
+    pending_erasures: dict[str, frozenset[str]] = msgspec.field(default_factory=dict)
 
     def merge(self, other: "RegistrySnapshot") -> "RegistrySnapshot":
         """Return the newest record of each client. A tombstone has priority over any other."""
@@ -51,8 +54,16 @@ class RegistrySnapshot(ConfigFile, frozen=True, kw_only=True):
             for name, record in newer.clients.items()
             if record.key_fingerprint in newer.retiring_keys
         }
+        pending_erasures = older.pending_erasures | {
+            name: addresses & older.pending_erasures.get(name, addresses)
+            for name, addresses in newer.pending_erasures.items()
+        }
         return replace(
-            newer, clients=clients, retiring_keys=retiring_keys, earlier_retiring_keys=earlier_keys
+            newer,
+            clients=clients,
+            retiring_keys=retiring_keys,
+            earlier_retiring_keys=earlier_keys,
+            pending_erasures=pending_erasures,
         )
 
 

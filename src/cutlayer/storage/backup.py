@@ -16,6 +16,7 @@ from cutlayer.deployment.membership import (
     RegistrySnapshot,
     may_span_recovery,
 )
+from cutlayer.protocol.cache_records import CacheEntry
 from cutlayer.protocol.checked_format import check_format_version
 from cutlayer.protocol.errors import CutlayerError, FormatVersionError, InvalidRequestError
 from cutlayer.protocol.records import SHORT_DIGEST_SIZE, Recovery, ServerAddress, find_short_digest
@@ -35,8 +36,9 @@ logger = logging.getLogger(__name__)
 
 
 class Backup(msgspec.Struct, frozen=True):
-    """`version` has no cache blocks or invitations. `retiring_keys` is as in RegistrySnapshot.
+    """`version` has no cache blocks or invitations.
 
+    `retiring_keys` and `pending_erasures` are as in RegistrySnapshot.
     A server's recovery file has this format too. Once RecoveryFileEraser has put a later, complete
     version in it, `first_record` names the version from which the cluster started.
     `release_files` has the releases by digest. A recovery file has none.
@@ -51,10 +53,16 @@ class Backup(msgspec.Struct, frozen=True):
     first_record: CommitRecord | None = None
     release_files: dict[str, Buffer] = {}
     erasure_times: dict[str, float] = {}
+    pending_erasures: dict[str, frozenset[str]] = {}
 
     @property
     def membership(self) -> RegistrySnapshot:
-        return replace(describe_membership(self.version), retiring_keys=self.retiring_keys)
+        membership = describe_membership(self.version)
+        return replace(
+            membership,
+            retiring_keys=self.retiring_keys,
+            pending_erasures=membership.pending_erasures | self.pending_erasures,
+        )
 
     def get_first_record(self) -> CommitRecord:
         return self.first_record or create_first_record(self.version)
@@ -62,14 +70,15 @@ class Backup(msgspec.Struct, frozen=True):
     @classmethod
     def from_version(cls, directory: ServerDirectory, version: Version) -> "Backup":
         summary = _summarize_task(directory.task, version.tensors)
-        keys = describe_membership(version).retiring_keys
+        membership = describe_membership(version)
         return cls(
             directory.config.cluster_id,
             time.time(),
             summary,
             _strip_version(version),
-            keys,
+            membership.retiring_keys,
             erasure_times=_list_erasure_times(version),
+            pending_erasures=membership.pending_erasures,
         )
 
     @classmethod
@@ -238,7 +247,24 @@ def describe_membership(version: Version) -> RegistrySnapshot:
         recovery_number=version.recovery_number,
         clients=version.clients,
         retiring_keys=retiring_keys,
+        pending_erasures={
+            name: _list_unconfirmed_servers(version, name)
+            for name, record in version.clients.items()
+            if record.state == "left"
+        },
     )
+
+
+def _list_unconfirmed_servers(version: Version, name: str) -> frozenset[str]:
+    """The servers of a recovery after the leave of client `name` never held its blocks."""
+    retired_servers = version.retired_servers or ()
+    addresses = {each.address for each in retired_servers if name in each.pending_clients}
+    if version.clients[name].changed_version > version.recovery_number:
+        confirmed = {each.server_index for each in version.cache.get(name, CacheEntry()).erasures}
+        addresses |= {
+            str(address) for index, address in enumerate(version.servers) if index not in confirmed
+        }
+    return frozenset(addresses)
 
 
 def _has_last_step(version: Version, saved: Version, name: str) -> bool:

@@ -23,6 +23,7 @@ from cutlayer.deployment.membership import (
     merge_records,
     read_membership,
 )
+from cutlayer.protocol.cache_records import RetiredServer
 from cutlayer.protocol.errors import ConfigurationError, CutlayerError
 from cutlayer.protocol.records import LedgerEntry, ServerAddress
 from cutlayer.protocol.settings import list_settings
@@ -66,7 +67,8 @@ def create_recovery_directory(
     evidence = sorted([backup.membership, *evidence], key=lambda each: each.version)
     membership = functools.reduce(RegistrySnapshot.merge, evidence)
     membership = _revoke_unordered_keys(membership, evidence)
-    backup = replace(backup, version=_apply_membership(saved, membership))
+    version = _retire_unconfirmed_servers(_apply_membership(saved, membership), membership)
+    backup = replace(backup, version=version)
     min_number = ((old_admin.config.min_server_generation or 0) + 1) * VERSIONS_PER_GENERATION
     backup = backup.prepare_recovery(servers, max(membership.version, min_number))
     encoded = replace(backup, release_files={}).encode()
@@ -157,6 +159,9 @@ def _read_data_directory(path: Path, backup: Backup) -> RegistrySnapshot:
                 number=delta.number,
                 clients=merge_records(version.clients, delta.clients),
                 invitations=apply_changes(version.invitations, delta.invitations),
+                cache=apply_changes(version.cache, delta.cache),
+                servers=delta.servers or version.servers,
+                retired_servers=delta.retired_servers or version.retired_servers,
             )
             if snapshot and delta.number <= complete.version + 1:
                 complete = describe_membership(version)
@@ -214,6 +219,25 @@ def _apply_membership(version: Version, membership: RegistrySnapshot) -> Version
         if name in version.clients or record.state != "active"
     }
     return replace(version, clients=clients, ledger=ledger)
+
+
+def _retire_unconfirmed_servers(version: Version, membership: RegistrySnapshot) -> Version:
+    """The new servers confirm every erasure, which proves nothing about the old disks.
+
+    Receipts do not use the `index` of a server that was retired before a recovery.
+    """
+    retired_servers = version.retired_servers or ()
+    recorded = {(each.address, name) for each in retired_servers for name in each.pending_clients}
+    names_by_address: dict[str, list[str]] = {}
+    for name, addresses in sorted(membership.pending_erasures.items()):
+        for address in addresses:
+            if (address, name) not in recorded:
+                names_by_address.setdefault(address, []).append(name)
+    retired_servers += tuple(
+        RetiredServer(0, address, version.number, tuple(names))
+        for address, names in sorted(names_by_address.items())
+    )
+    return replace(version, retired_servers=retired_servers or msgspec.UNSET)
 
 
 def _describe_changes(saved: Version, recovered: Version) -> list[str]:
