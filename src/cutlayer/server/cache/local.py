@@ -1,6 +1,7 @@
 """The keys, shares and blocks that one server holds."""
 
 import asyncio
+import contextlib
 import logging
 import math
 import time
@@ -57,6 +58,7 @@ class LocalState:
 class LocalCache:
     """Every write and deletion runs on one thread, in the order in which it was decided.
 
+    Only evictions yield to later work, and a write of the same block cancels them.
     A write is decided only while `version` is recent and shows no tombstone, and an erasure only
     after it shows one. So nothing of a client is written after its erasure. A refused write and
     a disk error raise UnavailableError.
@@ -81,6 +83,7 @@ class LocalCache:
         self._server_index = server_index
         self._incomplete_clients: set[str] = set()
         self._unlisted_since: dict[str, float] = {}
+        self._evictions: dict[str, tuple[str, BlockRef | None]] = {}
         self._disk_failure, self._disk_failed_at = "", -math.inf
         self._disk_thread = ThreadPoolExecutor(1, "cache-disk")
         self.blocks.prepare_directory()
@@ -224,6 +227,7 @@ class LocalCache:
         self._prepare_write(client, block.block_id)
         cached = self.client_states[client]
         if block.block_id not in cached.stored_ids:
+            self._evictions.pop(block.block_id, None)
             await self._run_on_disk_thread(
                 lambda: self.blocks.write_file(client, block.block_id, content)
             )
@@ -319,10 +323,25 @@ class LocalCache:
             block = listed.get(previous.block_id)
             if block is None:
                 self.client_states[client].stored_ids.discard(previous.block_id)
-                path = Path(self.blocks.get_path(client, previous.block_id))
-                self._disk_thread.submit(self.blocks.delete_file, path)
-            elif block != previous:
-                self._disk_thread.submit(self.blocks.truncate_block, client, block)
+            if block != previous:
+                self._evictions[previous.block_id] = (client, block)
+                if len(self._evictions) == 1:
+                    self._schedule_eviction()
+
+    def _schedule_eviction(self) -> None:
+        """Queue one at a time. Thousands would delay peers' calls and erasures past timeouts."""
+        if self._evictions:
+            with contextlib.suppress(RuntimeError):  # The process is exiting.
+                future = self._disk_thread.submit(self._evict_block)
+                future.add_done_callback(lambda _: self._schedule_eviction())
+
+    def _evict_block(self) -> None:
+        with contextlib.suppress(KeyError):  # A write has cancelled the last eviction.
+            block_id, (client, remainder) = self._evictions.popitem()
+            if remainder:
+                self.blocks.truncate_block(client, remainder)
+            else:
+                self.blocks.delete_file(Path(self.blocks.get_path(client, block_id)))
 
     async def erase_clients(self, clients: Iterable[str]) -> set[str]:
         """Durably destroy every share and block of clients that have left, listed or not.
