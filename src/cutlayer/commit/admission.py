@@ -7,11 +7,18 @@ from cutlayer.commit.actions import AllowRead, AllowTraining, Context, Refuse
 from cutlayer.commit.chain import Chain
 from cutlayer.commit.log import CommitRecord
 from cutlayer.commit.messages import ClaimGrant, ClaimRecall, ClaimRelease, ClaimRequest
+from cutlayer.deployment.membership import may_span_recovery
 from cutlayer.protocol.errors import CutlayerError, UnavailableError
 from cutlayer.protocol.records import MAX_PENDING_STEPS, Identity
 from cutlayer.state.ledger import EMPTY_ENTRY, is_new_step, require_active_client
 
 READ_RETRY_SECONDS = 0.02
+
+_RECOVERY_HINT = (
+    ". Servers from `cutlayer recover` issued it, so the operator should start those with their "
+    "data. Only if that recovery is abandoned: stop the clients that reached it, delete the file "
+    "`receipt` in their state directories, and then restart these servers"
+)
 
 
 @dataclass
@@ -159,6 +166,8 @@ class Admission:
                 f"a client holds a receipt for version {request.min_version}, "
                 f"but the latest committed version is {version.number}"
             )
+            if may_span_recovery(version.number, request.min_version):
+                self._chain.alarm += _RECOVERY_HINT
             return False
         self._context.actions.append(answer)
         return True

@@ -62,7 +62,7 @@ def authenticate_client(version: Version, identity: Identity) -> ClientRecord:
     if record is None or record.key_fingerprint != identity.key_fingerprint:
         raise AuthenticationError(
             f"the certificate of client {identity.name!r} is not in the registry; "
-            "ask the operator for a new invitation"
+            f"ask the operator for a new invitation{' with --replace-key' if record else ''}"
         )
     return record
 

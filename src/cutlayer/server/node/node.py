@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import functools
 import itertools
+import logging
 import secrets
 import time
 from collections.abc import Awaitable, Callable
@@ -61,6 +62,8 @@ from cutlayer.tail.merge import create_merge_rule
 GAUGE_SECONDS = 0.1
 LEADER_CHECK_SECONDS = 2.0
 DRAIN_SECONDS = 5.0
+
+logger = logging.getLogger(__name__)
 
 
 class Node:
@@ -281,6 +284,8 @@ class Node:
             # If this fails, so does the handler's own read.
             with contextlib.suppress(CutlayerError):
                 await self.driver.read(min_version)
+            if min_version > self.driver.version.number and self.driver.get_status().has_alarm:
+                _log_missing_version(request.identity.name, min_version)
         worker.channel.send(await self.api.answer(request))
 
     def _update_servers(self, previous: Version, version: Version) -> None:
@@ -344,6 +349,12 @@ class Node:
             DiskReport,
             self.directory.config.failure_timeout_seconds,
         )
+
+
+@functools.cache
+def _log_missing_version(client_name: str, number: int) -> None:
+    """Log each receipt once. The alarm names no client, because every client receives its text."""
+    logger.error("client %r holds a receipt for the missing version %d", client_name, number)
 
 
 async def _answer_disk_report(member: EtcdMember, sender: int, payload: bytes) -> bytes:
