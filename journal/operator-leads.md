@@ -12,5 +12,6 @@ Independent tests and reviews, run by models, listed these. Those in the table w
 | A changed comment in the tail's code stops a server | The server cannot know that an edit is harmless. It warns while it runs, and names the remedy. |
 | `backup` and `restore` hold the whole file in memory | True, and [documented](../docs/releases.md). |
 
-Two more were run. Both skip a step of the upgrade, and lose nothing. While a server runs 0.5.0, `replace-server` can commit the move and then fail; a repeat writes the directory.
+One more was run. It skips a step of the upgrade, and loses nothing.
 The `replace-server` of 0.5.0 writes a directory that a newly recovered cluster refuses; the refusal names this release's command.
+Its certificate has no generation, like those of the lost cluster, so accepting it would admit them too.

@@ -8,11 +8,13 @@ from msgspec import UNSET
 from msgspec.structs import replace
 
 from cutlayer import Client
+from cutlayer.admin.client import AsyncAdmin
 from cutlayer.bench.cluster.local import LocalCluster, wait_until
 from cutlayer.bench.counting.tail import COUNTING_TASK_FILE
 from cutlayer.commit.chain import DELTAS_PER_SNAPSHOT
 from cutlayer.deployment.directories import ServerDirectory, write_config
-from cutlayer.protocol.errors import UnavailableError
+from cutlayer.deployment.min_version import compute_min_version
+from cutlayer.protocol.errors import InvalidRequestError, UnavailableError
 from tests.admin.harness import make_counting_batch, recover_cluster, run_command
 
 
@@ -55,3 +57,26 @@ def test_replacement_opens_only_data_from_after_the_recovery(tmp_path, is_old_re
         new_data.rename(data_directory)
         cluster.start(0)
         assert {each.name for each in cluster.wait_until_healthy().clients} == {"earlier", "later"}
+
+
+def test_bound_separates_two_recoveries_also_after_a_later_change_of_address():
+    first_number, second_number = 18 * 10**13, 18 * 10**13 + 10**7
+    latest_number = second_number + 10**8
+    bound = compute_min_version(latest_number, latest_number, epoch=second_number + 500)
+    assert first_number + 10**6 < bound <= second_number
+    assert compute_min_version(10**8, 10**8, epoch=10**6) == 0
+
+
+def test_replacement_is_written_if_the_server_lacks_the_generations_route(tmp_path, monkeypatch):
+    call = AsyncAdmin.call
+
+    async def call_release_0_5_0(admin, method, path, *arguments, **options):
+        if path == "/admin/server-generations":
+            raise InvalidRequestError(f"there is no operation {method} {path!r}")
+        return await call(admin, method, path, *arguments, **options)
+
+    monkeypatch.setattr(AsyncAdmin, "call", call_release_0_5_0)
+    with LocalCluster(tmp_path / "cluster", 1, COUNTING_TASK_FILE) as cluster:
+        run_command(cluster, "replace-server", 0, cluster.addresses[0], tmp_path / "replacement")
+        expected = ServerDirectory(cluster.get_server_directory(0)).config
+    assert ServerDirectory(tmp_path / "replacement").config == expected
