@@ -376,6 +376,23 @@ def test_pending_direct_steps_skip_no_sample(
     assert_each_epoch_has_each_sample_once(ledger)
 
 
+def test_many_direct_steps_after_the_first_step_for_a_new_set_repeat_no_sample(ledger):
+    train(ledger, range(40), epochs=1, batch_size=8)
+    crash(ledger, 6, "after commit", batch_size=16)
+    send_direct_steps(ledger, 70)
+    train(ledger)
+    assert {ledger.list_samples().count(sample) for sample in range(30)} == {2}
+
+
+def test_long_run_after_a_refused_direct_step_repeats_no_sample(ledger):
+    steps = DirectSteps(first_sample_count=0).follow_ledger(ledger.get_session())
+    crash(ledger, 80, "after commit", samples=range(200), epochs=1, batch_size=2)
+    refused_step = steps.add_step(1, compute_digest([999] * 5), 5)
+    StateDirectory(ledger.state_directory).write_direct_steps(refused_step)
+    train(ledger, range(200), epochs=1, batch_size=16)
+    assert sorted(ledger.list_samples()) == list(range(200))
+
+
 @pytest.mark.parametrize("committed_count", [0, 1])
 def test_long_run_after_lost_direct_steps_repeats_no_sample(ledger, committed_count):
     send_direct_steps(ledger, 3)

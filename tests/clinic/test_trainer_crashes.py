@@ -91,6 +91,8 @@ def test_each_sample_is_trained_once(tmp_path, crash_count, removed_share):
 
 def test_check_finds_a_fence_that_ignores_the_digest(tmp_path, monkeypatch):
     monkeypatch.setattr(
-        schedule.Fence, "is_committed", lambda fence, session: session.last_step_id >= fence.step_id
+        schedule.Fence,
+        "is_committed",
+        lambda fence, session, _: session.last_step_id >= fence.step_id,
     )
     assert any(find_wrong_counts(tmp_path, seed, 4, 0.1) for seed in range(20))

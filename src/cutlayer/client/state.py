@@ -63,14 +63,17 @@ class DirectSteps(ConfigFile, frozen=True, kw_only=True):
         """Return how many of the ledger's samples are of these steps."""
         digests = bytes.fromhex(session.recent_digests)
         digest = find_short_digest(digests, session.last_step_id, self.first_step_id)
-        if self.scheduled_digests is None:
+        may_lack_steps = self.boot_time not in (None, psutil.boot_time())
+        if digest is None and self.first_digests and not may_lack_steps:
+            # A program sends a second ID only after the first one's gradient.
+            is_direct = self.last_step_id > self.first_step_id
+        elif self.scheduled_digests is None:
             is_direct = digest in (None, *self.first_digests)
         else:
             is_direct = digest not in self.scheduled_digests
         if session.last_step_id < self.first_step_id or not is_direct:
             return 0
         sample_count = max(0, session.sample_count - self.first_sample_count)
-        may_lack_steps = self.boot_time not in (None, psutil.boot_time())
         if session.last_step_id <= self.last_step_id or may_lack_steps:
             return sample_count
         return min(sample_count, self.sent_sample_count)

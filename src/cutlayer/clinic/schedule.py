@@ -37,10 +37,14 @@ class Fence(msgspec.Struct, frozen=True):
     sample_ids: tuple[int, ...]
     digest: bytes = b""
 
-    def is_committed(self, session: SessionReply) -> bool:
+    def is_committed(self, session: SessionReply, sample_count: int) -> bool:
+        """`sample_count`, which omits direct steps, decides if those have displaced the digest."""
         digests = bytes.fromhex(session.recent_digests)
         digest = find_short_digest(digests, session.last_step_id, self.step_id)
-        return digest is not None and self.digest.startswith(digest)
+        if digest is None:
+            has_step = self.step_id <= session.last_step_id
+            return has_step and sample_count == self.sample_count + len(self.sample_ids)
+        return self.digest.startswith(digest)
 
 
 class SetChange(msgspec.Struct, frozen=True):
@@ -173,8 +177,9 @@ class Schedule(msgspec.Struct, frozen=True):
 
         `sample_count` is the ledger's, without the direct steps at its end.
         """
-        if fence := next((each for each in self.fences if each.is_committed(session)), None):
-            return self.continue_with(sample_ids, fence.sample_count, fence)
+        for fence in reversed(self.fences):
+            if fence.is_committed(session, sample_count):
+                return self.continue_with(sample_ids, fence.sample_count, fence)
         next_step_id = session.last_step_id + 1
         if sample_count < self.first_sample_count or any(
             each.sample_count > sample_count for each in self.fences

@@ -266,6 +266,19 @@ async def test_concurrent_windows_are_stored_and_a_torn_slot_loses_no_other(tmp_
     assert len(list_step_ids()) == len(step_ids) - 2
 
 
+async def test_damaged_slot_refuses_steps_without_an_id_until_the_file_is_deleted(mock, make_batch):
+    client = await mock.join()
+    await client.train_step(*make_batch())
+    content = bytearray(client.state.steps_file.read_bytes())
+    content[step_file.SLOT_SIZE] ^= 1
+    client.state.steps_file.write_bytes(content)
+    await client.train_step(*make_batch(), step_id=2)
+    with pytest.raises(ConfigurationError, match="damaged record"):
+        await client.train_step(*make_batch())
+    client.state.steps_file.unlink()
+    assert (await client.train_step(*make_batch())).step_id == 3
+
+
 async def test_step_that_cannot_be_recorded_is_not_sent(mock):
     client = await mock.join()
     client.state.steps_file.write_bytes(b"cutlayer steps, format_version 2\n")

@@ -75,6 +75,7 @@ class StepFile:
     def __init__(self, path: Path) -> None:
         self.path = path
         self._parsed_slots: dict[bytes, tuple[StepKey, StepRecord] | None] = {}
+        self.damaged_offsets: set[int] = set()
         self._lock_timeout = _LOCK_TIMEOUT_SECONDS
         # The records at the last access, and the same with the changes that are not written yet.
         self._stored_records: dict[StepKey, StepRecord] = {}
@@ -120,8 +121,9 @@ class StepFile:
             records = self._apply_deferred_changes(stored_records)
             yield records
             slots = {offsets.pop(key): _EMPTY_SLOT for key in stored_records.keys() - records}
+            used_offsets = self.damaged_offsets.union(offsets.values())
             free_offsets = itertools.filterfalse(
-                set(offsets.values()).__contains__, itertools.count(SLOT_SIZE, SLOT_SIZE)
+                used_offsets.__contains__, itertools.count(SLOT_SIZE, SLOT_SIZE)
             )
             for key, record in records.items() - stored_records.items():
                 fields = _FIELDS.pack(*key, *record)
@@ -178,13 +180,13 @@ class StepFile:
             raise StepFileLockedError from None
 
     def _parse_slots(self, content: bytes) -> tuple[dict[StepKey, StepRecord], dict[StepKey, int]]:
-        """Return the records and their offsets. A torn slot counts as empty."""
+        """Return the records and their offsets. It also sets `damaged_offsets`."""
         if not content.startswith(_HEADER_LINE):
             raise FormatVersionError(
                 f"{self.path} starts with {content[: len(_HEADER_LINE)]!r}; expected "
                 f"{_HEADER_LINE!r}. Use the release that wrote it, or delete it if it is damaged"
             )
-        records, offsets = {}, {}
+        records, offsets, self.damaged_offsets = {}, {}, set()
         # Few slots change between two reads, and parsing is most of a read's CPU time.
         known_slots, self._parsed_slots = self._parsed_slots, {}
         for offset in range(SLOT_SIZE, len(content.rstrip(b"\0")), SLOT_SIZE):
@@ -194,6 +196,8 @@ class StepFile:
             if parsed:
                 key, record = parsed
                 records[key], offsets[key] = record, offset
+            elif any(slot):
+                self.damaged_offsets.add(offset)
         return records, offsets
 
 

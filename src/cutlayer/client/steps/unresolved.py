@@ -116,6 +116,12 @@ class UnresolvedSteps:
         answers = self._match_payload(records, digest, content_digest)
         if step_id is not None:
             return step_id if StepKey(step_id, digest) in answers else None
+        if self._file.damaged_offsets:
+            raise ConfigurationError(
+                f"{self._file.path} has a damaged record, so this batch may repeat an applied "
+                "step. It was not sent; pass step_id, or check get_session().last_step_id and "
+                "delete the file"
+            )
         if not answers:
             return None
         key = min(answers, key=lambda key: (answers[key] is _REFUSE, key))
