@@ -1,6 +1,7 @@
 import itertools
 import os
 from pathlib import Path
+from unittest.mock import Mock
 
 import pytest
 
@@ -24,6 +25,17 @@ def test_shares_that_remain_after_a_confirmed_leave_do_not_rebuild_the_key(serve
     remaining = dict(list(key.shares.items())[get_majority(server_count) :])
     assert combine_shares(key.key_id, remaining, server_count) is None
     assert combine_shares(key.key_id, remaining, 2 * len(remaining) - 1) is None
+
+
+def test_share_whose_fsync_failed_is_written_again(tmp_path, monkeypatch):
+    key, store = create_key(3), ShareStore(tmp_path, 1)
+    store.prepare_directory()
+    with monkeypatch.context() as patch, pytest.raises(OSError, match="fsync"):
+        patch.setattr(os, "fsync", Mock(side_effect=OSError("fsync")))
+        store.write_share("a", key)
+    assert store.read_share("a", key.key_id) is None
+    store.write_share("a", key)
+    assert store.read_share("a", key.key_id) == key.shares[1]
 
 
 def test_damaged_share_or_another_servers_share_counts_as_missing(tmp_path):

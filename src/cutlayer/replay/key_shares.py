@@ -1,5 +1,6 @@
 """Cache keys, their Shamir shares, and a server's share files."""
 
+import contextlib
 import hashlib
 import os
 import secrets
@@ -68,7 +69,13 @@ class ShareStore(OwnedFiles):
 
     def write_secret(self, client: str, key_id: str, secret: bytes) -> None:
         """Fsync a share or a private escrow key, which `read_share` then returns."""
-        self.write_file(client, key_id, secret + self._compute_checksum(key_id, secret))
+        try:
+            self.write_file(client, key_id, secret + self._compute_checksum(key_id, secret))
+        except OSError:
+            # Otherwise a retry would read the share from the page cache, and count it as durable.
+            with contextlib.suppress(OSError):
+                self.delete_file(Path(self.get_path(client, key_id)))
+            raise
 
     def read_share(self, client: str, key_id: str) -> bytes | None:
         """Return the share, or None if it is missing, damaged or another server's."""
