@@ -11,6 +11,7 @@ from typing import Any, Self, TypedDict, Unpack, get_args
 import torch
 
 from cutlayer.client.enrollment import redeem_invitation
+from cutlayer.client.quality import send_report
 from cutlayer.client.releases import PinnedRelease, PinStore
 from cutlayer.client.session import Session
 from cutlayer.client.state import StateDirectory
@@ -27,7 +28,7 @@ from cutlayer.protocol import errors
 from cutlayer.protocol.api import SessionReply
 from cutlayer.protocol.cache_records import ErasureReport
 from cutlayer.protocol.invitation import Invitation
-from cutlayer.protocol.quality import QUALITY_PATH, QualityReport
+from cutlayer.protocol.quality import QualityReport
 from cutlayer.protocol.records import ServerAddress
 from cutlayer.protocol.releases import find_release
 from cutlayer.protocol.tensors import WireFormat, compute_batch_digest, encode_batch
@@ -290,7 +291,7 @@ class AsyncClient:
 
     async def report_quality(self, report: QualityReport, *, timeout: float | None = None) -> None:
         """Replace this client's held-out scores in the operator's status."""
-        await self._session.channel.call("POST", QUALITY_PATH, report, type(None), timeout)
+        await send_report(self._channel, report, timeout)
 
     async def leave(self, *, timeout: float | None = None) -> ErasureReport:
         """Leave permanently. Returns once this client's cached activations are unrecoverable."""

@@ -11,6 +11,7 @@ from msgspec import Meta
 from cutlayer.protocol.records import ClientName
 
 QUALITY_PATH = "/quality"
+REPORT_STAMP_PATH = "/quality-stamp"
 HISTORY_PATH = "/admin/history"
 MIN_REPORT_PATIENT_COUNT = 20
 MAX_REPORT_FINDING_COUNT = 64
@@ -23,7 +24,7 @@ Series = list[tuple[float, float]]
 
 
 class QualityReport(msgspec.Struct, frozen=True, kw_only=True):
-    """Body of POST /v1/quality. A score is None if the task has none, or too few patients do."""
+    """A score is None if the task has none, or too few patients do."""
 
     patient_count: Annotated[int, Meta(ge=MIN_REPORT_PATIENT_COUNT, le=10**8)]
     accuracy: Score | None = None
@@ -36,6 +37,21 @@ class QualityReport(msgspec.Struct, frozen=True, kw_only=True):
         """Return the values of SCORE_METRICS that are not None."""
         values = {metric: getattr(self, metric) for metric in SCORE_METRICS}
         return {metric: value for metric, value in values.items() if value is not None}
+
+
+class StampReply(msgspec.Struct, frozen=True):
+    """Reply to GET /v1/quality-stamp."""
+
+    stamp: str
+
+
+class StampedReport(QualityReport, frozen=True, kw_only=True):
+    """Body of POST /v1/quality. `stamp`, from GET /v1/quality-stamp, dates and orders it.
+
+    A report without one is stamped on arrival.
+    """
+
+    stamp: str | None = None
 
 
 class ClientQuality(QualityReport, frozen=True, kw_only=True):

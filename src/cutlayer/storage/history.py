@@ -38,6 +38,7 @@ NETWORK = ""
 """The `client` of the network's points. No client has this name."""
 _HOUR, _DAY = 3600, 86400
 RETENTION_SECONDS = 371 * _DAY
+SCORES_INTERVAL_SECONDS = 60
 _TIME_INCREMENT = 0.001
 
 Kind = Literal["totals", "loss", "status", "scores", "first_scores", "report"]
@@ -53,7 +54,12 @@ class _Tier(NamedTuple):
 
 
 _NETWORK_TIERS = (_Tier(0, 10), _Tier(_HOUR, 300), _Tier(_DAY, _HOUR), _Tier(14 * _DAY, _DAY))
-_CLIENT_TIERS = (_Tier(0, 60), _Tier(1800, _HOUR), _Tier(_DAY, _DAY), _Tier(14 * _DAY, 7 * _DAY))
+_CLIENT_TIERS = (
+    _Tier(0, SCORES_INTERVAL_SECONDS),
+    _Tier(1800, _HOUR),
+    _Tier(_DAY, _DAY),
+    _Tier(14 * _DAY, 7 * _DAY),
+)
 _TIERS: dict[Kind, tuple[_Tier, ...]] = {
     "totals": _NETWORK_TIERS,
     "loss": _NETWORK_TIERS,

@@ -8,11 +8,13 @@ from tensorboard.backend.event_processing.event_multiplexer import EventMultiple
 from cutlayer import Client
 from cutlayer.bench.cluster.local import LocalCluster, wait_until
 from cutlayer.protocol.errors import AuthenticationError, InvalidRequestError
-from cutlayer.protocol.quality import QualityReport
+from cutlayer.protocol.quality import QUALITY_PATH, QualityReport
 from cutlayer.server.node.control.history import compute_rates
 from cutlayer.server.node.control.quality import MAX_REPORTS_PER_MINUTE
 from cutlayer.storage.history import FILE_NAME
+from cutlayer.transport.connection import Connection
 from tests.admin.harness import get_client_status, run_command
+from tests.server.raw_http import open_connection
 
 
 @pytest.fixture(scope="module")
@@ -116,6 +118,31 @@ def test_invalid_report_is_refused(cluster, client, fields, message):
     with pytest.raises(InvalidRequestError, match=message):
         client.report_quality(QualityReport(**{"patient_count": 50, "accuracy": 0.5} | fields))
     assert get_client_status(cluster, client.name).quality is None
+
+
+def test_late_attempt_does_not_replace_a_later_report(cluster, state_directory, monkeypatch):
+    async def record_exchange(connection, request):
+        if request.path == QUALITY_PATH:
+            bodies.append(request.body)
+        return await exchange(connection, request)
+
+    bodies, exchange = [], Connection.exchange
+    monkeypatch.setattr(Connection, "exchange", record_exchange)
+    for accuracy in (0.95, 0.55):
+        with Client(state_directory) as client:
+            report_accuracy(client, accuracy)
+            name = client.name
+    with open_connection(cluster, state_directory) as connection:
+        connection.request("POST", f"/v1{QUALITY_PATH}", bodies[0])
+        assert connection.getresponse().status == 200
+    wait_until(lambda: get_client_status(cluster, name).quality.accuracy == 0.55)
+    assert cluster.admin.get_history([name]).clients[name]["accuracy"][-1][1] == 0.55
+
+
+def test_report_reaches_a_server_that_issues_no_stamps(cluster, client, monkeypatch):
+    monkeypatch.setattr("cutlayer.client.quality.REPORT_STAMP_PATH", "/unknown")
+    report_accuracy(client, 0.25)
+    wait_until(lambda: get_client_status(cluster, client.name).quality)
 
 
 def test_report_rate_is_limited(client):

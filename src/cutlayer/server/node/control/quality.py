@@ -12,17 +12,21 @@ from cutlayer.protocol.api import StatusReply
 from cutlayer.protocol.errors import InvalidRequestError
 from cutlayer.protocol.quality import (
     QUALITY_PATH,
+    REPORT_STAMP_PATH,
     ClientQuality,
     NetworkQuality,
     QualityReport,
     ScoreSummary,
+    StampedReport,
+    StampReply,
 )
 from cutlayer.protocol.records import Identity
 from cutlayer.protocol.task import TaskSettings
+from cutlayer.server.node.control.report_stamps import ReportStampIssuer, decode_signed_stamp
 from cutlayer.server.node.node import Node
 from cutlayer.server.node.replication.history import HistoryReplica
 from cutlayer.state.ledger import require_active_client
-from cutlayer.storage.history import HistoryPoint, HistoryStore
+from cutlayer.storage.history import HistoryPoint
 
 MAX_REPORTS_PER_MINUTE = 10
 """Of one client, at one server."""
@@ -32,9 +36,11 @@ class QualityApi:
     def __init__(self, node: Node, replica: HistoryReplica) -> None:
         self._node = node
         self._replica = replica
+        self._stamps = ReportStampIssuer(node, replica)
         self._report_counts: collections.Counter[Identity] = collections.Counter()
         self._counts_expire_at = 0.0
-        node.api.add_route("POST", QUALITY_PATH, "client", self._accept_report, QualityReport)
+        node.api.add_route("POST", QUALITY_PATH, "client", self._accept_report, StampedReport)
+        node.api.add_route("GET", REPORT_STAMP_PATH, "client", self._issue_stamp)
 
     def add_quality(self, status: StatusReply) -> StatusReply:
         """A server without a majority shows no scores, because it may be missing a leave."""
@@ -48,29 +54,29 @@ class QualityApi:
         active = [each.quality for each in clients if each.quality and each.state == "active"]
         return replace(status, clients=clients, quality=_summarize_reports(active))
 
-    async def _accept_report(self, identity: Identity, report: QualityReport) -> None:
+    async def _issue_stamp(self, identity: Identity, body: bytes) -> StampReply:
+        require_active_client(await self._node.driver.read(), identity)
+        stamp = await self._stamps.issue_stamp(identity.name)
+        return StampReply(stamp.encode_signed(self._node.directory.receipt_key, identity.name))
+
+    async def _accept_report(self, identity: Identity, report: StampedReport) -> None:
         name = identity.name
         self._count_report(identity)
         require_active_client(await self._node.driver.read(), identity)
         _check_report(report, self._node.task.task)
-        now = await self._node.clock.fetch_time()
-
-        def find_times(store: HistoryStore) -> tuple[float, float]:
-            """The two differ only after the clocks were set back."""
-            scores_time = store.find_next_time("scores", name, now)
-            return scores_time, store.find_next_time("report", name, scores_time)
-
-        reported_at, order_time = await self._replica.call_store(find_times)
-        feature_level = self._node.driver.version.feature_level
-        if feature_level < 4:  # Older servers order the reports by `reported_at`.
-            reported_at = order_time
-        quality = ClientQuality(**asdict(report), reported_at=reported_at)
+        fields = asdict(report)
+        if (signed_stamp := fields.pop("stamp")) is None:
+            order_time, reported_at = await self._stamps.issue_stamp(name)
+        else:
+            key = self._node.directory.receipt_key
+            order_time, reported_at = decode_signed_stamp(key, name, signed_stamp)
+        quality = ClientQuality(**fields, reported_at=reported_at)
         scores = msgspec.json.encode(report.get_scores()).decode()
         points = [
             HistoryPoint("report", name, order_time, msgspec.json.encode(quality).decode()),
             HistoryPoint("scores", name, reported_at, scores),
         ]
-        if name not in self._replica.reports and feature_level >= 3:
+        if name not in self._replica.reports and self._node.driver.version.feature_level >= 3:
             points.append(HistoryPoint("first_scores", name, reported_at, scores))
         await self._replica.publish_points(points)
 
