@@ -113,3 +113,49 @@ def test_step_dated_by_a_fast_clock_hides_no_retiring_key() -> None:
         ledger={"other": LedgerEntry(step_id=1, seen_at=1e6)},
     )
     assert describe_membership(version).retiring_keys == {"stolen"}
+
+
+def apply_changes_at(clients: Clients, changes: list[str], number: int, time: float) -> Clients:
+    """Each of `changes` is a state or a new key."""
+    for index, change in enumerate(changes):
+        apply_change = set_state if change in ("active", "suspended", "left") else enroll_key
+        clients = apply_change(clients, change, number + index)
+    return {"clinic": replace(clients["clinic"], changed_at=time)}
+
+
+@pytest.mark.parametrize(
+    ("abandoned_changes", "later_changes", "expected"),
+    [
+        (["stolen"], ["current"], ("current", "active")),
+        (["active"], ["suspended"], ("first", "suspended")),
+        (["stolen", "active"], ["suspended", "current"], ("current", "suspended")),
+        (["stolen"], ["current", "suspended"], ("", "suspended")),
+        (["second"], ["active"], ("", "active")),
+        (["suspended"], ["current"], ("current", "suspended")),
+        (["active"], ["current", "active"], ("current", "active")),
+        (["left"], ["active"], ("first", "left")),
+    ],
+)
+def test_abandoned_recovery_does_not_outrank_later_changes_of_the_original_servers(
+    abandoned_changes: list[str], later_changes: list[str], expected: tuple[str, str]
+) -> None:
+    older = enroll_key({}, "first", 1)
+    abandoned = apply_changes_at(older, abandoned_changes, 18 * 10**13, time=1.0)
+    later = apply_changes_at(older, later_changes, 5, time=2.0)
+    merged = merge_records(later, abandoned)
+    assert get_key_and_state(merged) == expected
+    assert get_key_and_state(merge_records(merged, abandoned)) == expected
+
+
+def test_abandoned_recovery_does_not_win_one_recovery_later() -> None:
+    number, older = 18 * 10**13, enroll_key({}, "first", 1)
+    abandoned = RegistrySnapshot(
+        version=number + 5,
+        recovery_number=number,
+        clients=apply_changes_at(older, ["stolen", "active"], number, time=1.0),
+    )
+    later = RegistrySnapshot(version=9, clients=apply_changes_at(older, ["current"], 5, time=2.0))
+    merged = later.merge(abandoned)
+    clients = apply_changes_at(merged.clients, ["active"], 2 * number, time=3.0)
+    recovered = replace(merged, version=2 * number + 1, recovery_number=2 * number, clients=clients)
+    assert "stolen" in abandoned.merge(recovered).earlier_retiring_keys

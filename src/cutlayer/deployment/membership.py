@@ -48,6 +48,13 @@ class RegistrySnapshot(ConfigFile, frozen=True, kw_only=True):
         ):
             earlier_keys |= older.retiring_keys
         clients = merge_records(older.clients, newer.clients)
+        # By its version, an abandoned recovery's key would win again in a later recovery.
+        earlier_keys |= {
+            record.key_fingerprint
+            for name, record in newer.clients.items()
+            if _follows_abandoned_recovery(clients[name], record)
+            and record.key_fingerprint != clients[name].key_fingerprint
+        }
         # An invitation also replaces an earlier key of its client that a recovery had lost.
         retiring_keys = newer.retiring_keys | {
             clients[name].key_fingerprint
@@ -67,6 +74,34 @@ class RegistrySnapshot(ConfigFile, frozen=True, kw_only=True):
         )
 
 
+def _follows_abandoned_recovery(original: ClientRecord, recovered: ClientRecord) -> bool:
+    """Version numbers do not order the changes of servers that ran again after a recovery."""
+    return (
+        may_span_recovery(original.changed_version, recovered.changed_version)
+        and original.changed_at > recovered.changed_at
+        and "left" not in (original.state, recovered.state)
+    )
+
+
+def _merge_abandoned_record(original: ClientRecord, abandoned: ClientRecord) -> ClientRecord:
+    """Only the last change of `original` is known to be later. In doubt, refuse the client.
+
+    A suspension always stays, since one server's clock dates a resumption.
+    """
+    record = original
+    if (
+        abandoned.get_key_version() > original.get_key_version()
+        and abandoned.key_fingerprint != original.key_fingerprint
+        and original.key_version != original.changed_version
+    ):
+        record = replace(record, key_fingerprint="")
+    state_version = abandoned.get_state_version()
+    is_suspended = "suspended" in (original.state, abandoned.state)
+    if is_suspended and state_version > original.get_state_version():
+        record = replace(record, state="suspended", state_version=state_version)
+    return record
+
+
 def merge_records(
     older: Mapping[str, ClientRecord], newer: Mapping[str, ClientRecord]
 ) -> dict[str, ClientRecord]:
@@ -78,6 +113,9 @@ def merge_records(
 
     def merge_record(*records: ClientRecord) -> ClientRecord:
         """Rank keys and states separately: a recovery can lose one and then change the other."""
+        lower, higher = sorted(records, key=lambda each: each.changed_version)
+        if _follows_abandoned_recovery(lower, higher):
+            return _merge_abandoned_record(lower, higher)
         keyed, record = max(records, key=get_key_rank), max(records, key=get_state_rank)
         if keyed.key_version is msgspec.UNSET:
             # A recovery from below feature level 3 can have changed only the state since `other`.
