@@ -71,6 +71,15 @@ class Checkpoint(msgspec.Struct, frozen=True):
         is_same_history = self.recovery_number == session.recovery_number
         return self.step_id - session.last_step_id > (MAX_PENDING_STEPS if is_same_history else 0)
 
+    def is_from_abandoned_recovery(self, session: SessionReply) -> bool:
+        """Return whether the last step was on a recovery that the cluster does not descend from.
+
+        The ledger can then have other steps under the same IDs.
+        """
+        if session.recovery_numbers is None:
+            return self.recovery_number > session.recovery_number
+        return self.recovery_number not in (0, *session.recovery_numbers)
+
 
 class HeadOrigin(msgspec.Struct, frozen=True):
     """What the head trained on before it came into this state directory.

@@ -71,7 +71,7 @@ class KeptHeads:
             return False
         if self.description.clinic.freeze_head:
             return True
-        if has_later_step(session, release):
+        if has_later_step(session, release) or checkpoint.is_from_abandoned_recovery(session):
             return False
         store = CheckpointStore(self.client.state_directory)
         unrecorded_steps = store.find_unrecorded_steps(session)
@@ -90,7 +90,10 @@ class KeptHeads:
 
         The head is then ahead of them by less than an epoch.
         """
-        is_intact = not checkpoint.has_lost_steps(self.session)
+        is_intact = not (
+            checkpoint.has_lost_steps(self.session)
+            or checkpoint.is_from_abandoned_recovery(self.session)
+        )
         return [
             release
             for release in self.session.releases

@@ -111,6 +111,7 @@ class SessionReply(msgspec.Struct, frozen=True):
     `input_gain` and `input_channels` are the InputScaling of this client's predictions.
     `last_batch_index` is the number of all clients' batches up to this client's last step.
     `recovery_number` is the first version after the latest `cutlayer recover`, or 0.
+    `recovery_numbers` are those of all recoveries that led to `version`, if the server sends them.
     `fitted_offsets` are added to the tail's outputs for this client, with `task.finding_offsets`.
     """
 
@@ -135,6 +136,7 @@ class SessionReply(msgspec.Struct, frozen=True):
     last_batch_index: int = 0
     recovery_number: int = 0
     fitted_offsets: tuple[float, ...] = ()
+    recovery_numbers: tuple[int, ...] | None = None
 
     def __post_init__(self) -> None:
         if self.wire_format:

@@ -319,6 +319,25 @@ def test_head_ahead_by_its_pending_steps_matches_a_release(cluster, client, trai
     assert not recovered_heads.is_head_matching(release, ahead)
 
 
+def test_head_from_an_abandoned_recovery_matches_no_release(cluster, client, trainer):
+    run_admin(cluster, "release", "abandoned")
+    checkpoint = CheckpointStore(client.state_directory).read_checkpoint()
+    checkpoint = replace(checkpoint, recovery_number=1)
+
+    def is_head_matching(**changes):
+        heads, release = open_heads(client, **changes)
+        previous = replace(heads.session, releases=())
+        is_listed = release in heads.list_matching_releases(checkpoint, previous, 0)
+        assert is_listed == heads.is_head_matching(release, checkpoint)
+        return is_listed
+
+    assert not is_head_matching()
+    assert not is_head_matching(recovery_numbers=None)
+    assert not is_head_matching(recovery_number=2, recovery_numbers=(2,))
+    assert is_head_matching(recovery_number=2, recovery_numbers=(1, 2))
+    assert is_head_matching(recovery_number=2, recovery_numbers=None)
+
+
 def test_state_that_a_leave_erased_is_not_pinned(cluster, client, trainer):
     run_admin(cluster, "release", "left")
     client.leave()

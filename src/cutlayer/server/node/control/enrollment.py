@@ -151,6 +151,7 @@ class Enrollment:
             releases=version.get_releases().confirmed,
             last_batch_index=entry.batch_index,
             recovery_number=version.recovery_number,
+            recovery_numbers=tuple(each.number for each in version.recoveries or ()),
         )
         tables = {"task": describe_table(reply.task), "clinic": describe_table(reply.clinic)}
         # The "int4" of 0.4.0 has no error bound, and was measured on the reference model only.
