@@ -51,10 +51,12 @@ class LedgerClient:
         self.faults = {}
         self.in_flight = None
         self.recovery_number = 0
+        self.recovery_numbers = ()
 
     def recover_from(self, step_id):
         del self.batches[step_id:]
         self.recovery_number += 1
+        self.recovery_numbers += (self.recovery_number,)
 
     def get_session(self, timeout=None):
         return types.SimpleNamespace(
@@ -66,6 +68,7 @@ class LedgerClient:
             version=0,
             state="active",
             recovery_number=self.recovery_number,
+            recovery_numbers=self.recovery_numbers,
             last_step_id=len(self.batches),
             label_counts=tuple(np.bincount(self.list_samples(), minlength=1000).tolist()),
             sample_count=sum(map(len, self.batches)),
@@ -298,6 +301,21 @@ def test_second_recovery_returns_to_a_schedule_from_before_the_first(ledger):
         ledger.recover_from(backup_step_id)
         train(ledger, range(50), epochs=4)
         assert {ledger.list_samples().count(sample) for sample in range(24)} == {4}
+
+
+@pytest.mark.parametrize("recovery_numbers", [(), (2,)], ids=["originals", "second recovery"])
+def test_abandoned_recovery_repeats_no_epoch(ledger, recovery_numbers):
+    train(ledger, range(8), epochs=4)
+    train(ledger, range(24), epochs=5)
+    original_batches = ledger.batches.copy()
+    ledger.recover_from(2)
+    train(ledger, range(28), epochs=2)
+    ledger.batches = original_batches
+    ledger.recovery_number, ledger.recovery_numbers = sum(recovery_numbers), recovery_numbers
+    train(ledger, range(24), epochs=6)
+    assert Counter(ledger.list_samples()) == Counter([*range(8)] * 4 + [*range(24)] * 2)
+    store = CheckpointStore(ledger.state_directory)
+    assert len(store.read_trained_ids()) == 28 and not store.is_record_incomplete()
 
 
 def test_samples_of_a_lost_first_step_for_a_new_set_count_as_trained(ledger):

@@ -71,14 +71,15 @@ class Checkpoint(msgspec.Struct, frozen=True):
         is_same_history = self.recovery_number == session.recovery_number
         return self.step_id - session.last_step_id > (MAX_PENDING_STEPS if is_same_history else 0)
 
-    def is_from_abandoned_recovery(self, session: SessionReply) -> bool:
-        """Return whether the last step was on a recovery that the cluster does not descend from.
 
-        The ledger can then have other steps under the same IDs.
-        """
-        if session.recovery_numbers is None:
-            return self.recovery_number > session.recovery_number
-        return self.recovery_number not in (0, *session.recovery_numbers)
+def is_abandoned_recovery(recovery_number: int, session: SessionReply) -> bool:
+    """Return whether the cluster does not descend from that recovery.
+
+    Its ledger can then have other steps under the IDs of those that trained there.
+    """
+    if session.recovery_numbers is None:
+        return recovery_number > session.recovery_number
+    return recovery_number not in (0, *session.recovery_numbers)
 
 
 class HeadOrigin(msgspec.Struct, frozen=True):
@@ -280,6 +281,24 @@ class CheckpointStore:
             return None
         return read_tensor_file(self._schedule_path, Schedule)[0]
 
+    def read_ledger_schedule(self, session: SessionReply) -> Schedule | None:
+        """Like `read_schedule`, but return to the schedule from before an abandoned recovery."""
+        latest = self.read_schedule()
+        if latest and is_abandoned_recovery(latest.recovery_number, session):
+            for number in reversed((0, *(session.recovery_numbers or ()), session.recovery_number)):
+                if (path := self._get_archived_schedule_path(number)).exists():
+                    schedule = read_tensor_file(path, Schedule)[0]
+                    retired_ids = latest.known_ids - schedule.sample_ids
+                    return msgspec.structs.replace(schedule, retired_ids=retired_ids)
+        return latest
+
+    def archive_schedule(self, schedule: Schedule) -> None:
+        """Call this before `schedule` follows a recovery, which discards its later changes."""
+        write_tensor_file(self._get_archived_schedule_path(schedule.recovery_number), schedule, {})
+
+    def _get_archived_schedule_path(self, recovery_number: int) -> Path:
+        return self._directory / f"schedule-{recovery_number}.safetensors"
+
     def save_schedule(self, schedule: Schedule) -> None:
         write_tensor_file(self._schedule_path, schedule, {})
 
@@ -340,7 +359,7 @@ class CheckpointStore:
         return max((key.step_id for key in records), default=0)
 
     def _get_max_sample_count(self, session: SessionReply) -> int:
-        if (schedule := self.read_schedule()) is None:
+        if (schedule := self.read_ledger_schedule(session)) is None:
             return 0
         if schedule.max_sample_count is not None:
             return schedule.max_sample_count

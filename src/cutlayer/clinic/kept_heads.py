@@ -13,7 +13,12 @@ from torch import nn
 
 from cutlayer.client.client import Client
 from cutlayer.client.releases import PinnedRelease, PinStore, check_membership, has_later_step
-from cutlayer.clinic.checkpoint import Checkpoint, CheckpointStore, has_weights
+from cutlayer.clinic.checkpoint import (
+    Checkpoint,
+    CheckpointStore,
+    has_weights,
+    is_abandoned_recovery,
+)
 from cutlayer.clinic.classifier import Classifier
 from cutlayer.clinic.models import build_head, list_layer_types, load_weights, read_head_state
 from cutlayer.clinic.offline_model import ModelHeader
@@ -71,7 +76,8 @@ class KeptHeads:
             return False
         if self.description.clinic.freeze_head:
             return True
-        if has_later_step(session, release) or checkpoint.is_from_abandoned_recovery(session):
+        is_abandoned = is_abandoned_recovery(checkpoint.recovery_number, session)
+        if is_abandoned or has_later_step(session, release):
             return False
         store = CheckpointStore(self.client.state_directory)
         unrecorded_steps = store.find_unrecorded_steps(session)
@@ -92,7 +98,7 @@ class KeptHeads:
         """
         is_intact = not (
             checkpoint.has_lost_steps(self.session)
-            or checkpoint.is_from_abandoned_recovery(self.session)
+            or is_abandoned_recovery(checkpoint.recovery_number, self.session)
         )
         return [
             release
