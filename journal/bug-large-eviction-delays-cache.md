@@ -8,6 +8,7 @@ Peers' calls, whose timeout is 3 s, wait in the same queue.
 **Cause.** All deletions were queued at once on the one thread that does the cache's disk work.
 
 **Fix.** They are queued one at a time. A second thread was rejected, because it could delete a block after it has been stored again. A write cancels its block's pending eviction.
+In the same run the erasure then followed the leave within 1 s instead of 12 s, and no process was killed.
 
 **Cost.** Evictions that are pending when the process is replaced wait for the sweep of unlisted files, about 150 s later. A leaver's files do not.
 

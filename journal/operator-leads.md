@@ -10,6 +10,7 @@ Independent tests and reviews, run by models, listed these. Those in the table w
 | With slow transfers and frequent leaves, six generations of a worker can live at once | Ending them sooner would abort other clinics' transfers again and again, and replacing them less often would delay erasure. |
 | At 10,000 clinics, erasing a leaver's history takes longer than a score report's timeout | The node does not cancel the request, so the report is stored after the erasure. |
 | A changed comment in the tail's code stops a server | The server cannot know that an edit is harmless. It warns while it runs, and names the remedy. |
+| After a recovery from an older backup and then from a newer one, a batch that was in flight raises `StepExpiredError` | True if the ledger moves 64 steps ahead. A step's record names no recovery, so the client cannot rule out that it was applied. The [remedy](../docs/client.md) is documented. |
 | `backup` and `restore` hold the whole file in memory | True, and [documented](../docs/releases.md). |
 
 One more was run. It skips a step of the upgrade, and loses nothing.

@@ -41,7 +41,10 @@ def format_report(report: ErasureReport) -> str:
     # The replaced machines come last. After a recovery, a current server can have their address.
     current_count = len(report.pending_servers) - len(report.replaced_servers)
     for index, address in enumerate(report.pending_servers):
-        if index >= current_count:
+        if address in report.erased_servers and index >= current_count:
+            advice = "it must be destroyed, unless it is the one that has confirmed since"
+            rows.append((address, f"an earlier disk here never confirmed: {advice}"))
+        elif index >= current_count:
             rows.append(
                 (address, "never confirmed: it was replaced, and its disk must be destroyed")
             )

@@ -53,6 +53,14 @@ def test_receipts_keep_their_machines_through_two_replacements(version):
     assert "its disk must be destroyed" in format_report(build_report(version, "late"))
 
 
+def test_receipt_does_not_demand_the_disk_of_a_server_that_has_returned(version):
+    version = replace_server(replace_server(record_leave(version, "late", range(2)), "d"), "c")
+    text = format_report(build_report(record_leave(version, "late", range(3)), "late"))
+    returned, replaced = text.splitlines()[-2:]
+    assert returned.startswith("c:1") and "unless it is the one that has confirmed" in returned
+    assert replaced.startswith("d:1") and "its disk must be destroyed" in replaced
+
+
 def test_recovery_keeps_naming_a_machine_that_never_confirmed(version):
     version = record_leave(record_leave(version, "early", range(3)), "late", range(2))
     backup = Backup("cluster", 0.0, "", replace_server(version, "d"))
