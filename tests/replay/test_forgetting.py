@@ -149,6 +149,15 @@ def test_small_changes_of_single_findings_flag_none_of_600_clients(seed):
     assert not any(each.forgotten for each in assess_findings(600, 8, [0.05] * 14, seed))
 
 
+def test_a_loss_that_only_one_class_shows_is_blamed():
+    tracker = ScoreTracker({"absent": 9000})
+    tracker.add_evaluation(create_evaluation("absent"))
+    class_counts = {"sensitivity to class 0": PairedCounts(20, 20, 12, 0)}
+    tracker.add_evaluation(replace(create_evaluation("absent"), class_counts=class_counts))
+    tracker.assign_blame({"absent": 9000, "joiner": 100}, 1.0)
+    assert tracker.report.blame == pytest.approx({"absent": 0, "joiner": 12})
+
+
 def test_a_resumed_client_is_not_blamed_for_its_earlier_rows():
     tracker = ScoreTracker({"absent": 9000, "resumed": 9000})
     tracker.add_evaluation(create_evaluation("absent"))

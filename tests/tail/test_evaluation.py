@@ -61,3 +61,14 @@ def test_each_finding_has_its_own_sensitivity():
         "sensitivity to a": PairedCounts(2, 2, 0, 0),
         "sensitivity to b": PairedCounts(2, 2, 2, 0),
     }
+
+
+def test_a_finding_whose_probabilities_are_below_one_half_loses_at_the_default_threshold():
+    loss = MultilabelLoss(balance_labels=True, finding_offsets=True)
+    rows = LabeledRows(loss, torch.ones(4, 1), (100, 900), fitted_offsets=(0.5,))
+    baseline = torch.tensor([[1.0], [0.2], [-0.2], [-1.0]])
+
+    assert rows.count_class_changes(baseline, baseline - 1, ["a"]) == {
+        "sensitivity to a": PairedCounts(4, 0, 0, 0),
+        "sensitivity to a at the default threshold": PairedCounts(4, 3, 2, 0),
+    }

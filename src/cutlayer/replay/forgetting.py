@@ -181,4 +181,9 @@ def _set_harm_shares(assessments: dict[str, Assessment], reports: list[ScoreRepo
 
 
 def _count_lost_labels(evaluation: CacheEvaluation) -> int:
-    return sum(max(0, each.lost_count - each.gained_count) for each in evaluation.counts.values())
+    """The class with the largest loss counts too, since gains can cancel it in a pooled metric."""
+    pooled_losses, class_losses = (
+        [max(0, each.lost_count - each.gained_count) for each in counts.values()]
+        for counts in (evaluation.counts, evaluation.class_counts)
+    )
+    return max([sum(pooled_losses), *class_losses])

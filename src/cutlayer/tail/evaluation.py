@@ -47,7 +47,7 @@ class LabeledRows:
 
     def count_changes(self, baseline_outputs: Tensor, outputs: Tensor) -> dict[str, PairedCounts]:
         """Return the counts of each metric for which the rows have a label."""
-        events = self._find_events(baseline_outputs, outputs)
+        events = self._find_events(*map(self.predict_labels, (baseline_outputs, outputs)))
         return {
             metric: PairedCounts(int(mask.sum()), *events[:, mask].sum(dim=1).tolist())
             for metric, mask in self._masks.items()
@@ -57,15 +57,22 @@ class LabeledRows:
     def count_class_changes(
         self, baseline_outputs: Tensor, outputs: Tensor, class_names: Sequence[str]
     ) -> dict[str, PairedCounts]:
-        """Return the counts of the sensitivity of each class of which the rows have a positive."""
-        events = self._find_events(baseline_outputs, outputs) & self._labels
-        counts = torch.cat([self._labels[None], events]).sum(dim=1).T.tolist()
-        names = class_names or [f"class {index}" for index in range(len(counts))]
-        return {
-            f"sensitivity to {name}": PairedCounts(*each)
-            for name, each in zip(names, counts, strict=True)
-            if each[0]
-        }
+        """Return the counts of the sensitivity of each class of which the rows have a positive.
+
+        A finding is also scored at its prevalence, which is the client's default threshold, since
+        all probabilities of a rare or weakly learned one can be below 0.5.
+        """
+        names = class_names or [f"class {index}" for index in range(len(self.frequencies))]
+        probabilities = [self._compute_probabilities(each) for each in (baseline_outputs, outputs)]
+        events = self._find_events(*map(self._decide_labels, probabilities))
+        counts = _count_by_class(events, self._labels, [f"sensitivity to {name}" for name in names])
+        if self._is_multilabel:
+            counts |= _count_by_class(
+                self._find_events(*(each > self.frequencies for each in probabilities)),
+                self._labels & (self.frequencies < 0.5),
+                [f"sensitivity to {name} at the default threshold" for name in names],
+            )
+        return counts
 
     def compute_skill(self, *outputs: Tensor) -> tuple[float | None, float]:
         """Return the best Brier skill score of any of `outputs`, and its standard error."""
@@ -77,11 +84,9 @@ class LabeledRows:
         skills = (reference - min(errors, key=lambda each: float(each.sum()))) / reference.mean()
         return float(skills.mean()), float(skills.std()) / math.sqrt(len(skills))
 
-    def _find_events(self, baseline_outputs: Tensor, outputs: Tensor) -> Tensor:
+    def _find_events(self, baseline_decisions: Tensor, decisions: Tensor) -> Tensor:
         """Return masks of the labels that were predicted correctly, were lost, and were gained."""
-        was_correct, is_correct = (
-            self.predict_labels(each) == self._labels for each in (baseline_outputs, outputs)
-        )
+        was_correct, is_correct = baseline_decisions == self._labels, decisions == self._labels
         return torch.stack([was_correct, was_correct & ~is_correct, is_correct & ~was_correct])
 
     def _compute_probabilities(self, outputs: Tensor) -> Tensor:
@@ -90,6 +95,7 @@ class LabeledRows:
         if isinstance(loss, MultilabelLoss):
             logits = loss.adjust_predictions(outputs, self._label_counts, self._fitted_offsets)
             return (logits - loss.compute_positive_weights(counts).log()).sigmoid()
+        outputs = loss.add_fitted_offsets(outputs, self._fitted_offsets)
         return (loss.add_offset(outputs, counts) - loss.class_weights.log()).softmax(dim=1)
 
     def _decide_labels(self, probabilities: Tensor) -> Tensor:
@@ -99,3 +105,13 @@ class LabeledRows:
 
     def _compute_squared_errors(self, probabilities: Tensor) -> Tensor:
         return ((probabilities - self._labels.float()).square() * self._is_known).sum(dim=1)
+
+
+def _count_by_class(
+    events: Tensor, mask: Tensor, metrics: Sequence[str]
+) -> dict[str, PairedCounts]:
+    """Return the counts of `events` of each class that has a row in `mask`, by its metric."""
+    counts = torch.cat([mask[None], events & mask]).sum(dim=1).T.tolist()
+    return {
+        metric: PairedCounts(*each) for metric, each in zip(metrics, counts, strict=True) if each[0]
+    }

@@ -159,3 +159,22 @@ async def test_old_loss_does_not_return_when_the_new_scoring_server_restarts(mon
 
     node.peers.collect_replies.return_value = {1: ScoreReport()}
     assert await monitor.assess_clients(timeout=1) == {"a": Assessment()}
+
+
+def test_a_joiner_moves_no_other_client_to_another_worker():
+    def assign_workers(clients):
+        assignments = []
+        for server_index in range(2):
+            node = create_node(sample_count=0)
+            node.index, node.get_routing_weights = server_index, lambda: [2, 2]
+            node.pool.responsive = {0: Mock(), 1: Mock()}
+            forgetting.ForgettingMonitor(node)._send_shards(clients)
+            for index, worker in node.pool.responsive.items():
+                (shard,) = worker.channel.send.call_args.args
+                assignments += [(client, (server_index, index)) for client in shard.clients]
+        assert sorted(client for client, _ in assignments) == sorted(clients)
+        return dict(assignments)
+
+    clients = [f"clinic-{index}" for index in range(40)]
+    assert len(set(assign_workers(clients).values())) == 4
+    assert assign_workers(clients).items() < assign_workers(["joiner", *clients]).items()

@@ -37,6 +37,63 @@ def test_what_a_restore_rolled_back_is_not_a_loss(tmp_path):
     assert count_changes() == PairedCounts(4, 2, 2, 0)
 
 
+@pytest.fixture
+def scorer(tmp_path):
+    cache = create_cache(tmp_path)
+    cache._link.scored_clients = ["a"]
+    return ClientScorer(
+        TaskSettings("tail:build", (1,), 2), cache._link, Mock(load_seconds=0), cache
+    )
+
+
+async def count_class_changes(scorer, correct_ids, row_ids=range(8), label_counts=(8, 8)):
+    """Score positives of class 0. Only rows 0 to 2 were predicted when they were cached."""
+
+    def create_outputs(ids):
+        return torch.tensor([[1.0 if row_id in ids else -1.0, 0.0] for row_id in row_ids])
+
+    row_count = len(row_ids)
+    activations, targets = np.float32(row_ids)[:, None], np.float32([[1, 0]] * row_count)
+    stored_outputs = create_outputs(range(3)).numpy()
+    rows = ReplayRows(["a"] * row_count, activations, stored_outputs, targets, [5] * row_count)
+    scorer._cache.sampler = Mock(read_held_out_rows=Mock(return_value=rows))
+    replica = Mock(predict=Mock(return_value=create_outputs(correct_ids)))
+    scorer._cache.get_readable_caches = lambda: {"a": ClientCache(label_counts=label_counts)}
+    scorer._link.version.weights = object()
+    scorer._queue.run_committed = AsyncMock(side_effect=lambda _, compute: (compute(replica), None))
+    await scorer._score_next_client()
+    return scorer._link.send.call_args.args[0].evaluation.class_counts["sensitivity to class 0"]
+
+
+async def test_a_class_that_the_tail_learned_after_its_rows_were_cached_can_be_lost(scorer):
+    await count_class_changes(scorer, range(8))
+    await count_class_changes(scorer, range(6))
+    assert await count_class_changes(scorer, range(3)) == PairedCounts(8, 8, 5, 0)
+
+
+async def test_first_outputs_stay_with_their_rows_when_blocks_are_evicted_and_added(scorer):
+    await count_class_changes(scorer, range(7))
+    assert await count_class_changes(scorer, [8], row_ids=range(4, 10)) == PairedCounts(6, 4, 3, 0)
+
+
+async def test_a_loss_before_the_first_evaluation_counts_from_the_stored_outputs(scorer):
+    await count_class_changes(scorer, [0])
+    assert await count_class_changes(scorer, [0]) == PairedCounts(8, 3, 2, 0)
+
+
+async def test_a_step_of_the_client_resets_its_first_outputs(scorer):
+    await count_class_changes(scorer, range(8))
+    assert await count_class_changes(scorer, range(5), label_counts=(9, 9)) == PairedCounts(
+        8, 5, 0, 0
+    )
+
+
+async def test_a_restore_resets_the_first_outputs(scorer):
+    await count_class_changes(scorer, range(8))
+    scorer._link.version.restores = (Restore(backup_number=10, number=20),)
+    assert await count_class_changes(scorer, range(5)) == PairedCounts(8, 5, 0, 0)
+
+
 @pytest.mark.parametrize(("is_control", "is_idle"), [(True, True), (False, False)])
 async def test_only_batches_keep_a_worker_from_scoring_at_its_idle_rate(
     monkeypatch, is_control, is_idle

@@ -7,16 +7,22 @@ import statistics
 import time
 from collections import deque
 from functools import partial
+from typing import NamedTuple
 
+import numpy as np
 import torch
+import xxhash
+from torch import Tensor
 
 from cutlayer.model.batch_size import REFERENCE_BATCH_SIZE
-from cutlayer.model.losses import create_builtin_loss
-from cutlayer.protocol.bfloat16 import view_as_tensor
+from cutlayer.model.losses import LabelCounts, create_builtin_loss
+from cutlayer.protocol.bfloat16 import Array, view_as_tensor
 from cutlayer.protocol.errors import InvalidBatchError, UnavailableError
+from cutlayer.protocol.records import Restore
 from cutlayer.protocol.scores import CacheEvaluation
 from cutlayer.protocol.task import TaskSettings
 from cutlayer.replay.held_out import HELD_OUT_STRIDE
+from cutlayer.replay.rows import Floats
 from cutlayer.server.ipc.cache_messages import ClientCache
 from cutlayer.server.ipc.worker_messages import Evaluated, WeightsRef
 from cutlayer.server.worker.compute.queue import ComputeQueue
@@ -34,6 +40,16 @@ _POLL_SECONDS = 0.1
 logger = logging.getLogger(__name__)
 
 
+class _FirstOutputs(NamedTuple):
+    """Each held-out row's first outputs since its client's last step.
+
+    `rows` are keyed by their digests, because blocks are still added and evicted after that step.
+    """
+
+    label_counts: LabelCounts
+    rows: dict[int, Floats]
+
+
 class ClientScorer:
     """Scores the client that has waited longest, unless its rows and the weights are unchanged."""
 
@@ -45,6 +61,8 @@ class ClientScorer:
         self._queue = queue
         self._cache = cache
         self._scored: dict[str, tuple[float, WeightsRef, ClientCache]] = {}
+        self._first_outputs: dict[str, _FirstOutputs] = {}
+        self._restores: tuple[Restore, ...] = ()
 
     async def run(self) -> None:
         weights, active_at, due_at = self._link.version.weights, time.monotonic(), 0.0
@@ -65,6 +83,10 @@ class ClientScorer:
         caches = self._cache.get_readable_caches()
         clients = [client for client in self._link.scored_clients if client in caches]
         self._scored = {name: self._scored[name] for name in clients if name in self._scored}
+        for name in self._first_outputs.keys() - caches.keys():
+            del self._first_outputs[name]
+        if self._restores != self._link.version.restores:
+            self._restores, self._first_outputs = self._link.version.restores, {}
         weights = self._link.version.weights
         stale = [c for c in clients if self._scored.get(c, ())[1:] != (weights, caches[c])]
         if not stale:
@@ -78,7 +100,7 @@ class ClientScorer:
         except (InvalidBatchError, UnavailableError) as error:
             logger.warning("skipped the scores of %r: %s", client, error)
             return _POLL_SECONDS
-        if evaluation:
+        if evaluation and self._restores == self._link.version.restores:
             self._link.send(Evaluated(evaluation))
         # A replica with one instance must load its training weights again as well.
         return seconds + 2 * self._queue.load_seconds
@@ -98,14 +120,33 @@ class ClientScorer:
             labeled = LabeledRows(
                 loss, torch.from_numpy(rows.targets), cache.label_counts, cache.fitted_offsets
             )
+            names = self.settings.class_names
+            class_counts = labeled.count_class_changes(baseline, outputs, names)
+            # Rows that were cached before the tail had learned a class would hide its loss.
+            first_outputs = self._update_first_outputs(client, cache, rows.activations, outputs)
+            for metric, counts in labeled.count_class_changes(
+                first_outputs, outputs, names
+            ).items():
+                if counts.baseline_count > class_counts[metric].baseline_count:
+                    class_counts[metric] = counts
             evaluation = CacheEvaluation(
                 client,
                 self._link.version.number,
                 time.time(),
                 labeled.count_changes(baseline, outputs),
                 *labeled.compute_skill(baseline, outputs),
-                class_counts=labeled.count_class_changes(
-                    baseline, outputs, self.settings.class_names
-                ),
+                class_counts=class_counts,
             )
         return evaluation, time.monotonic() - started_at
+
+    def _update_first_outputs(
+        self, client: str, cache: ClientCache, activations: Array, outputs: Tensor
+    ) -> Tensor:
+        """Return each row's first outputs since the last step of `client`, or else `outputs`."""
+        digests = [xxhash.xxh3_64_intdigest(row.tobytes()) for row in activations]
+        rows = dict(zip(digests, outputs.numpy(), strict=True))
+        previous = self._first_outputs.get(client)
+        if previous and previous.label_counts == cache.label_counts:
+            rows = {digest: previous.rows.get(digest, row) for digest, row in rows.items()}
+        self._first_outputs[client] = _FirstOutputs(cache.label_counts, rows)
+        return torch.from_numpy(np.stack([rows[digest] for digest in digests]))

@@ -1,11 +1,12 @@
 """Divides the scoring among the cluster's workers, and collects their evaluations.
 
-Nothing is stored: each baseline is in the cached rows, so any server can score any client again.
+Nothing is stored: the cached rows hold a baseline, so any server can score any client again.
 """
 
 import asyncio
 import hashlib
 import itertools
+from collections import defaultdict
 from collections.abc import Iterator, Sequence
 
 import msgspec
@@ -64,14 +65,19 @@ class ForgettingMonitor:
         return list(replies.values())
 
     def _send_shards(self, clients: list[str]) -> list[str]:
-        """Return those of `clients` that this server's workers score."""
+        """Return those of `clients` that this server's workers score.
+
+        A joiner must not move the other clients, because workers keep baselines in memory.
+        """
         node, own_clients = self._node, []
         worker_counts = list(map(int, node.get_routing_weights()))
         first_index, total = sum(worker_counts[: node.index]), sum(worker_counts)
+        shards: dict[int, list[str]] = defaultdict(list)
+        for client in clients if worker_counts[node.index] else ():
+            shards[_hash_name(client) % total].append(client)
         for index, (_, worker) in enumerate(sorted(node.pool.responsive.items()), first_index):
-            shard = clients[index::total] if worker_counts[node.index] else []
-            worker.channel.send(ScoringShard(shard))
-            own_clients += shard
+            worker.channel.send(ScoringShard(shards[index]))
+            own_clients += shards[index]
         return own_clients
 
     async def _answer_scores(self, sender: int, payload: bytes) -> bytes:
@@ -113,4 +119,8 @@ def _list_cached_clients(version: Version) -> list[str]:
         for name, entry in version.cache.items()
         if entry.blocks and version.clients[name].state == "active"
     )
-    return sorted(names, key=lambda name: hashlib.sha256(name.encode()).digest())
+    return sorted(names, key=_hash_name)
+
+
+def _hash_name(client: str) -> int:
+    return int.from_bytes(hashlib.sha256(client.encode()).digest())
