@@ -42,6 +42,32 @@ and the miss cost 31 points of sensitivity. None of 14 honest joiners was suspen
 | Allowing effects of four standard errors, since a small clinic's rows repeat | Four more shuffled clinics | A simulated honest joiner with effects of 0.2 was suspended. |
 | No minimum deviation for several random classes | Young tails | Their loss was complete by 2,048 samples, and an honest joiner came close to the limits. |
 
+## Other measures of the loss
+
+We replayed these on [184 newer records](bug-early-rows-hide-a-loss.md#method), without the node's veto for random labels. Many of the honest joiners were built to conflict.
+A loss is an absent clinic's worst one of sensitivity or specificity, on unseen films at its default threshold, as a mean over the wrong joiners.
+
+| Measure on the held-out rows | Honest suspended, of 115 | Wrong suspended, of 69 | Largest loss | Loss at the suspension or the end |
+|---|---|---|---|---|
+| Rates at 0.5, as now | 8 | 35 | 20.0 | 11.1 |
+| Rates at the owners' prevalence | 5 | 19 | 21.1 | 11.8 |
+| Either of those | 12 | 40 | 19.5 | 11.6 |
+| Mean probability | 15 | 40 | 20.0 | 10.2 |
+| Mean probability without the owner's log odds | 5 | 35 | 20.1 | 11.0 |
+| The same, with limits of 8 and 4 points | 9 | 41 | 19.8 | 10.6 |
+| A margin that falls by 20%, 30% or 40% | 20, 14, 5 | 31, 22, 7 | 18.8, 20.2, 21.3 | 8.0, 9.5, 9.1 |
+| As now, and missing labels are judged on 128 and 256 rows too | 10 | 37 | 18.9 | 11.0 |
+| For comparison: any confirmed conflict suspends | 37 | 60 | 16.7 | 10.3 |
+| For comparison: no loss suspends | 0 | 0 | 22.4 | 8.7 |
+
+None lowers the loss without suspending more honest joiners, so the rule is unchanged. The fifth row spares three honest joiners, which is too few to trust as the best of a dozen candidates.
+
+**Wrong guess:** that the owner's threshold would show more. Memorized positives lie far above it, and cross 0.5 first.
+
+The measure is not what limits the protection: even suspending at every confirmed conflict saves only 3 points. When an established clinic's labels turn constant just as the others stop, most of the loss comes within 500 to 800 samples,
+before the conflict is confirmed. It reached 74 points of sensitivity and 91 of specificity, and 56 of sensitivity for a correct change to NIH's normal films. In the five wrong clinics' runs that we read, most of it passed again
+without a suspension, so a suspension at the peak keeps the worst tail until a `restore`. Earlier damping is untried.
+
 ## What remains
 
 - Inverted columns are stopped only after a loss. For one column, that was often 20 to 30 points of sensitivity on unseen films, and once 40. For several it was up to 54.

@@ -19,7 +19,7 @@ lost two labels at some clinic.
 ## What remains
 
 On [records of real films](bug-inverted-or-shuffled-labels-stopped-late.md#method-and-results), the warning was on at 105 of the 164 evaluations at which a clinic had lost 20 points of a finding on unseen films, and at 80 of 91 from 30 points.
-The held-out rows were trained on, and often lost under half as much. Rows that were stored while the tail was young show gains, which cancel losses.
+The held-out rows were trained on, and often lost under half as much. Rows that were stored while the tail was young showed gains, which cancelled losses, [until a later fix](bug-early-rows-hide-a-loss.md).
 
 A limit of 14 points found 126 and one of 10 found 141. But among 839 evaluations with a true loss under 5 points, the warnings rose from 3 to 8 and 12, and the alert fires at once. The limit stays.
 `test_a_loss_that_memorized_rows_understate_is_flagged` is expected to fail.

@@ -68,7 +68,6 @@ def test_a_finding_whose_probabilities_are_below_one_half_loses_at_the_default_t
     rows = LabeledRows(loss, torch.ones(4, 1), (100, 900), fitted_offsets=(0.5,))
     baseline = torch.tensor([[1.0], [0.2], [-0.2], [-1.0]])
 
-    assert rows.count_class_changes(baseline, baseline - 1, ["a"]) == {
-        "sensitivity to a": PairedCounts(4, 0, 0, 0),
+    assert rows.count_default_threshold_changes(baseline, baseline - 1, ["a"]) == {
         "sensitivity to a at the default threshold": PairedCounts(4, 3, 2, 0),
     }

@@ -57,22 +57,20 @@ class LabeledRows:
     def count_class_changes(
         self, baseline_outputs: Tensor, outputs: Tensor, class_names: Sequence[str]
     ) -> dict[str, PairedCounts]:
-        """Return the counts of the sensitivity of each class of which the rows have a positive.
+        """Return the counts of the sensitivity of each class of which the rows have a positive."""
+        events = self._find_events(*map(self.predict_labels, (baseline_outputs, outputs)))
+        return _count_by_class(events, self._labels, class_names)
 
-        A finding is also scored at its prevalence, which is the client's default threshold, since
-        all probabilities of a rare or weakly learned one can be below 0.5.
-        """
-        names = class_names or [f"class {index}" for index in range(len(self.frequencies))]
-        probabilities = [self._compute_probabilities(each) for each in (baseline_outputs, outputs)]
-        events = self._find_events(*map(self._decide_labels, probabilities))
-        counts = _count_by_class(events, self._labels, [f"sensitivity to {name}" for name in names])
-        if self._is_multilabel:
-            counts |= _count_by_class(
-                self._find_events(*(each > self.frequencies for each in probabilities)),
-                self._labels & (self.frequencies < 0.5),
-                [f"sensitivity to {name} at the default threshold" for name in names],
-            )
-        return counts
+    def count_default_threshold_changes(
+        self, baseline_outputs: Tensor, outputs: Tensor, class_names: Sequence[str]
+    ) -> dict[str, PairedCounts]:
+        """Return those counts at each finding's prevalence, if that is below 0.5."""
+        if not self._is_multilabel:
+            return {}
+        probabilities = map(self._compute_probabilities, (baseline_outputs, outputs))
+        events = self._find_events(*(each > self.frequencies for each in probabilities))
+        positives = self._labels & (self.frequencies < 0.5)
+        return _count_by_class(events, positives, class_names, " at the default threshold")
 
     def compute_skill(self, *outputs: Tensor) -> tuple[float | None, float]:
         """Return the best Brier skill score of any of `outputs`, and its standard error."""
@@ -108,10 +106,12 @@ class LabeledRows:
 
 
 def _count_by_class(
-    events: Tensor, mask: Tensor, metrics: Sequence[str]
+    events: Tensor, positives: Tensor, class_names: Sequence[str], metric_suffix: str = ""
 ) -> dict[str, PairedCounts]:
-    """Return the counts of `events` of each class that has a row in `mask`, by its metric."""
-    counts = torch.cat([mask[None], events & mask]).sum(dim=1).T.tolist()
+    counts = torch.cat([positives[None], events & positives]).sum(dim=1).T.tolist()
+    names = class_names or [f"class {index}" for index in range(len(counts))]
     return {
-        metric: PairedCounts(*each) for metric, each in zip(metrics, counts, strict=True) if each[0]
+        f"sensitivity to {name}{metric_suffix}": PairedCounts(*each)
+        for name, each in zip(names, counts, strict=True)
+        if each[0]
     }

@@ -94,6 +94,26 @@ async def test_a_restore_resets_the_first_outputs(scorer):
     assert await count_class_changes(scorer, range(5)) == PairedCounts(8, 5, 0, 0)
 
 
+def test_only_a_loss_since_the_first_outputs_counts_at_the_default_threshold(scorer):
+    scorer.settings = TaskSettings("tail:build", (1,), 1, loss="multilabel", finding_offsets=True)
+    ones = np.ones((4, 1), np.float32)
+    rows = ReplayRows(["a"] * 4, ones.cumsum(axis=0), 0.01 * ones, ones, [5] * 4)
+    scorer._cache.sampler = Mock(read_held_out_rows=Mock(return_value=rows))
+    for shift, expected_lost_count in ((0, 0), (-1, 2)):
+        outputs = torch.tensor([[1.5], [0.5], [0.5], [-0.5]]) + shift
+        replica = Mock(predict=Mock(return_value=outputs))
+        evaluation, _ = scorer._evaluate_client("a", ClientCache(label_counts=(100, 900)), replica)
+        counts = evaluation.class_counts["sensitivity to class 0 at the default threshold"]
+        assert counts == PairedCounts(4, 3, expected_lost_count, 0)
+
+
+@pytest.mark.xfail(reason="first outputs are only in the worker's memory", strict=True)
+async def test_a_loss_since_the_first_outputs_survives_a_restart(scorer):
+    await count_class_changes(scorer, range(8))
+    restarted = ClientScorer(scorer.settings, scorer._link, scorer._queue, scorer._cache)
+    assert await count_class_changes(restarted, range(3)) == PairedCounts(8, 8, 5, 0)
+
+
 @pytest.mark.parametrize(("is_control", "is_idle"), [(True, True), (False, False)])
 async def test_only_batches_keep_a_worker_from_scoring_at_its_idle_rate(
     monkeypatch, is_control, is_idle

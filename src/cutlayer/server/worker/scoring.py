@@ -129,6 +129,8 @@ class ClientScorer:
             ).items():
                 if counts.baseline_count > class_counts[metric].baseline_count:
                     class_counts[metric] = counts
+            # A young tail's outputs lie near the default threshold, so stored ones do not count.
+            class_counts |= labeled.count_default_threshold_changes(first_outputs, outputs, names)
             evaluation = CacheEvaluation(
                 client,
                 self._link.version.number,
