@@ -35,9 +35,12 @@ def check_membership(session: SessionReply, release: Release) -> None:
 
 
 class PinnedRelease(ConfigFile, frozen=True, kw_only=True):
-    """Format version 2 has `fitted_offsets`, which earlier releases would ignore."""
+    """Format version 2 has `fitted_offsets`, which earlier releases would ignore.
 
-    max_format_version: ClassVar[int] = 2
+    Version 3 has them with cross_entropy, which the readers of version 2 would ignore.
+    """
+
+    max_format_version: ClassVar[int] = 3
 
     release: Release
     task: TaskSettings
@@ -48,8 +51,9 @@ class PinnedRelease(ConfigFile, frozen=True, kw_only=True):
     @classmethod
     def from_session(cls, session: SessionReply, release: Release) -> "PinnedRelease":
         check_membership(session, release)
+        offsets_format_version = 2 if session.task.is_multilabel else 3
         return cls(
-            format_version=cls.max_format_version if session.fitted_offsets else FORMAT_VERSION,
+            format_version=offsets_format_version if session.fitted_offsets else FORMAT_VERSION,
             release=release,
             task=replace(session.task, finding_offsets=release.finding_offsets),
             label_counts=session.label_counts,
@@ -83,7 +87,9 @@ class PinStore:
         if (path := self.directory / f"{release.digest}.json").exists():
             return read_checked_config(path, PinnedRelease, "delete it to pin the current state")
         pinned = PinnedRelease.from_session(session, release)
-        has_offsets = pinned.task.is_multilabel and release.finding_offsets
+        has_offsets = (
+            release.finding_offsets if pinned.task.is_multilabel else bool(pinned.fitted_offsets)
+        )
         is_state_used = has_offsets or not pinned.input_scaling.is_identity
         if is_state_used and has_later_step(session, release) and not allow_later_steps:
             raise ConfigurationError(

@@ -20,8 +20,8 @@ from cutlayer.clinic.task_description import TaskDescription
 from cutlayer.clinic.tensor_file import (
     FORMAT_VERSION,
     MUON_FORMAT_VERSION,
-    OFFSETS_FORMAT_VERSION,
     decode_tensor_file,
+    get_offsets_format_version,
     is_tensor_file,
     read_tensor_file,
     write_tensor_file,
@@ -219,7 +219,8 @@ class CheckpointStore:
         sections = {f"optimizer.{index}": tensors for index, tensors in state.items()}
         sections["head"] = read_head_state(head)
         version = FORMAT_VERSION if checkpoint.optimizer == "adam" else MUON_FORMAT_VERSION
-        version = OFFSETS_FORMAT_VERSION if checkpoint.fitted_offsets else version
+        if checkpoint.fitted_offsets:
+            version = get_offsets_format_version(checkpoint.description.is_multilabel)
         write_tensor_file(self._head_path, checkpoint, sections, version)
         return self._head_path.stat().st_size
 

@@ -21,7 +21,7 @@ from cutlayer.clinic.running_statistics import discard_initial_statistics
 from cutlayer.clinic.task_description import TaskDescription
 from cutlayer.clinic.tensor_file import (
     FORMAT_VERSION,
-    OFFSETS_FORMAT_VERSION,
+    get_offsets_format_version,
     read_tensor_file,
     write_tensor_file,
 )
@@ -60,7 +60,9 @@ class ModelHeader(msgspec.Struct, frozen=True):
 
     @property
     def format_version(self) -> str:
-        return OFFSETS_FORMAT_VERSION if self.fitted_offsets else FORMAT_VERSION
+        if not self.fitted_offsets:
+            return FORMAT_VERSION
+        return get_offsets_format_version(self.description.is_multilabel)
 
     def replace_views(self, description: TaskDescription) -> "ModelHeader":
         """Return this header with the `clinic.views` of `description`."""

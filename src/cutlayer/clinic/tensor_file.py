@@ -18,10 +18,16 @@ MUON_FORMAT_VERSION = "2"
 """A checkpoint with the state of WhitenedMuon, which release 0.4.0 would load into Adam."""
 OFFSETS_FORMAT_VERSION = "3"
 """A header with `fitted_offsets`, which earlier releases would ignore."""
+SOFTMAX_OFFSETS_FORMAT_VERSION = "4"
+"""The same with cross_entropy, whose offsets the readers of version 3 would ignore."""
 
 Header = TypeVar("Header", bound=msgspec.Struct)
 Sections = dict[str, dict[str, Tensor]]
 """Tensors by section and name. The file's keys are "section/name"."""
+
+
+def get_offsets_format_version(is_multilabel: bool) -> str:
+    return OFFSETS_FORMAT_VERSION if is_multilabel else SOFTMAX_OFFSETS_FORMAT_VERSION
 
 
 def write_tensor_file(
@@ -52,7 +58,12 @@ def is_tensor_file(file: SafetensorsFile) -> bool:
 
 def decode_tensor_file(file: SafetensorsFile, header_type: type[Header]) -> tuple[Header, Sections]:
     path, metadata = file.path, file.metadata
-    versions = (FORMAT_VERSION, MUON_FORMAT_VERSION, OFFSETS_FORMAT_VERSION)
+    versions = (
+        FORMAT_VERSION,
+        MUON_FORMAT_VERSION,
+        OFFSETS_FORMAT_VERSION,
+        SOFTMAX_OFFSETS_FORMAT_VERSION,
+    )
     if (version := metadata.get("format_version")) not in versions:
         raise FormatVersionError(
             f"{path} has format version {version}, not {' or '.join(versions)}; "

@@ -9,11 +9,12 @@ import torch
 from torch import Tensor
 from torch.nn import functional
 
+from cutlayer.model.label_shift import RecentCounts, estimate_prevalences, update_recent_counts
 from cutlayer.protocol.task import Task, TaskSettings, import_function
 
 LabelCounts = tuple[int, ...]
 FittedOffsets = tuple[float, ...]
-"""One logit for each finding, which the servers fit to a client's labels. Empty means all 0."""
+"""One logit for each class, which the servers fit to a client's labels. Empty means all 0."""
 
 TEMPERATURE = 2.0
 MAX_POSITIVE_WEIGHT = 20.0
@@ -51,10 +52,31 @@ class Loss(ABC):
         return outputs
 
     def fit_offsets(
-        self, offsets: FittedOffsets, outputs: Tensor, labels: Tensor, label_counts: LabelCounts
+        self,
+        offsets: FittedOffsets,
+        outputs: Tensor,
+        labels: Tensor,
+        label_counts: LabelCounts,
+        recent_counts: RecentCounts = (),
     ) -> FittedOffsets:
         """Return a client's offsets after a batch for which the tail gave `outputs`."""
         return offsets
+
+    def add_recent_counts(
+        self, recent_counts: RecentCounts, labels: Tensor, label_counts: LabelCounts
+    ) -> RecentCounts:
+        """Return a client's recent counts after a batch, if this loss has a label shift."""
+        return ()
+
+    def add_label_shifts(
+        self,
+        outputs: Tensor,
+        labels: Tensor,
+        recent_counts: RecentCounts,
+        label_counts: LabelCounts,
+    ) -> Tensor:
+        """Return a live batch's `outputs` plus what a change of the client's label mix explains."""
+        return outputs
 
     def adjust_predictions(
         self, outputs: Tensor, label_counts: Sequence[int], fitted_offsets: FittedOffsets = ()
@@ -91,8 +113,58 @@ class Loss(ABC):
 class BuiltinLoss(Loss):
     """A loss whose labels are classes. A class's weight multiplies the loss of its positives."""
 
-    def __init__(self, class_weights: Sequence[float]) -> None:
+    def __init__(self, class_weights: Sequence[float], has_offsets: bool = True) -> None:
         self.class_weights = torch.tensor(class_weights or 1.0, dtype=torch.float32)
+        self._has_offsets = has_offsets
+
+    def add_fitted_offsets(self, outputs: Tensor, offsets: FittedOffsets | Tensor) -> Tensor:
+        if not (self._has_offsets and len(offsets)):
+            return outputs
+        return outputs + torch.as_tensor(offsets).to(outputs)
+
+    def add_recent_counts(
+        self, recent_counts: RecentCounts, labels: Tensor, label_counts: LabelCounts
+    ) -> RecentCounts:
+        if not self._has_offsets:
+            return ()
+        batch_counts = self._split_counts(self.count_labels(labels))
+        return update_recent_counts(recent_counts, batch_counts, self._split_counts(label_counts))
+
+    def add_label_shifts(
+        self,
+        outputs: Tensor,
+        labels: Tensor,
+        recent_counts: RecentCounts,
+        label_counts: LabelCounts,
+    ) -> Tensor:
+        if not (self._has_offsets and recent_counts):
+            return outputs
+        logits = outputs.detach().cpu() - self.class_weights.log()
+        probabilities = self.compute_probabilities(logits, logits.new_tensor(label_counts))
+        is_known = labels.cpu().reshape(len(labels), -1) >= 0
+        predicted = (probabilities * is_known).sum(dim=0) / is_known.sum(dim=0).clamp(min=1)
+        prevalences = estimate_prevalences(
+            recent_counts, self._split_counts(label_counts), predicted
+        )
+        shifts = torch.sub(*self._compute_logits(prevalences))
+        # The logits of a class without positives or without negatives are infinite.
+        return outputs + shifts.nan_to_num(0).to(outputs)
+
+    def _step_offsets(
+        self, offsets: FittedOffsets, gradients: Tensor, curvatures: Tensor, label_totals: Tensor
+    ) -> FittedOffsets:
+        """With `curvatures`, a large batch takes at most a Newton step."""
+        rates = MAX_OFFSET_RATE / (1 + label_totals / OFFSET_DECAY_LABEL_COUNT)
+        changes = (-gradients / (curvatures + 1 / rates.clamp(min=MIN_OFFSET_RATE))).clamp(-1, 1)
+        fitted = self.add_fitted_offsets(changes, offsets)
+        return tuple(fitted.clamp(-MAX_FITTED_OFFSET, MAX_FITTED_OFFSET).tolist())
+
+    @abstractmethod
+    def _split_counts(self, label_counts: Sequence[int]) -> Tensor:
+        """Return the positives and the negatives of each class, as float64 (2, classes)."""
+
+    @abstractmethod
+    def _compute_logits(self, probabilities: Tensor) -> Tensor: ...
 
     @abstractmethod
     def compute_probabilities(self, outputs: Tensor, label_counts: Tensor) -> Tensor:
@@ -115,6 +187,30 @@ class CrossEntropyLoss(BuiltinLoss):
 
     def count_labels(self, labels: Tensor) -> list[int]:
         return torch.bincount(labels, minlength=self._class_count).tolist()
+
+    def fit_offsets(
+        self,
+        offsets: FittedOffsets,
+        outputs: Tensor,
+        labels: Tensor,
+        label_counts: LabelCounts,
+        recent_counts: RecentCounts = (),
+    ) -> FittedOffsets:
+        """A class with a count of 0 has no probability, so its offset stays 0."""
+        counts = outputs.new_tensor(label_counts)
+        outputs = self.add_fitted_offsets(outputs, offsets)
+        outputs = self.add_label_shifts(outputs, labels, recent_counts, label_counts)
+        probabilities = self.compute_probabilities(outputs, counts)
+        weights = self.class_weights[labels]
+        gradients = weights @ (probabilities - functional.one_hot(labels, self._class_count))
+        # Twice the diagonal bounds the Hessian of a softmax.
+        curvatures = 2 * weights @ (probabilities * (1 - probabilities))
+        return self._step_offsets(offsets, gradients, curvatures, counts.sum())
+
+    def adjust_predictions(
+        self, outputs: Tensor, label_counts: Sequence[int], fitted_offsets: FittedOffsets = ()
+    ) -> Tensor:
+        return self.add_fitted_offsets(outputs, fitted_offsets)
 
     def compute_probabilities(self, outputs: Tensor, label_counts: Tensor) -> Tensor:
         logits = self.add_offset(outputs, label_counts)
@@ -158,6 +254,13 @@ class CrossEntropyLoss(BuiltinLoss):
         log_counts = label_counts.log1p().masked_fill(label_counts == 0, math.log(zero_pseudocount))
         return outputs + log_counts.log_softmax(dim=-1)
 
+    def _split_counts(self, label_counts: Sequence[int]) -> Tensor:
+        positives = torch.tensor(label_counts, dtype=torch.float64)
+        return torch.stack([positives, positives.sum() - positives])
+
+    def _compute_logits(self, probabilities: Tensor) -> Tensor:
+        return probabilities.log()
+
 
 class MultilabelLoss(BuiltinLoss):
     """Binary cross-entropy, averaged over known labels.
@@ -173,9 +276,8 @@ class MultilabelLoss(BuiltinLoss):
         class_weights: Sequence[float] = (),
         finding_offsets: bool = False,
     ) -> None:
-        super().__init__(class_weights)
+        super().__init__(class_weights, finding_offsets)
         self._max_positive_weight = MAX_POSITIVE_WEIGHT if balance_labels else 1.0
-        self._has_offsets = finding_offsets
 
     def add_offset(self, outputs: Tensor, label_counts: Tensor) -> Tensor:
         if not self._has_offsets:
@@ -183,13 +285,13 @@ class MultilabelLoss(BuiltinLoss):
         positives, negatives = (label_counts + OFFSET_PSEUDOCOUNT).chunk(2, dim=-1)
         return outputs + (positives / negatives).log()
 
-    def add_fitted_offsets(self, outputs: Tensor, offsets: FittedOffsets | Tensor) -> Tensor:
-        if not (self._has_offsets and len(offsets)):
-            return outputs
-        return outputs + torch.as_tensor(offsets).to(outputs)
-
     def fit_offsets(
-        self, offsets: FittedOffsets, outputs: Tensor, labels: Tensor, label_counts: LabelCounts
+        self,
+        offsets: FittedOffsets,
+        outputs: Tensor,
+        labels: Tensor,
+        label_counts: LabelCounts,
+        recent_counts: RecentCounts = (),
     ) -> FittedOffsets:
         """The log odds suffice only if all clients' positives, and their negatives, look alike.
 
@@ -198,18 +300,18 @@ class MultilabelLoss(BuiltinLoss):
         if not self._has_offsets:
             return offsets
         counts = outputs.new_tensor(label_counts)
-        probabilities = self.add_offset(self.add_fitted_offsets(outputs, offsets), counts).sigmoid()
+        outputs = self.add_fitted_offsets(outputs, offsets)
+        outputs = self.add_label_shifts(outputs, labels, recent_counts, label_counts)
+        probabilities = self.add_offset(outputs, counts).sigmoid()
         weights = torch.where(labels == 1, self.class_weights, 1)
         # Any other weights than those of `compute` would drive the offset and the tail apart.
-        is_fitted = _find_trained_findings(counts) & ~_find_selected_findings(labels, counts)
+        is_fitted = _find_trained_findings(counts)
+        if not recent_counts:
+            is_fitted &= ~_find_selected_findings(labels, counts)
         weights = weights * (labels >= 0) * is_fitted
         gradients = (weights * (probabilities - labels)).sum(dim=0)
-        # With the curvature, a large batch takes at most a Newton step.
         curvatures = (weights * probabilities * (1 - probabilities)).sum(dim=0)
-        rates = MAX_OFFSET_RATE / (1 + counts.view(2, -1).sum(dim=0) / OFFSET_DECAY_LABEL_COUNT)
-        changes = (-gradients / (curvatures + 1 / rates.clamp(min=MIN_OFFSET_RATE))).clamp(-1, 1)
-        fitted = self.add_fitted_offsets(changes, offsets)
-        return tuple(fitted.clamp(-MAX_FITTED_OFFSET, MAX_FITTED_OFFSET).tolist())
+        return self._step_offsets(offsets, gradients, curvatures, counts.view(2, -1).sum(dim=0))
 
     def adjust_predictions(
         self, outputs: Tensor, label_counts: Sequence[int], fitted_offsets: FittedOffsets = ()
@@ -274,11 +376,18 @@ class MultilabelLoss(BuiltinLoss):
         positives, negatives = (label_counts + 1).chunk(2, dim=-1)
         return (negatives / positives).clamp(1.0, self._max_positive_weight)
 
+    def _split_counts(self, label_counts: Sequence[int]) -> Tensor:
+        return torch.tensor(label_counts, dtype=torch.float64).view(2, -1)
+
+    def _compute_logits(self, probabilities: Tensor) -> Tensor:
+        return probabilities.logit()
+
 
 def _find_selected_findings(labels: Tensor, label_counts: Tensor) -> Tensor:
     """Return which findings have one value in all `labels`, unlike a random sample of the client.
 
     Such a batch is sorted or a supplement of one class, so it says nothing about calibration.
+    Once a client's recent counts are tracked, its label shift explains that batch instead.
     """
     batch_counts = torch.stack([labels == 1, labels == 0]).sum(dim=1)
     frequencies = functional.normalize(label_counts.view(2, -1), 1, dim=0)

@@ -21,6 +21,7 @@ API_PREFIX = "/v1"
 RECEIPT_HEADER = "Cutlayer-Receipt"
 ACKNOWLEDGED_HEADER = "Cutlayer-Acknowledged"
 FIT_OFFSETS_HEADER = "Cutlayer-Fit-Offsets"
+FIT_SOFTMAX_OFFSETS_HEADER = "Cutlayer-Fit-Softmax-Offsets"
 RATE_HEADER = "Cutlayer-Max-Bytes-Per-Second"
 PROGRESS_BACKOFF_HEADER = "Cutlayer-Progress-Backoff"
 DOWNLOAD_ID_HEADER = "Cutlayer-Download-Id"
@@ -112,7 +113,8 @@ class SessionReply(msgspec.Struct, frozen=True):
     `last_batch_index` is the number of all clients' batches up to this client's last step.
     `recovery_number` is the first version after the latest `cutlayer recover`, or 0.
     `recovery_numbers` are those of all recoveries that led to `version`, if the server sends them.
-    `fitted_offsets` are added to the tail's outputs for this client, with `task.finding_offsets`.
+    `fitted_offsets` are added to the tail's outputs for this client, except in a multilabel task
+    without `task.finding_offsets`.
     """
 
     name: str

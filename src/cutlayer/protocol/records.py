@@ -88,6 +88,7 @@ class LedgerEntry(msgspec.Struct, frozen=True, gc=False, forbid_unknown_fields=T
 
     `batch_index` is the number of batches of all clients merged up to that step. `recent_digests`
     joins the short digests of the latest steps, oldest first; in a delta, only of that round's.
+    `recent_counts` is described in `model/label_shift.py`.
     """
 
     step_id: int = 0
@@ -101,6 +102,7 @@ class LedgerEntry(msgspec.Struct, frozen=True, gc=False, forbid_unknown_fields=T
     recent_digests: bytes = b""
     input_scaling: InputScaling | None = None
     fitted_offsets: tuple[float, ...] | msgspec.UnsetType = msgspec.UNSET
+    recent_counts: tuple[float, ...] | msgspec.UnsetType = msgspec.UNSET
 
     def get_fitted_offsets(self) -> tuple[float, ...]:
         return self.fitted_offsets or ()

@@ -19,10 +19,14 @@ from cutlayer.protocol.records import (
     LedgerEntry,
     find_short_digest,
 )
+from cutlayer.protocol.task import Task
 from cutlayer.state.version import Version
 
 EMPTY_ENTRY = LedgerEntry()
 FITTED_OFFSETS_FEATURE_LEVEL = 4
+RECENT_COUNTS_FEATURE_LEVEL = SOFTMAX_OFFSETS_FEATURE_LEVEL = 5
+MIN_TRAINED_BATCH_COUNT = 32
+"""A client whose first step follows this many batches joins a trained tail."""
 MIN_REFERENCE_CLIENT_COUNT = 3
 MAX_REFERENCE_CLIENT_COUNT = 255
 
@@ -44,6 +48,7 @@ class Step(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     input_scaling: InputScaling | None = None
     admitted_version: int | msgspec.UnsetType = msgspec.UNSET
     fitted_offsets: tuple[float, ...] | msgspec.UnsetType = msgspec.UNSET
+    recent_counts: tuple[float, ...] | msgspec.UnsetType = msgspec.UNSET
 
 
 def is_admission_outdated(step: Step, version: Version) -> bool:
@@ -117,6 +122,23 @@ def record_step(
         recent_digests=round_digests + step.digest[:SHORT_DIGEST_SIZE],
         input_scaling=step.input_scaling,
         fitted_offsets=step.fitted_offsets,
+        recent_counts=step.recent_counts,
+    )
+
+
+def can_fit_offsets(entry: LedgerEntry, version: Version, task: Task) -> bool:
+    """With a softmax, only a joiner with a frozen head gets offsets.
+
+    A trained head learns them by itself, and the earliest clients' predictions equal an export's.
+    """
+    if task.task.is_multilabel:
+        return version.feature_level >= FITTED_OFFSETS_FEATURE_LEVEL
+    return bool(entry.fitted_offsets) or (
+        version.feature_level >= SOFTMAX_OFFSETS_FEATURE_LEVEL
+        and task.clinic.freeze_head
+        and task.task.balance_labels
+        and not entry.sample_count
+        and version.batch_count >= MIN_TRAINED_BATCH_COUNT
     )
 
 

@@ -9,7 +9,7 @@ import msgspec
 
 from cutlayer.protocol.task import Task, convert_task
 
-SUPPORTED_FEATURE_LEVEL = 4
+SUPPORTED_FEATURE_LEVEL = 5
 """A release that adds a message, field or task key raises this, and uses the addition only once
 `Version.feature_level` has reached it. Until then a new field stays `msgspec.UNSET`."""
 _FORMAT_KEY = "format"

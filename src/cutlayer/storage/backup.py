@@ -27,7 +27,7 @@ from cutlayer.state.version import Tensors, Version
 from cutlayer.system.buffers import Buffer, encode_parts, join_parts
 from cutlayer.tail.merge import get_state_sizes
 
-FORMAT_VERSION = 5
+FORMAT_VERSION = 6
 _MAGIC = b"cutlayer backup\n"
 _HEADER = struct.Struct(f">{len(_MAGIC)}sI32s")
 """Magic, format version, and the BLAKE3 digest of the content."""

@@ -15,6 +15,7 @@ from torch import Tensor
 from torch.nn import functional
 
 from cutlayer.model.input_scaling import scale_activations
+from cutlayer.model.label_shift import RecentCounts
 from cutlayer.model.layout import FlatArray
 from cutlayer.model.losses import BuiltinLoss, FittedOffsets, LabelCounts, create_loss
 from cutlayer.model.normalization import find_extreme_rows, uses_batch_statistics
@@ -48,7 +49,10 @@ Result = TypeVar("Result")
 
 @dataclass(frozen=True)
 class StepInput:
-    """A live batch, and its client's state before it. See InputScaler for `reference_rms`."""
+    """A live batch, and its client's state before it. See InputScaler for `reference_rms`.
+
+    `recent_counts` is None for a client whose label shift is not tracked.
+    """
 
     batch: Batch
     label_counts: LabelCounts = ()
@@ -56,13 +60,14 @@ class StepInput:
     reference_rms: float = 0.0
     fitted_offsets: FittedOffsets = ()
     should_fit_offsets: bool = False
+    recent_counts: RecentCounts | None = None
 
 
 @dataclass(frozen=True)
 class StepOutput:
     """`gradient` is that of the activations, never clipped, or None with `clinic.freeze_head`.
 
-    `label_counts`, `scaling` and `fitted_offsets` include the batch. `outputs` are the tail's own,
+    Both counts, `scaling` and `fitted_offsets` include the batch. `outputs` are the tail's own,
     before the local step. They are None with a custom loss, which has `replay_targets` instead, if
     they can be derived.
     """
@@ -75,6 +80,7 @@ class StepOutput:
     outputs: Tensor | None = field(compare=False)
     replay_targets: Tensor | None = field(compare=False)
     fitted_offsets: FittedOffsets = ()
+    recent_counts: RecentCounts = ()
 
 
 @dataclass(frozen=True)
@@ -264,14 +270,21 @@ class Replica:
         label_counts: LabelCounts,
         scaling: InputScaling | None = None,
         fitted_offsets: FittedOffsets = (),
+        recent_counts: RecentCounts = (),
     ) -> StepOutput:
         """Return a duplicate's gradient on the committed weights, and change nothing.
 
-        The batch was applied before, so `label_counts` are taken to include it already.
+        The batch was applied before, so both counts are taken to include it already.
         """
         # A constraint may write only weights that training has moved out of its range.
         with self.committed.preserve_buffers(copies_all_parameters=True):
-            step = StepInput(batch, label_counts, scaling, fitted_offsets=fitted_offsets)
+            step = StepInput(
+                batch,
+                label_counts,
+                scaling,
+                fitted_offsets=fitted_offsets,
+                recent_counts=recent_counts,
+            )
             return self._compute_gradients([step], None, is_duplicate=True)[0][0]
 
     @_retry_in_float32
@@ -375,13 +388,17 @@ class Replica:
         model = self.committed if is_duplicate else self._local
         in_float32 = is_duplicate and self._predicts_in_float32
         needs_gradient = not self._task.clinic.freeze_head
-        inputs, batches, labels, label_counts = [], [], [], []
+        inputs, batches, labels, label_counts, recent_counts = [], [], [], [], []
         for step in steps:
             activations, counts = step.batch.activations, step.label_counts
             if step.batch.labels is None:
                 raise InvalidBatchError("labels is missing; a training step needs labels")
             if not (is_duplicate and counts):
                 counts = self._loss.add_label_counts(counts, step.batch.labels)
+            recent = step.recent_counts
+            if recent is not None and not is_duplicate:
+                recent = self._loss.add_recent_counts(recent, step.batch.labels, counts)
+            recent_counts.append(recent or ())
             activations = activations.float() if in_float32 else activations
             inputs.append(activations.detach().requires_grad_(needs_gradient))
             batches.append(scale_activations(inputs[-1], step.scaling))
@@ -412,6 +429,9 @@ class Replica:
             offsets = [step.fitted_offsets for step in steps]
             tail_outputs = outputs
             outputs = list(map(self._loss.add_fitted_offsets, outputs, offsets))
+            outputs = list(
+                map(self._loss.add_label_shifts, outputs, labels, recent_counts, label_counts)
+            )
             count_tensors = [
                 torch.tensor(counts, dtype=torch.float32, device=self._device)
                 for counts in label_counts
@@ -452,17 +472,24 @@ class Replica:
                 step.scaling,
                 output,
                 targets.get(index),
-                self._fit_offsets(step, output, counts),
+                self._fit_offsets(step, output, counts, recent_counts[index]),
+                recent_counts[index],
             )
             for index, (step, gradient, loss, counts, output) in enumerate(columns)
         ], stacks
 
     def _fit_offsets(
-        self, step: StepInput, outputs: Tensor | None, label_counts: LabelCounts
+        self,
+        step: StepInput,
+        outputs: Tensor | None,
+        label_counts: LabelCounts,
+        recent_counts: RecentCounts,
     ) -> FittedOffsets:
         if not step.should_fit_offsets or outputs is None or step.batch.labels is None:
             return step.fitted_offsets
-        return self._loss.fit_offsets(step.fitted_offsets, outputs, step.batch.labels, label_counts)
+        return self._loss.fit_offsets(
+            step.fitted_offsets, outputs, step.batch.labels, label_counts, recent_counts
+        )
 
     def _prepare_replay(self, replay: ReplayBatch) -> tuple[Tensor, Tensor]:
         """Return activations and row weights with which no extreme row affects the others."""

@@ -6,7 +6,7 @@ import torch
 from cutlayer import Client
 from cutlayer.bench.cluster.local import LocalCluster, wait_until
 from cutlayer.client.steps import window
-from cutlayer.state.ledger import FITTED_OFFSETS_FEATURE_LEVEL
+from cutlayer.state.ledger import RECENT_COUNTS_FEATURE_LEVEL
 from tests.admin.harness import read_backup, run_command
 
 TASK = """
@@ -38,7 +38,7 @@ def cluster(tmp_path_factory):
     (directory / "task.toml").write_text(TASK)
     (directory / "identity.py").write_text(TAIL)
     with LocalCluster(directory, 1, directory / "task.toml") as cluster:
-        wait_until(lambda: cluster.admin.get_status().feature_level >= FITTED_OFFSETS_FEATURE_LEVEL)
+        wait_until(lambda: cluster.admin.get_status().feature_level >= RECENT_COUNTS_FEATURE_LEVEL)
         yield cluster
 
 
@@ -64,6 +64,21 @@ def test_predictions_and_gradients_include_the_offsets_after_a_restart(cluster):
             assert client.get_session().fitted_offsets == (offset,)
             result = client.train_step(ACTIVATIONS, LABELS, step_id=step_id)
             torch.testing.assert_close(result.gradient, expected_gradient)
+
+
+def test_rise_of_prevalence_changes_the_gradient_but_not_the_offset(cluster):
+    rare, common = ((torch.arange(32) < count).float()[:, None] for count in (1, 16))
+    activations = torch.zeros(32, 1)
+    with join_client(cluster, "shifted") as client:
+        for labels in [rare] * 100 + [common] * 20:
+            client.submit_step(activations, labels)
+        client.flush()
+        assert client.get_session().fitted_offsets == pytest.approx((0,), abs=0.2)
+        cluster.kill(0)
+        cluster.start(0)
+        for step_id in (120, 121):
+            result = client.train_step(activations, common, step_id=step_id)
+            assert result.gradient.sum() == pytest.approx(0, abs=0.05)
 
 
 def test_pending_steps_fit_the_same_offsets_as_acknowledged_ones(cluster):
@@ -96,4 +111,6 @@ def test_leave_erases_the_offsets(cluster, tmp_path):
     with join_client(cluster, "leaver") as client:
         assert train_steps(client, 1)
         client.leave()
-    assert not read_backup(cluster, tmp_path / "backup").version.ledger["leaver"].fitted_offsets
+    entry = read_backup(cluster, tmp_path / "backup").version.ledger["leaver"]
+    assert not entry.fitted_offsets
+    assert not entry.recent_counts

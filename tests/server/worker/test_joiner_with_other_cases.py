@@ -2,6 +2,7 @@
 
 import pytest
 import torch
+from safetensors.torch import save_file
 
 from cutlayer import Client
 from cutlayer.bench.cluster.local import LocalCluster, wait_until
@@ -11,7 +12,6 @@ FEATURE_COUNT = 1024
 """The features outnumber the cached rows, so the tail can memorize those."""
 TASK = f"""
 merge = {{rule = "sum", learning_rate = 0.02, local_learning_rate = 0.02}}
-clinic = {{wire_format = "float32"}}
 [task]
 tail = "linear:build_tail"
 activation_shape = [{FEATURE_COUNT}]
@@ -43,8 +43,9 @@ def draw_rows(generator, row_count, is_joiner, separation, site_distance):
 
 MULTILABEL = 'loss = "multilabel"\nclass_count = 1'
 SOFTMAX = 'loss = "cross_entropy"\nclass_count = 2'
+FROZEN_HEAD = 'head = "own:build_head"\nhead_weights = "head.safetensors"\nfreeze_head = true'
 OVERLAP_MARK = pytest.mark.xfail(reason="the specificity falls to about 0.82", strict=True)
-SOFTMAX_MARK = pytest.mark.xfail(reason="cross_entropy has no fitted offsets", strict=True)
+SOFTMAX_MARK = pytest.mark.xfail(reason="no fitted offsets without freeze_head", strict=True)
 
 
 @pytest.mark.parametrize(
@@ -67,9 +68,19 @@ SOFTMAX_MARK = pytest.mark.xfail(reason="cross_entropy has no fitted offsets", s
     ],
 )
 def test_absent_client_keeps_its_sensitivity(tmp_path, settings, distances):
+    check_recalls(tmp_path, settings, distances)
+
+
+def test_absent_client_keeps_its_sensitivity_with_cross_entropy_and_frozen_heads(tmp_path):
+    save_file({"weight": torch.ones(1)}, tmp_path / "head.safetensors")
+    check_recalls(tmp_path, SOFTMAX, (1, 0), FROZEN_HEAD)
+
+
+def check_recalls(tmp_path, settings, distances, clinic_settings=""):
     is_softmax, generator = "cross_entropy" in settings, torch.Generator().manual_seed(0)
     task = TASK.replace("build_tail", "build_softmax_tail") if is_softmax else TASK
-    (tmp_path / "task.toml").write_text(task + settings)
+    clinic_table = f'\n[clinic]\nwire_format = "float32"\n{clinic_settings}'
+    (tmp_path / "task.toml").write_text(task + settings + clinic_table)
     (tmp_path / "linear.py").write_text(TAIL)
 
     def train_steps(client, step_count, is_joiner):

@@ -258,7 +258,11 @@ def _fit_to_export(
         checkpoint, is_current = _update_from_ledger(checkpoint, run.state, proxy)
         lost_update_count = store.read_last_sent_step_id() - checkpoint.step_id
         has_outdated_counts = not is_current and lost_update_count > MAX_INTERRUPTED_STEP_COUNT
-        if not is_current and description.is_multilabel and description.task.finding_offsets:
+        task = description.task
+        has_offsets = (
+            task.finding_offsets if task.is_multilabel else bool(checkpoint.fitted_offsets)
+        )
+        if has_offsets and not is_current:
             click.echo(
                 "The head's fitted offsets are from before its last steps. For the current ones, "
                 "run this command while a server is reachable, and before `leave`",

@@ -31,6 +31,7 @@ from cutlayer.protocol import errors
 from cutlayer.protocol.api import (
     ACKNOWLEDGED_HEADER,
     FIT_OFFSETS_HEADER,
+    FIT_SOFTMAX_OFFSETS_HEADER,
     BatchResult,
     EarlyResult,
     SessionReply,
@@ -304,7 +305,8 @@ class StepWindow:
             self._close_stream()
             if await self._acknowledge_committed_steps(attempt):
                 return
-            headers = self._session.get_receipt_headers() | {FIT_OFFSETS_HEADER: "true"}
+            offset_headers = {FIT_OFFSETS_HEADER: "true", FIT_SOFTMAX_OFFSETS_HEADER: "true"}
+            headers = self._session.get_receipt_headers() | offset_headers
             if is_known_duplicate:
                 headers[ACKNOWLEDGED_HEADER] = "true"
             stream = self._stream = StepStream(attempt.connection, headers, step.key.step_id)

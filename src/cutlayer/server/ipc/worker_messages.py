@@ -114,6 +114,7 @@ class Admitted(_WorkerMessage, frozen=True):
     move_to: int | None
     reference_scaling: InputScaling | None = None  # Only if `entry` has no scaling.
     can_store_offsets: bool = False
+    can_store_recent_counts: bool = False
 
 
 class Failed(_WorkerMessage, frozen=True):

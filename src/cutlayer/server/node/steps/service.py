@@ -28,7 +28,12 @@ from cutlayer.server.node.steps.receipts import create_receipt, read_receipt
 from cutlayer.server.node.steps.routing import Gauges, LoadBalancer
 from cutlayer.server.node.steps.statistics import StepStatistics
 from cutlayer.server.node.supervision.worker_pool import WorkerHandle, WorkerPool
-from cutlayer.state.ledger import EMPTY_ENTRY, FITTED_OFFSETS_FEATURE_LEVEL, find_reference_scaling
+from cutlayer.state.ledger import (
+    EMPTY_ENTRY,
+    RECENT_COUNTS_FEATURE_LEVEL,
+    can_fit_offsets,
+    find_reference_scaling,
+)
 from cutlayer.state.version import Tensors, Version
 from cutlayer.tail.merge import MergeRule
 
@@ -226,9 +231,17 @@ class StepService:
             move_to = self.router.choose_move(client, worker.index, workers, self._serving_peers)
         entry = answer.version.ledger.get(client, EMPTY_ENTRY)
         reference = None if entry.input_scaling else find_reference_scaling(answer.version.ledger)
-        can_store_offsets = answer.version.feature_level >= FITTED_OFFSETS_FEATURE_LEVEL
+        feature_level = answer.version.feature_level
         worker.channel.send(
-            Admitted(request.request_id, is_new, entry, move_to, reference, can_store_offsets)
+            Admitted(
+                request.request_id,
+                is_new,
+                entry,
+                move_to,
+                reference,
+                can_store_offsets=can_fit_offsets(entry, answer.version, self._pool.task),
+                can_store_recent_counts=feature_level >= RECENT_COUNTS_FEATURE_LEVEL,
+            )
         )
 
     def _publish_version(self, publish: actions.Publish) -> None:

@@ -128,6 +128,10 @@ class WorkerPool:
     def find_worker(self, request_id: int) -> WorkerHandle | None:
         return self.workers.get(request_id >> REQUEST_ID_BITS)
 
+    @property
+    def task(self) -> Task:
+        return self._task.task
+
     def set_task(self, task: Task) -> None:
         self._task = TaskUpdate(task, self._task.code_digest)
         for worker in self.workers.values():

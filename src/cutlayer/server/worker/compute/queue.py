@@ -12,6 +12,7 @@ from typing import TypeVar
 import torch
 from msgspec import UNSET
 
+from cutlayer.model.label_shift import RecentCounts
 from cutlayer.model.layout import FlatArray
 from cutlayer.model.losses import FittedOffsets, LabelCounts
 from cutlayer.protocol.errors import InvalidBatchError, UnavailableError
@@ -133,12 +134,19 @@ class ComputeQueue:
         *,
         fitted_offsets: FittedOffsets = (),
         should_fit_offsets: bool = False,
+        recent_counts: RecentCounts | None = None,
         finish_tag: float = 0.0,
     ) -> tuple[StepOutput, Step]:
         """Take the local step, and hand its gradient to the node."""
         row_count = len(batch.activations)
         inputs = StepInput(
-            batch, label_counts, scaling, reference_rms, fitted_offsets, should_fit_offsets
+            batch,
+            label_counts,
+            scaling,
+            reference_rms,
+            fitted_offsets,
+            should_fit_offsets,
+            recent_counts,
         )
         queued = _QueuedStep(row_count, request, client, step_id, inputs)
         try:
@@ -295,6 +303,7 @@ class ComputeQueue:
             time=time.time(),
             input_scaling=output.scaling,
             fitted_offsets=output.fitted_offsets or UNSET,
+            recent_counts=output.recent_counts or UNSET,
         )
         self._slots.add_step(queued.request.request_id, step)
         queued.result.set_result((output, step))

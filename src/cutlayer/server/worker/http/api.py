@@ -64,7 +64,14 @@ class HttpApi:
             require_role(identity, "client")
             was_acknowledged = request.headers.get(api.ACKNOWLEDGED_HEADER) == "true"
             applies_offsets = request.headers.get(api.FIT_OFFSETS_HEADER) == "true"
-            caller = Caller(identity, _get_receipt(request), was_acknowledged, applies_offsets)
+            applies_softmax_offsets = request.headers.get(api.FIT_SOFTMAX_OFFSETS_HEADER) == "true"
+            caller = Caller(
+                identity,
+                _get_receipt(request),
+                was_acknowledged,
+                applies_offsets,
+                applies_softmax_offsets,
+            )
             self._batches.record_caller(caller)
             if request.path == _STREAM_PATH:
                 _send_continue(request)

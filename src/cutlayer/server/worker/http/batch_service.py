@@ -54,12 +54,14 @@ class Caller:
     """What a request's certificate and headers say of its client.
 
     Only a client that `applies_offsets` to releases and exports gets fitted offsets.
+    With cross_entropy, `applies_softmax_offsets` says so.
     """
 
     identity: Identity
     receipt: str
     was_acknowledged: bool
     applies_offsets: bool = False
+    applies_softmax_offsets: bool = False
 
 
 @dataclass(eq=False)
@@ -81,6 +83,7 @@ class BatchJob:
     entry: LedgerEntry = EMPTY_ENTRY
     reference_scaling: InputScaling | None = None
     should_fit_offsets: bool = False
+    should_track_shift: bool = False
     has_trained: bool = False
     cache_rows: Selection | None = None
     loss: float = 0.0
@@ -239,7 +242,12 @@ class BatchService:
             raise errors.UnavailableError("not applied: the task's settings have just changed")
         job.entry, job.move_to = admitted.entry, admitted.move_to
         job.reference_scaling = admitted.reference_scaling
-        job.should_fit_offsets = admitted.can_store_offsets and job.caller.applies_offsets
+        caller, is_multilabel = job.caller, self._settings.is_multilabel
+        applies_offsets = (
+            caller.applies_offsets if is_multilabel else caller.applies_softmax_offsets
+        )
+        job.should_fit_offsets = admitted.can_store_offsets and applies_offsets
+        job.should_track_shift = admitted.can_store_recent_counts and job.should_fit_offsets
         with _report_lack_of_memory(errors.OutcomeUnknownError, "outcome unknown"):
             if admitted.is_new:
                 return await self._train_batch(job, batch, previous), self._link.version
@@ -306,6 +314,7 @@ class BatchService:
                 job.reference_scaling.expected_rms if job.reference_scaling else 0.0,
                 fitted_offsets=job.entry.get_fitted_offsets(),
                 should_fit_offsets=job.should_fit_offsets,
+                recent_counts=(job.entry.recent_counts or ()) if job.should_track_shift else None,
                 finish_tag=job.credit.finish_tag,
             )
         except BaseException:
@@ -350,6 +359,7 @@ class BatchService:
             label_counts=job.entry.label_counts,
             scaling=scaling,
             fitted_offsets=job.entry.get_fitted_offsets(),
+            recent_counts=job.entry.recent_counts or (),
         )
         output, version = await self._queue.run_committed(
             row_count, recompute, is_retryable=True, finish_tag=finish_tag
