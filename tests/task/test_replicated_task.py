@@ -37,7 +37,7 @@ def run_configure(cluster, *assignments):
 def test_feature_level_rises_to_what_all_servers_support(cluster):
     wait_until(lambda: cluster.admin.get_status().feature_level == 5)
     servers = cluster.admin.get_status().servers
-    assert [server.supported_feature_level for server in servers] == [4, 4, 4]
+    assert [server.supported_feature_level for server in servers] == [5, 5, 5]
 
 
 def test_configure_reaches_the_merge_the_workers_and_the_session(cluster):

@@ -51,14 +51,15 @@ class PinnedRelease(ConfigFile, frozen=True, kw_only=True):
     @classmethod
     def from_session(cls, session: SessionReply, release: Release) -> "PinnedRelease":
         check_membership(session, release)
+        offsets = session.get_release_offsets(release)
         offsets_format_version = 2 if session.task.is_multilabel else 3
         return cls(
-            format_version=offsets_format_version if session.fitted_offsets else FORMAT_VERSION,
+            format_version=offsets_format_version if offsets else FORMAT_VERSION,
             release=release,
             task=replace(session.task, finding_offsets=release.finding_offsets),
             label_counts=session.label_counts,
             input_scaling=session.get_input_scaling() or InputScaling(),
-            fitted_offsets=session.fitted_offsets,
+            fitted_offsets=offsets,
         )
 
     def scale_activations(self, activations: Tensor) -> Tensor:

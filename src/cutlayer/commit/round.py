@@ -2,6 +2,7 @@
 
 from collections.abc import Sequence
 
+from msgspec import UNSET
 from msgspec.structs import replace
 
 from cutlayer.commit.actions import CachePolicy, MergeResult
@@ -10,6 +11,7 @@ from cutlayer.protocol.cache_records import CacheCommand
 from cutlayer.protocol.records import LedgerEntry
 from cutlayer.state.ledger import EMPTY_ENTRY, record_step
 from cutlayer.state.registry import RegistryChanges
+from cutlayer.state.restored_offsets import restore_offsets
 from cutlayer.state.task_state import TaskCommand, find_feature_level, find_new_task
 from cutlayer.state.version import (
     Cursor,
@@ -62,6 +64,15 @@ def merge_round(
         index, key = min(version.escrow_keys.items())
         registry.escrow_keys[index] = replace(key, generation=key.generation + 1)
 
+    if registry.backup_number is not None and registry.restored_offsets is not UNSET:
+        releases = registry.releases or version.get_releases()
+        for name, entry in (version.ledger | ledger).items():
+            if entry.fitted_offsets:  # A leaver has none.
+                offsets = registry.restored_offsets.get(name, ())
+                ledger[name] = replace(
+                    restore_offsets(entry, offsets, registry.backup_number, releases),
+                    recent_digests=ledger.get(name, EMPTY_ENTRY).recent_digests,
+                )
     for name, record in registry.clients.items():
         if record.state == "left":
             # Only the last step ID outlives a leave: the rest derives from the client's data.

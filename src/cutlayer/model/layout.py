@@ -23,6 +23,7 @@ MATRIX_LAYERS = (nn.Linear, nn.Conv1d, nn.Conv2d, nn.Conv3d)
 INPUT_GAIN_KEY = "cutlayer_input_gain"
 """One clinic's gain, in an offline model or an export of release 0.4.0. It is not the tail's."""
 EXPORT_FORMAT_KEY, EXPORT_FORMAT_VERSION = "export_format", "2"
+RESTORED_VERSION_KEY = "restored_version"
 """An export without this metadata may have the median client's scaling folded into its weights."""
 
 

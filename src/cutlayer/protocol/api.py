@@ -12,7 +12,14 @@ from cutlayer.protocol.cache_records import CacheHealth, ErasureReport
 from cutlayer.protocol.operations import VersionNumber
 from cutlayer.protocol.public_files import PublicFiles
 from cutlayer.protocol.quality import ClientQuality, NetworkQuality
-from cutlayer.protocol.records import ClientName, ClientState, InputScaling, ServerAddress
+from cutlayer.protocol.records import (
+    ClientName,
+    ClientState,
+    InputScaling,
+    ReleaseOffsets,
+    Restore,
+    ServerAddress,
+)
 from cutlayer.protocol.releases import Release
 from cutlayer.protocol.scores import CacheScore
 from cutlayer.protocol.task import ClinicSettings, TaskSettings, WireFormat
@@ -139,11 +146,18 @@ class SessionReply(msgspec.Struct, frozen=True):
     recovery_number: int = 0
     fitted_offsets: tuple[float, ...] = ()
     recovery_numbers: tuple[int, ...] | None = None
+    release_offsets: tuple[ReleaseOffsets, ...] = ()
+    restores: tuple[Restore, ...] = ()
 
     def __post_init__(self) -> None:
         if self.wire_format:
             clinic = msgspec.structs.replace(self.clinic, wire_format=self.wire_format)
             msgspec.structs.force_setattr(self, "clinic", clinic)
+
+    def get_release_offsets(self, release: Release) -> tuple[float, ...]:
+        """Return `fitted_offsets`, unless a restore has replaced those of `release`."""
+        kept = (each for each in self.release_offsets if release.version in each.versions)
+        return next(kept, self).fitted_offsets
 
     def get_input_scaling(self) -> InputScaling | None:
         """Return None after a leave, which erases the scaling, or from a server of 0.4.0."""

@@ -83,6 +83,13 @@ class InputScaling(
         return self.gain == 1 and not self.channels
 
 
+class ReleaseOffsets(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """A client's offsets for the releases of `versions`, which a restore has rolled back."""
+
+    versions: tuple[int, ...]
+    fitted_offsets: tuple[float, ...]
+
+
 class LedgerEntry(msgspec.Struct, frozen=True, gc=False, forbid_unknown_fields=True):
     """A client's last merged step, and totals over all its steps.
 
@@ -103,6 +110,7 @@ class LedgerEntry(msgspec.Struct, frozen=True, gc=False, forbid_unknown_fields=T
     input_scaling: InputScaling | None = None
     fitted_offsets: tuple[float, ...] | msgspec.UnsetType = msgspec.UNSET
     recent_counts: tuple[float, ...] | msgspec.UnsetType = msgspec.UNSET
+    release_offsets: tuple[ReleaseOffsets, ...] | msgspec.UnsetType = msgspec.UNSET
 
     def get_fitted_offsets(self) -> tuple[float, ...]:
         return self.fitted_offsets or ()

@@ -24,7 +24,7 @@ from cutlayer.state.version import Version
 
 EMPTY_ENTRY = LedgerEntry()
 FITTED_OFFSETS_FEATURE_LEVEL = 4
-RECENT_COUNTS_FEATURE_LEVEL = SOFTMAX_OFFSETS_FEATURE_LEVEL = 5
+RECENT_COUNTS_FEATURE_LEVEL = SOFTMAX_OFFSETS_FEATURE_LEVEL = RESTORED_OFFSETS_FEATURE_LEVEL = 5
 MIN_TRAINED_BATCH_COUNT = 32
 """A client whose first step follows this many batches joins a trained tail."""
 MIN_REFERENCE_CLIENT_COUNT = 3
@@ -123,6 +123,7 @@ def record_step(
         input_scaling=step.input_scaling,
         fitted_offsets=step.fitted_offsets,
         recent_counts=step.recent_counts,
+        release_offsets=entry.release_offsets,
     )
 
 

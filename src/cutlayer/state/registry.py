@@ -67,11 +67,12 @@ class SetServerAddress(_Command, frozen=True):
 
 
 class RestoreTail(_Command, frozen=True):
-    """Replace the weights and the optimizer state with those of version `backup_number`."""
+    """Replace the weights, optimizer state and any fitted offsets with those of a backup."""
 
     tensors: Tensors
     backup_number: int
     seen_version: int
+    fitted_offsets: dict[str, tuple[float, ...]] | msgspec.UnsetType = msgspec.UNSET
 
 
 class SetEscrowKey(_Command, frozen=True):
@@ -110,6 +111,7 @@ class RegistryChanges:
         self.retired_servers: tuple[RetiredServer, ...] | msgspec.UnsetType = msgspec.UNSET
         self.tensors: Tensors | None = None
         self.backup_number: int | None = None
+        self.restored_offsets: dict[str, tuple[float, ...]] | msgspec.UnsetType = msgspec.UNSET
         self.escrow_keys: dict[int, EscrowKey] = {}
         self.releases: ReleaseTable | msgspec.UnsetType = msgspec.UNSET
         self._version = version
@@ -148,6 +150,7 @@ class RegistryChanges:
                 self.releases = self.releases or table
             case RestoreTail() if self._version.restored_number <= command.seen_version:
                 self.tensors, self.backup_number = command.tensors, command.backup_number
+                self.restored_offsets = command.fitted_offsets
 
     def _replace_server(self, index: int, address: ServerAddress) -> None:
         version = self._version

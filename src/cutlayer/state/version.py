@@ -212,10 +212,15 @@ def apply_changes(
 def _extend_ledger(
     ledger: dict[str, LedgerEntry], changes: Mapping[str, LedgerEntry]
 ) -> dict[str, LedgerEntry]:
-    """Apply `changes`, appending their digests to the earlier ones. A leave's entry has none."""
+    """Apply `changes`, appending their digests to the earlier ones.
+
+    A leave's entry has no `digest`, and a restore's has no new step.
+    """
     result = apply_changes(ledger, changes)
     for client, entry in changes.items():
-        if entry.recent_digests and client in ledger:
+        if client not in ledger:
+            continue
+        if entry.recent_digests or (entry.digest and entry.step_id == ledger[client].step_id):
             digests = ledger[client].get_short_digests() + entry.recent_digests
             result[client] = msgspec.structs.replace(
                 entry, recent_digests=digests[-MAX_PENDING_STEPS * SHORT_DIGEST_SIZE :]

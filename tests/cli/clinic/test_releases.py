@@ -186,7 +186,10 @@ def test_offline_model_has_the_fitted_offsets_of_the_servers(cluster, dataset, c
     run(*train, "--epochs", 2)
     second_offsets = client.get_session().fitted_offsets
     assert finetune_offsets() == second_offsets != first_offsets
+    run_admin(cluster, "export", rolled_back_export := tmp_path / "rolled-back.safetensors")
     run_admin(cluster, "restore", tmp_path / "backup")
+    assert finetune_offsets() == first_offsets
+    rolled_back_export.replace(export)
     assert finetune_offsets() == second_offsets
     run(*train, "--epochs", 3)
     last_offsets = client.get_session().fitted_offsets

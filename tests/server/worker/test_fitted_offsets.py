@@ -107,10 +107,30 @@ def test_release_that_is_first_used_after_a_restore_keeps_its_predictions(cluste
         torch.testing.assert_close(client.predict(ACTIVATIONS, release="spring"), expected)
 
 
+def test_restore_returns_the_predictions_of_the_backup(cluster, tmp_path):
+    with join_client(cluster, "early") as early, join_client(cluster, "late") as late:
+        saved_offsets, expected = train_steps(early, 1), early.predict(ACTIVATIONS)
+        run_command(cluster, "backup", tmp_path / "backup")
+        assert train_steps(early, 2) != saved_offsets
+        released_offsets, digests = train_steps(late, 2), early.get_session().recent_digests
+        run_command(cluster, "release", "summer")
+        for _ in range(2):
+            run_command(cluster, "restore", tmp_path / "backup")
+        cluster.kill(0)
+        cluster.start(0)
+        assert torch.equal(early.predict(ACTIVATIONS), expected)
+        assert early.get_session().recent_digests == digests
+        assert late.get_session().fitted_offsets == (0,)
+        train_steps(late, 1)
+        assert late.pin_release("summer", allow_later_steps=True).fitted_offsets == released_offsets
+
+
 def test_leave_erases_the_offsets(cluster, tmp_path):
     with join_client(cluster, "leaver") as client:
         assert train_steps(client, 1)
+        run_command(cluster, "backup", tmp_path / "earlier")
         client.leave()
+    run_command(cluster, "restore", tmp_path / "earlier")
     entry = read_backup(cluster, tmp_path / "backup").version.ledger["leaver"]
     assert not entry.fitted_offsets
     assert not entry.recent_counts

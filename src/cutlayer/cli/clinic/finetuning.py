@@ -36,8 +36,9 @@ from cutlayer.clinic.schedule import compute_sample_ids
 from cutlayer.clinic.task_description import TaskDescription
 from cutlayer.clinic.task_download import fetch_description, load_public_weights, load_release
 from cutlayer.clinic.thresholds import add_label_examples
+from cutlayer.model.layout import RESTORED_VERSION_KEY
 from cutlayer.model.normalization import find_running_statistics
-from cutlayer.model.safetensors_file import read_safetensors
+from cutlayer.model.safetensors_file import SafetensorsFile, read_safetensors
 from cutlayer.protocol.errors import CutlayerError
 from cutlayer.protocol.public_files import compute_file_digest
 from cutlayer.protocol.records import InputScaling
@@ -268,6 +269,8 @@ def _fit_to_export(
                 "run this command while a server is reachable, and before `leave`",
                 err=True,
             )
+    elif checkpoint.fitted_offsets:
+        checkpoint = _apply_restored_offsets(checkpoint, export, run.state, proxy, is_from_server)
     if checkpoint.update_count and find_running_statistics(tail):
         if is_unscaled_export:
             input_scaling = checkpoint.input_scaling
@@ -302,6 +305,30 @@ def _require_offset_setting(description: TaskDescription, state: Path, proxy: st
         "neither --tail-weights nor the head's checkpoint records task.finding_offsets; run this "
         "command while a server is reachable, or ask the operator for a new export"
     )
+
+
+def _apply_restored_offsets(
+    checkpoint: Checkpoint, export: SafetensorsFile, state: Path, proxy: str | None, is_online: bool
+) -> Checkpoint:
+    """A restore replaces the offsets without a step. A rolled-back export needs the former ones."""
+    if is_online:
+        with contextlib.suppress(CutlayerError), Client(state, proxy=proxy) as client:
+            session = client.get_session(timeout=OFFLINE_TIMEOUT_SECONDS)
+            version = export.metadata.get("version", "")
+            if not session.restores or (
+                version.isdecimal()
+                and any(each.has_rolled_back(int(version)) for each in session.restores)
+            ):
+                return checkpoint
+            if session.fitted_offsets:
+                return replace(checkpoint, fitted_offsets=session.fitted_offsets)
+    if RESTORED_VERSION_KEY in export.metadata:
+        click.echo(
+            "The tail was restored from a backup. Unless the head has trained since, its fitted "
+            "offsets are outdated: run this again while a server is reachable, and before `leave`",
+            err=True,
+        )
+    return checkpoint
 
 
 def _update_from_ledger(

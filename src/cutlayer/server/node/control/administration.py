@@ -18,6 +18,7 @@ from cutlayer.server.node.control.recovery_file import RecoveryFileEraser
 from cutlayer.server.node.control.releases import ReleaseApi
 from cutlayer.server.node.node import Node
 from cutlayer.state import registry
+from cutlayer.state.ledger import RESTORED_OFFSETS_FEATURE_LEVEL
 from cutlayer.state.task_state import omit_below_level_3
 from cutlayer.state.version import Version
 from cutlayer.storage.backup import Backup, describe_membership, read_recovery_file
@@ -185,6 +186,11 @@ class Administration:
                 if release not in table.confirmed
             ]
         command = registry.RestoreTail(backup.version.tensors, number, request.seen_version)
+        if version.feature_level >= RESTORED_OFFSETS_FEATURE_LEVEL:
+            offsets = {
+                name: each.get_fitted_offsets() for name, each in backup.version.ledger.items()
+            }
+            command = replace(command, fitted_offsets=offsets)
         version = await self._submit_command(command, backup_version=number)
         for restore in version.restores:
             if restore.backup_number == number and restore.number > request.seen_version:

@@ -137,6 +137,8 @@ class Enrollment:
             recent_digests=entry.get_short_digests().hex(),
             label_counts=entry.label_counts,
             fitted_offsets=entry.get_fitted_offsets(),
+            release_offsets=entry.release_offsets or (),
+            restores=version.restores,
             sample_count=entry.sample_count,
             version=version.number,
             receipt=create_receipt(node.directory.receipt_key, version.number),
