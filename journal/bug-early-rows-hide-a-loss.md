@@ -27,6 +27,9 @@ Each rule was replayed on the absent clinics' records. The table counts evaluati
 
 Stored outputs at the prevalence added a false warning, presumably because those of a young tail lie near that threshold.
 
+On unpatched servers with new seeds and 2 to 16 clinics, the gain was smaller. `status` named a clinic after 21 of 30 runs with a loss of 20 points, and after 17 once a restart had left only the stored outputs.
+It named none after 20 runs with a loss under 5. The earlier of these runs still counted stored outputs at the prevalence.
+
 ## Cost and what remains
 
 A worker keeps the outputs of up to 128 rows for each clinic that it scores, and a multilabel evaluation has twice as many class metrics. Shards are no longer exactly equal.

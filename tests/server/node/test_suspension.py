@@ -18,6 +18,7 @@ from cutlayer.protocol.task import TaskSettings
 from cutlayer.server.ipc.worker_messages import HarmDetected
 from cutlayer.server.node.control.suspension import AutomaticSuspension, are_labels_predictable
 from cutlayer.server.worker.label_monitor import LabelMonitor
+from cutlayer.server.worker.process import Worker
 from cutlayer.state.registry import RegistryChanges, SetClientState
 from cutlayer.transport.blocking import run_blocking
 
@@ -212,6 +213,20 @@ async def test_a_client_whose_labels_turn_to_zero_is_examined(
 
     labels = torch.tensor(earlier_labels + [0] * 1024)
     assert await list_examined_classes(labels, compute_outputs, label_counts) == expected
+
+
+def test_the_monitor_follows_a_change_of_finding_offsets():
+    settings = TaskSettings("tail:build", (1,), 1, loss="multilabel", finding_offsets=False)
+    link = Mock(version=Mock(number=1, restores=()), inactive_clients=())
+    monitor = LabelMonitor(Mock(task=settings, replay=Mock(ratio="auto")), link, Mock(), Mock())
+    ones = torch.ones(4, 1)
+    monitor.add_batch("client", Mock(labels=ones), Mock(outputs=ones))
+    for has_offsets in (False, True):
+        task = Mock(task=msgspec.structs.replace(settings, finding_offsets=has_offsets))
+        Worker._set_task(Mock(_label_monitor=monitor), task)
+        rows = monitor._create_labeled_rows(ones.numpy(), (50, 50), fitted_offsets=(-2.0,))
+        assert bool(rows.predict_labels(ones).any()) != has_offsets
+        assert monitor._is_obsolete("client", monitor._windows["client"]) == has_offsets
 
 
 async def test_only_random_labels_are_excused_by_the_other_clients_losses(caplog):

@@ -17,7 +17,7 @@ from cutlayer.model.batch_size import REFERENCE_BATCH_SIZE
 from cutlayer.model.losses import FittedOffsets, LabelCounts, create_builtin_loss
 from cutlayer.protocol.bfloat16 import view_as_tensor
 from cutlayer.protocol.errors import InvalidBatchError, UnavailableError
-from cutlayer.protocol.task import Task
+from cutlayer.protocol.task import Task, TaskSettings
 from cutlayer.protocol.tensors import Batch
 from cutlayer.replay.label_conflicts import (
     WINDOW_ROW_COUNTS,
@@ -84,6 +84,7 @@ class _ClientWindow:
     """A client's latest batches by their digests, since a repeated one is no further evidence."""
 
     first_version: int
+    has_finding_offsets: bool
     batches: dict[bytes, _LiveBatch] = field(default_factory=dict)
     label_counts: LabelCounts = ()
     sorted_labels: set[tuple[int, int]] = field(default_factory=set)
@@ -104,12 +105,17 @@ class LabelMonitor:
         self._cache = cache
         self._windows: dict[str, _ClientWindow] = {}
 
+    def set_settings(self, settings: TaskSettings) -> None:
+        self._settings = settings
+
     def add_batch(self, client: str, batch: Batch, output: StepOutput) -> None:
         """Record the tail's outputs from the pass that trained `batch`."""
         if not self._is_enabled or output.outputs is None or batch.labels is None:
             return
         version, labels = self._link.version, batch.labels.numpy()
-        window = self._windows.setdefault(client, _ClientWindow(version.number))
+        window = self._windows.setdefault(
+            client, _ClientWindow(version.number, self._settings.finding_offsets)
+        )
         if batch.digest not in window.batches:
             if not self._settings.is_multilabel:
                 labels = labels[:, None] == np.arange(self._settings.class_count)
@@ -140,7 +146,9 @@ class LabelMonitor:
             del window.batches[digest]
 
     def _is_obsolete(self, client: str, window: _ClientWindow) -> bool:
-        """What a restore rolls back is no harm by the client."""
+        """What a restore or a change of `finding_offsets` moves is no harm by the client."""
+        if window.has_finding_offsets != self._settings.finding_offsets:
+            return True
         restores = self._link.version.restores
         is_restored = any(each.number > window.first_version for each in restores)
         return is_restored or client in self._link.inactive_clients

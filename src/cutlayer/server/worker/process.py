@@ -109,6 +109,7 @@ class Worker:
         self._cache.set_settings(task.replay)
         self._releases.task = task
         self._scorer.settings = task.task
+        self._label_monitor.set_settings(task.task)
 
     async def run(self) -> None:
         async with self._tasks as tasks:
