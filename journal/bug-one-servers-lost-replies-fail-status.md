@@ -17,8 +17,18 @@ A second independent test found that a client with pending steps read its sessio
 
 **Cost.** A read that is silent for over 2 s is computed by up to three servers.
 
-**Open.** A POST request with a large body or reply, such as `history` or `restore`, still stays with such a server until its timeout, and the error names that server.
-Its silence can be a slow commit, which another server would only start again.
-So does a download that has received any byte: moving would discard them, also when only the clinic's own link is at fault.
+**Commands.** A stalled POST request was abandoned and sent to the same server, until its timeout. It now avoids each server at which it has stalled, unless no other answers within 2 s.
+It is abandoned no sooner than before. Only the creation of a release stays: its bodies are small, and its repeat waits there for the first export instead of starting another.
+
+**Downloads that have begun.** After a stalled attempt without a byte, a public file resumes at another server. A backup or an export would lose its bytes by moving, and the caller's own link may be at fault.
+A resumed attempt that gets nothing for 2 s therefore reads the start of the body from another server. The download moves only if that arrives in the first half of an attempt in which the source sends nothing.
+That costs one more build on the other server.
+
+With packets over 1,400 bytes dropped between the admin and one of three real servers, and a 20 MB tail, one run each: `history` took 7.7 s and `restore` 7.5 s, where both had timed out after 60 s. A backup that had begun ended in 20.8 s.
+
+**Failed attempts.** Moving a command only at its second stall took 18 s. Checking another server between the second and a third attempt of a download took over 20 s.
+Hedging `history` was not tried: up to three long replies would share a slow link.
+
+**Limit.** A download stays with a server from which bytes keep arriving, however slowly. When only offloaded packets over 1,500 bytes were dropped, retransmissions passed at about 3 kB/s.
 
 **Tests.** `tests/transport/test_hedging.py`.

@@ -8,6 +8,9 @@ import torch
 from aiohttp import web
 
 from cutlayer import AuthenticationError
+from cutlayer.protocol.public_files import compute_file_digest
+from cutlayer.transport import channel
+from cutlayer.transport.download import Download
 from cutlayer.transport.router import Router
 from tests.client.mock_cluster import MockCluster, hang
 
@@ -127,10 +130,7 @@ async def test_reply_that_arrives_slowly_is_not_requested_again(tmp_path):
         assert len(mock.read_indexes) == 1
 
 
-PARTIAL_BODY_MARK = pytest.mark.xfail(reason="only the same server can resume a download")
-
-
-@pytest.mark.parametrize("prefix", [b"", pytest.param(b" ", marks=PARTIAL_BODY_MARK)])
+@pytest.mark.parametrize("prefix", [b"", b" "])
 async def test_download_leaves_a_server_of_which_only_the_headers_arrive(tmp_path, prefix):
     class BodyLosingCluster(DelayingCluster):
         async def _handle_status(self, request):
@@ -152,7 +152,6 @@ async def test_download_leaves_a_server_of_which_only_the_headers_arrive(tmp_pat
         assert b"can_commit" in await mock.open_admin().download("/admin/status", timeout=20)
 
 
-@pytest.mark.xfail(reason="a POST request stays with a server that passes its health probes")
 async def test_command_leaves_a_server_that_loses_its_replies(tmp_path):
     class ReplyLosingCluster(DelayingCluster):
         async def _handle_invite(self, request):
@@ -163,3 +162,66 @@ async def test_command_leaves_a_server_that_loses_its_replies(tmp_path):
 
     async with ReplyLosingCluster(tmp_path, 3) as mock:
         assert await mock.open_admin().invite(["clinic"], timeout=20)
+
+
+@pytest.mark.parametrize(("is_sticky", "expected_server_count"), [(False, 3), (True, 1)])
+async def test_stalled_command_tries_each_server_unless_it_is_sticky(
+    tmp_path, monkeypatch, is_sticky, expected_server_count
+):
+    class SlowCommitCluster(DelayingCluster):
+        async def _handle_invite(self, request):
+            await self._run_read_fault(request)
+            return web.Response(body=b"committed")
+
+    monkeypatch.setattr(channel, "_CONTROL_SILENCE_SECONDS", 0.5)
+    async with SlowCommitCluster(tmp_path, 3) as mock:
+        mock.read_faults += [hang] * 2
+        await mock.open_admin().call("POST", "/admin/invite", None, bytes, is_sticky=is_sticky)
+        assert len(set(mock.read_indexes)) == expected_server_count
+
+
+class StallingBodyCluster(DelayingCluster):
+    """Only the first request gets the first byte of CONTENT. The rest waits for `is_body_lost`."""
+
+    CONTENT = b"content"
+
+    async def _handle_status(self, request):
+        await self._run_read_fault(request)
+        etag = f'"{self.read_indexes[-1]}"'
+        is_resumed = "Range" in request.headers and request.headers.get("If-Range", etag) == etag
+        offset = request.http_range.start if is_resumed else 0
+        stream = web.StreamResponse(status=206 if is_resumed else 200, headers={"ETag": etag})
+        await stream.prepare(request)
+        if len(self.read_indexes) == 1:
+            await stream.write(self.CONTENT[:1])
+            await hang()
+        while self.is_body_lost(request.match_info["index"]) and request.transport:
+            await asyncio.sleep(0.05)
+        await stream.write(self.CONTENT[offset:] if offset else b"another build")
+        return stream
+
+
+@pytest.mark.parametrize("lost_body_count", [1, 2, 3])
+async def test_download_keeps_its_bytes_while_the_callers_own_link_loses_the_bodies(
+    tmp_path, lost_body_count
+):
+    async with StallingBodyCluster(tmp_path, 3) as mock:
+        mock.is_body_lost = lambda index: len(mock.read_indexes) <= lost_body_count
+        assert await mock.open_admin().download("/admin/status", 60) == mock.CONTENT
+
+
+async def test_public_file_is_resumed_at_another_server(tmp_path, monkeypatch):
+    monkeypatch.setattr(channel, "_CONTROL_SILENCE_SECONDS", 1.0)
+    async with StallingBodyCluster(tmp_path, 3) as mock:
+        mock.is_body_lost = lambda index: index == mock.read_indexes[0]
+        digest = compute_file_digest(mock.CONTENT)
+        assert await mock.open_admin().download("/admin/status", 20, digest) == mock.CONTENT
+
+
+def test_restarted_download_counts_as_progress_once_for_each_source():
+    sizes = []
+    download = Download(lambda: sizes.append(len(download.content)), is_immutable=False)
+    for source_index, size in ((0, 4), (1, 3), (0, 2), (1, 1)):
+        download.add_chunk(bytes(size), source_index)
+        download.abandon_source()
+    assert sizes == [4, 3, 2]

@@ -25,7 +25,9 @@ async def create_release(
     check_release_name(name)
     seen = await list_releases(admin, timeout)
     request = ReleaseRequest(name, seen.revision, secrets.token_hex(8))
-    return await admin.call("POST", "/admin/create-release", request, Release, timeout)
+    # Both bodies are small, so a stall is a slow export, which another server would start again.
+    path = "/admin/create-release"
+    return await admin.call("POST", path, request, Release, timeout, is_sticky=True)
 
 
 async def delete_release(

@@ -40,7 +40,10 @@ draw_uniform = random.SystemRandom().uniform
 
 @dataclass(eq=False)
 class Call:
-    """`may_be_applied` stays false only while every attempt was certainly not applied."""
+    """`may_be_applied` stays false only while every attempt was certainly not applied.
+
+    `avoided_indexes` are the servers that pass their probes, but at which this call stalls.
+    """
 
     description: str
     timeout: float
@@ -49,6 +52,7 @@ class Call:
     is_warning_due: bool = True
     timer: asyncio.Timeout | None = None
     is_ended_by_close: bool = False
+    avoided_indexes: set[int] = field(default_factory=set)
 
     def restart_timeout(self) -> None:
         if self.timer and self.timer.when() is not None and not self.is_ended_by_close:

@@ -30,7 +30,7 @@ from cutlayer.transport.connection import (
     describe_error,
 )
 from cutlayer.transport.download import Download
-from cutlayer.transport.hedging import run_hedged_exchange
+from cutlayer.transport.hedging import find_fallback_server, run_hedged_exchange
 from cutlayer.transport.router import CertificateValidityError, Router
 
 _MAX_UNUSABLE_REPLIES_PER_SERVER = 3
@@ -195,6 +195,7 @@ class Channel:
         timeout: float | None = None,
         *,
         requires_majority: bool = True,
+        is_sticky: bool = False,
     ) -> ResultT:
         """Send an idempotent JSON request. With `reply_type` bytes, return the raw reply.
 
@@ -226,6 +227,7 @@ class Channel:
             max_reply_size,
             requires_majority=requires_majority,
             on_upload=record_upload,
+            is_sticky=is_sticky,
         )
         async with self.limit_call(f"{method} {path}", timeout) as call, self.lock:
             return await self.send(request, parse_reply, call, is_read_only=method == "GET")
@@ -238,20 +240,7 @@ class Channel:
         """GET a long reply, resuming after a disconnect. Each new byte restarts `timeout`."""
 
         async def run_attempt(attempt: Attempt) -> bytes:
-            request = Request("GET", path, b"", download.get_headers(), _MAX_DOWNLOAD_SIZE)
-            if offset := len(download.content):
-                attempt = Attempt(attempt.connection, call, silence_factor=1.0)
-            previous_progress_at = attempt.connection.progress_at
-            try:
-                exchange = attempt.connection.continue_download(request, download)
-                await self.watch_exchange(attempt, request, exchange)
-            except CONNECTION_ERRORS as error:
-                if len(download.content) != offset and not isinstance(error, _StalledError):
-                    self.move_to(attempt.connection.index)  # Only this server knows the ETag.
-                elif not download.content and attempt.connection.progress_at > previous_progress_at:
-                    # The headers follow the build, so this server's link is losing the body.
-                    self.move_to((attempt.connection.index + 1) % len(self.router.routes))
-                raise
+            await self._continue_download(attempt, path, download)
             content = bytes(download.content)
             if digest and compute_file_digest(content) != digest:
                 download.clear_content()
@@ -265,6 +254,50 @@ class Channel:
             if self.wait_until_idle:
                 await self.wait_until_idle(call)
             return await self.retry(run_attempt, call)
+
+    async def _continue_download(self, attempt: Attempt, path: str, download: Download) -> None:
+        """Run one attempt. If it fails, choose the server of the next."""
+        connection, call, index = attempt.connection, attempt.call, attempt.connection.index
+        request = Request("GET", path, b"", download.get_headers(), _MAX_DOWNLOAD_SIZE)
+        search = None
+        if offset := len(download.content):
+            attempt = Attempt(connection, call, silence_factor=1.0)
+            if index == download.source_index and not download.is_immutable:
+                search = asyncio.create_task(find_fallback_server(self.router, path, download))
+        started_at, previous_progress_at = time.monotonic(), connection.progress_at
+        try:
+            exchange = connection.continue_download(request, download)
+            await self.watch_exchange(attempt, request, exchange)
+        except CONNECTION_ERRORS as error:
+            is_stalled = isinstance(error, _StalledError)
+            if not download.content:
+                if connection.progress_at > previous_progress_at:
+                    # The headers follow the build, so this server's link is losing the body.
+                    self._avoid_server(call, index)
+            elif len(download.content) != offset:
+                call.avoided_indexes.discard(index)
+                if not is_stalled:
+                    self.move_to(index)  # Only this server knows the ETag.
+            elif is_stalled and download.is_immutable:
+                self._avoid_server(call, index)
+            elif is_stalled and search and download.fallback:
+                # A move discards the content. Had the caller's own link failed and then healed,
+                # TCP, which doubles its delays, would have resent a byte in the second half.
+                fallback_index, received_at = download.fallback
+                if received_at < (started_at + time.monotonic()) / 2:
+                    self._avoid_server(call, index)
+                    self.move_to(fallback_index)
+                    download.abandon_source()
+            raise
+        finally:
+            if search:
+                discard_task(search)
+
+    def _avoid_server(self, call: Call, index: int) -> None:
+        """Prefer the other servers for the rest of this request. One always remains preferred."""
+        call.avoided_indexes.add(index)
+        if len(call.avoided_indexes) >= (server_count := len(self.router.routes)):
+            call.avoided_indexes = {index} if server_count > 1 else set()
 
     async def send(
         self,
@@ -292,6 +325,9 @@ class Channel:
             except BaseException as error:
                 if not is_refusal(error):
                     call.may_be_applied |= connection.is_request_sent and not is_read_only
+                is_command = request.method != "GET" and not request.is_streamed
+                if isinstance(error, _StalledError) and is_command and not request.is_sticky:
+                    self._avoid_server(call, connection.index)
                 raise
 
         if self.wait_until_idle:
@@ -313,6 +349,7 @@ class Channel:
         delays = generate_backoff_delays()
         silence_factor = 1.0
         failed_index = None
+        call.avoided_indexes.clear()
         unusable_reply_counts: Counter[int] = Counter()
         while True:
             if self._renew_certificate:
@@ -353,6 +390,7 @@ class Channel:
         if self._connection is not None and (
             self._connection.is_aborted
             or next_index is not None
+            or self._connection.index in call.avoided_indexes
             or not self.router.has_route(self._connection)
         ):
             await self.close()
@@ -362,11 +400,15 @@ class Channel:
             if not requires_majority and failed_index is None:
                 # A start delay would cancel out the penalty of a server without a majority.
                 delays = dict.fromkeys(self.router.shuffle_indexes(), 0.0)
-            elif failed_index in (None, next_index):
+            elif failed_index in (None, next_index) or (
+                next_index is not None and failed_index in call.avoided_indexes
+            ):
                 first_index = self.router.shuffle_indexes()[0] if next_index is None else next_index
                 delays = self.router.schedule_probes(first_index)
             else:
                 delays = self.router.schedule_probes(last=failed_index)
+            for index in call.avoided_indexes & delays.keys():
+                delays[index] += _SAME_SERVER_DELAY_SECONDS
             self._connection = await self.router.find_server(
                 call, delays, requires_majority=requires_majority
             )

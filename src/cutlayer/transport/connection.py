@@ -67,6 +67,7 @@ class Request:
     """`path` follows API_PREFIX. A streamed request expects frames with PROGRESS among them.
 
     `on_upload` gets the uploaded size whenever the link has taken a chunk that is not the last.
+    A command that `is_sticky` is repeated at the same server after a stall, if that is available.
     """
 
     method: str
@@ -77,6 +78,7 @@ class Request:
     is_streamed: bool = False
     requires_majority: bool = True
     on_upload: Callable[[int], None] | None = None
+    is_sticky: bool = False
 
 
 @dataclass(frozen=True)
@@ -233,7 +235,7 @@ class Connection:
             if not response.ok:
                 raise BadReplyError(f"{request.path} is shorter than the part received before")
             while chunk := await self._read_chunk(response.content, request.max_reply_size):
-                download.add_chunk(chunk)
+                download.add_chunk(chunk, self.index)
                 if len(download.content) > request.max_reply_size:
                     raise BadReplyError(f"the reply exceeds {request.max_reply_size} bytes")
 

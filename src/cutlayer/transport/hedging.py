@@ -11,6 +11,7 @@ from collections.abc import Callable, Mapping
 
 from cutlayer.transport.call import Call, discard_task
 from cutlayer.transport.connection import Connection, Reply, Request
+from cutlayer.transport.download import Download
 from cutlayer.transport.router import Router
 
 _HEDGE_SILENCES_SECONDS = (2.0, 3.0)
@@ -59,3 +60,23 @@ async def run_hedged_exchange(
     finally:
         for task in (original, *hedges):
             discard_task(task)
+
+
+async def find_fallback_server(router: Router, path: str, download: Download) -> None:
+    """If `download` stalls, read the start of `path` elsewhere, and set `download.fallback`."""
+    offset = len(download.content)
+    await asyncio.sleep(_HEDGE_SILENCES_SECONDS[0])
+    delays = router.schedule_probes()
+    delays = {index: delay for index, delay in delays.items() if index != download.source_index}
+    if len(download.content) != offset or download.fallback or not delays:
+        return None
+    call = Call("the fallback request", math.inf, is_warning_due=False)
+    other = await router.find_server(call, delays)
+    try:
+        request = Request("GET", path, b"", download.get_headers(is_resumed=False))
+        async with await other.open_response(request, None) as response:
+            await response.content.readany()
+        if len(download.content) == offset:
+            download.fallback = other.index, time.monotonic()
+    finally:
+        await other.close()
