@@ -4,7 +4,6 @@ Independent tests and reviews, run by models, listed these. Those in the table w
 
 | Suspicion | Finding |
 |---|---|
-| A `restore` that loses to another has already added its releases | True. Their files must reach a majority before the tail commits, and adding a release removes nothing. The error now says so. |
 | `--failure-timeout` scales neither the peers' connect timeout of 1 s nor their stall timeout of 3 s | Either only causes a reconnect after 0.1 s. Failure detection does not use them. |
 | A suspended clinic can still hold a pool with uploads | It is bound by the same [limits](bug-slow-transfers-block-other-clinics.md) as an active one. |
 | With slow transfers and frequent leaves, six generations of a worker can live at once | Ending them sooner would abort other clinics' transfers again and again, and replacing them less often would delay erasure. |

@@ -67,12 +67,16 @@ class SetServerAddress(_Command, frozen=True):
 
 
 class RestoreTail(_Command, frozen=True):
-    """Replace the weights, optimizer state and any fitted offsets with those of a backup."""
+    """Replace the weights, optimizer state and any fitted offsets with those of a backup.
+
+    With `releases`, it is also a SetReleases, and applies only if that does.
+    """
 
     tensors: Tensors
     backup_number: int
     seen_version: int
     fitted_offsets: dict[str, tuple[float, ...]] | msgspec.UnsetType = msgspec.UNSET
+    releases: ReleaseTable | msgspec.UnsetType = msgspec.UNSET
 
 
 class SetEscrowKey(_Command, frozen=True):
@@ -146,11 +150,22 @@ class RegistryChanges:
                 current = self._version.escrow_keys.get(command.index, EscrowKey())
                 if command.key.generation == current.generation + 1:
                     self.escrow_keys[command.index] = command.key
-            case SetReleases(table) if table.revision == self._version.get_releases().revision + 1:
-                self.releases = self.releases or table
-            case RestoreTail() if self._version.restored_number <= command.seen_version:
+            case SetReleases(table) if self._is_next_table(table):
+                self.releases = table
+            case RestoreTail() if self._can_restore(command):
+                self.releases = command.releases or self.releases
                 self.tensors, self.backup_number = command.tensors, command.backup_number
                 self.restored_offsets = command.fitted_offsets
+
+    def _is_next_table(self, table: ReleaseTable) -> bool:
+        return not self.releases and table.revision == self._version.get_releases().revision + 1
+
+    def _can_restore(self, command: RestoreTail) -> bool:
+        return (
+            self._version.restored_number <= command.seen_version
+            and self.backup_number is None
+            and (not command.releases or self._is_next_table(command.releases))
+        )
 
     def _replace_server(self, index: int, address: ServerAddress) -> None:
         version = self._version

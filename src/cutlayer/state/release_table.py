@@ -5,6 +5,7 @@ import msgspec
 from cutlayer.protocol.releases import MAX_RELEASE_BYTES, MAX_RELEASE_COUNT, Release
 
 RELEASES_FEATURE_LEVEL = 2
+ATOMIC_RESTORE_FEATURE_LEVEL = 5
 
 
 class ReleaseRecord(Release, frozen=True, forbid_unknown_fields=True):

@@ -12,7 +12,7 @@ from cutlayer.deployment.generations import get_certificate_name
 from cutlayer.deployment.membership import RegistrySnapshot
 from cutlayer.deployment.min_version import compute_min_version
 from cutlayer.protocol import operations
-from cutlayer.protocol.errors import InvalidRequestError
+from cutlayer.protocol.errors import InvalidRequestError, UnavailableError
 from cutlayer.protocol.records import Identity
 from cutlayer.server.node.control.recovery_file import RecoveryFileEraser
 from cutlayer.server.node.control.releases import ReleaseApi
@@ -177,15 +177,16 @@ class Administration:
             recovered = await asyncio.to_thread(read_recovery_file, directory, version.tensors)
         backup.check_history(version, recovered.version if recovered else None)
         saved, table = backup.version.get_releases(), version.get_releases()
+        command = registry.RestoreTail(backup.version.tensors, number, request.seen_version)
         if version.restored_number <= request.seen_version:
-            warnings = await self._releases.restore_releases(saved, backup.release_files)
+            releases, warnings = await self._releases.restore_releases(saved, backup.release_files)
+            command = replace(command, releases=releases)
         else:  # The reply to an earlier attempt may have been lost.
             warnings = [
                 table.find_addition_error(release) or f"release {release.name!r} was deleted again"
                 for release in saved.confirmed
                 if release not in table.confirmed
             ]
-        command = registry.RestoreTail(backup.version.tensors, number, request.seen_version)
         if version.feature_level >= RESTORED_OFFSETS_FEATURE_LEVEL:
             offsets = {
                 name: each.get_fitted_offsets() for name, each in backup.version.ledger.items()
@@ -195,8 +196,14 @@ class Administration:
         for restore in version.restores:
             if restore.backup_number == number and restore.number > request.seen_version:
                 return operations.RestoreReply(number, restore.number, tuple(warnings))
+        if version.restored_number <= request.seen_version:
+            raise UnavailableError("not applied: the releases changed during the restore")
         raise InvalidRequestError(
             f"the backup of version {number} was not restored, because another restore committed "
             f"version {version.restored_number} meanwhile; try again to replace that tail"
-            + (". Its releases may have been added" if saved.confirmed else "")
+            + (
+                ". Its releases may have been added"
+                if saved.confirmed and not command.releases
+                else ""
+            )
         )

@@ -9,6 +9,8 @@ import logging
 import time
 from collections.abc import Mapping
 
+from msgspec import UNSET, UnsetType
+
 from cutlayer.protocol import releases as api
 from cutlayer.protocol.errors import InvalidRequestError, UnavailableError
 from cutlayer.protocol.public_files import compute_file_digest
@@ -19,7 +21,12 @@ from cutlayer.server.node.control.export import encode_tail
 from cutlayer.server.node.node import Node
 from cutlayer.server.node.replication.release_files import ReleaseFiles
 from cutlayer.state.registry import SetReleases
-from cutlayer.state.release_table import RELEASES_FEATURE_LEVEL, ReleaseRecord, ReleaseTable
+from cutlayer.state.release_table import (
+    ATOMIC_RESTORE_FEATURE_LEVEL,
+    RELEASES_FEATURE_LEVEL,
+    ReleaseRecord,
+    ReleaseTable,
+)
 from cutlayer.state.version import Version
 from cutlayer.system.buffers import Buffer
 
@@ -45,10 +52,15 @@ class ReleaseApi:
         releases = version.get_releases().confirmed
         return {release.digest: await self._files.fetch_file(release) for release in releases}
 
-    async def restore_releases(self, saved: ReleaseTable, files: Mapping[str, Buffer]) -> list[str]:
-        """Add the releases of a backup that the cluster lacks. Return why any are left out."""
+    async def restore_releases(
+        self, saved: ReleaseTable, files: Mapping[str, Buffer]
+    ) -> tuple[ReleaseTable | UnsetType, list[str]]:
+        """Store the releases of a backup that the cluster lacks on a majority.
+
+        Return the table that RestoreTail must commit to add them, and why any are left out.
+        """
         if not saved.confirmed:
-            return []
+            return UNSET, []
         async with self._lock:
             table = (await self._read_version()).get_releases()
             planned, reasons = table.stage_releases(()), []
@@ -64,8 +76,11 @@ class ReleaseApi:
                     table = await self._commit_table(planned)
                 for release in table.staged:
                     await self._files.store_file(release.digest, files[release.digest])
+                if self._node.driver.version.feature_level >= ATOMIC_RESTORE_FEATURE_LEVEL:
+                    await self._wait_for_copies(table)
+                    return table.confirm_staged(), reasons
                 await self._confirm_staged(table)
-            return reasons
+            return UNSET, reasons
 
     async def _list_releases(self, identity: Identity, body: bytes) -> api.ReleasesReply:
         table = (await self._node.driver.read()).get_releases()
@@ -115,6 +130,11 @@ class ReleaseApi:
         return table
 
     async def _confirm_staged(self, table: ReleaseTable) -> None:
+        await self._wait_for_copies(table)
+        await self._commit_table(table.confirm_staged())
+        _log_command("CreateRelease", [release.name for release in table.staged])
+
+    async def _wait_for_copies(self, table: ReleaseTable) -> None:
         majority = get_majority(len(self._node.servers))
         deadline = time.monotonic() + COPY_WAIT_SECONDS
         while True:
@@ -129,8 +149,6 @@ class ReleaseApi:
                     f"{majority}; if this lasts, check their logs and their free disk space"
                 )
             await asyncio.sleep(POLL_SECONDS)
-        await self._commit_table(table.confirm_staged())
-        _log_command("CreateRelease", [release.name for release in table.staged])
 
     async def _delete_release(self, identity: Identity, request: ReleaseRequest) -> None:
         table = (await self._node.driver.read()).get_releases()
