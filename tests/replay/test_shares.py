@@ -207,3 +207,13 @@ def test_clients_that_all_send_large_batches_are_not_absent():
     plan = model.train(range(24), 64 * 24, 24, row_count=512)
     assert plan.weight == MIN_WEIGHT
     assert not plan.absent_clients
+
+
+def test_fade_grows_with_an_absence_survives_a_restart_and_ends_with_a_step():
+    model = ShareModel(2)
+    assert model.train([1], 48).fades == {}
+    assert model.train([1], 80).fades == {"0": pytest.approx(0.5, abs=0.2)}
+    assert model.train([1], 128).fades == {"0": 1}
+    model.restart()
+    assert model.tracker.plan.fades == {"0": 1}
+    assert model.train([0], 8).fades == {}

@@ -34,6 +34,8 @@ ABSENT_BATCH_COUNT = 32
 """A client is wholly absent once its share would have given it this many more batches."""
 MIN_MEASURED_ABSENCE = 0.25
 """After this fraction of ABSENT_BATCH_COUNT, a client is in `ReplayPlan.absent_clients`."""
+FADE_BATCH_COUNT = 64
+"""Over this many batches after ABSENT_BATCH_COUNT, a value of `ReplayPlan.fades` rises to 1."""
 MAX_SHARE_FACTOR = 16
 """An absent client keeps at most this multiple of its fair share, so that a network's first clients
 do not restrain hundreds of later ones."""
@@ -46,11 +48,13 @@ class ReplayPlan(msgspec.Struct, frozen=True):
 
     Live gradients are damped in the outputs that regress for `absent_clients`. That costs a second
     pass, so the set is empty unless their absence raises the weight, or that is MAX_WEIGHT.
+    `fades` says for those clients how far the label term of their rare classes has faded.
     """
 
     weight: float = MIN_WEIGHT
     draw_weights: dict[str, float] = {}
     absent_clients: frozenset[str] = frozenset()
+    fades: dict[str, float] = {}
 
     @property
     def live_weight(self) -> float:
@@ -99,7 +103,7 @@ class ShareTracker:
         mean_count = weighted_sum / sum(sample_counts[name] for name in counts)
         if any(row_counts.values()):
             self._add_rows(row_counts, fair_shares)
-        absent_fraction, draw_weights, absences = _weigh_clients(
+        absent_fraction, draw_weights, missed_counts = _weigh_clients(
             [ledger[client] for client in fair_shares],
             np.array(list(fair_shares.values())),
             np.array([self._live_shares.get(client, 0.0) for client in fair_shares]),
@@ -107,11 +111,13 @@ class ShareTracker:
         min_weight = MIN_WEIGHT * mean_count / FULL_SHARE_SAMPLE_COUNT
         weight = _compute_weight(max(self._excess, absent_fraction), min_weight)
         is_measured = weight == MAX_WEIGHT or _compute_weight(absent_fraction, 0) > MIN_WEIGHT
-        is_absent = (absences >= MIN_MEASURED_ABSENCE) & is_measured
+        is_absent = (missed_counts >= MIN_MEASURED_ABSENCE * ABSENT_BATCH_COUNT) & is_measured
+        fades = ((missed_counts - ABSENT_BATCH_COUNT) / FADE_BATCH_COUNT).clip(0, 1) * is_absent
         self.plan = ReplayPlan(
             weight,
             dict(zip(fair_shares, draw_weights.tolist(), strict=True)),
             frozenset(itertools.compress(fair_shares, is_absent)),
+            {name: fade for name, fade in zip(fair_shares, fades.tolist(), strict=True) if fade},
         )
 
     def _add_rows(self, row_counts: dict[str, int], fair_shares: dict[str, float]) -> None:
@@ -134,7 +140,7 @@ class ShareTracker:
 def _weigh_clients(
     entries: Sequence[LedgerEntry], fair_shares: Floats, live_shares: Floats
 ) -> tuple[float, Floats, Floats]:
-    """Return the absent part of the training or of any label, the draw weights and the absences."""
+    """Return the absent part of the training or of any label, draw weights and missed batches."""
     sample_counts, step_counts, batch_indices = np.array(
         [(entry.sample_count, entry.step_id, entry.batch_index) for entry in entries], float
     ).T.clip(min=1)
@@ -158,7 +164,7 @@ def _weigh_clients(
     deficits = np.maximum(absences, 1 - live_shares / fair_shares).clip(min=MIN_DRAW_FACTOR)
     shares = np.maximum(fair_shares, label_shares.max(axis=1, initial=0))
     absent_fraction = (absences @ label_shares).max(initial=absent_shares.sum())
-    return float(absent_fraction), np.maximum(deficits * shares, absent_shares), absences
+    return float(absent_fraction), np.maximum(deficits * shares, absent_shares), missed_counts
 
 
 def _estimate_batch_sizes(

@@ -23,6 +23,11 @@ UPDATE_DECAY = 0.999
 """Each update shrinks all values, so that neither a former peak nor a former client lasts."""
 
 
+def compute_decay(label_counts: Tensor) -> Tensor:
+    """Return the factor for the sums of a moving average, before `label_counts` are added."""
+    return UPDATE_DECAY * torch.pow(1 - 1 / WINDOW_LABEL_COUNT, label_counts)
+
+
 class RegressionTracker:
     """Averages the gain in the probability of the correct label since the rows were cached.
 
@@ -42,7 +47,7 @@ class RegressionTracker:
         is_labeled = torch.stack([targets == 0, targets == 1])
         gains = ((probabilities - stored_probabilities) * (2 * targets - 1)).nan_to_num(0)
         label_counts = is_labeled.sum(dim=1)
-        decay = UPDATE_DECAY * (1 - 1 / WINDOW_LABEL_COUNT) ** label_counts
+        decay = compute_decay(label_counts)
         self._gain_sums = decay * self._gain_sums + (gains * is_labeled).sum(dim=1)
         self._label_counts = decay * self._label_counts + label_counts
         mean_gains = self._gain_sums / (self._label_counts + PRIOR_LABEL_COUNT)

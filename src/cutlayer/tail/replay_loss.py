@@ -5,7 +5,8 @@ from dataclasses import dataclass
 import torch
 from torch import Tensor
 
-from cutlayer.model.losses import Loss
+from cutlayer.model.losses import BuiltinLoss, Loss
+from cutlayer.tail.rare_classes import RareClassFade
 
 LABEL_WEIGHT = 0.25
 
@@ -26,6 +27,7 @@ class ReplayBatch:
         is_teacher_stale: (R,) bool, true where a restore has rolled the teacher back. Such a row
             trains on its labels alone.
         owner_offsets: (R, class_count), the fitted offsets of each row's client, if any has some.
+        owner_fades: (R,), each row's client's value in `ReplayPlan.fades`, if any has one.
     """
 
     activations: Tensor
@@ -35,6 +37,7 @@ class ReplayBatch:
     weights: Tensor
     is_teacher_stale: Tensor | None = None
     owner_offsets: Tensor | None = None
+    owner_fades: Tensor | None = None
 
     def select_rows(self, mask: Tensor) -> "ReplayBatch":
         columns = {name: value[mask] for name, value in vars(self).items() if value is not None}
@@ -46,8 +49,13 @@ class ReplayBatch:
         return loss.add_fitted_offsets(outputs, self.owner_offsets)
 
 
-def compute_replay_losses(loss: Loss, outputs: Tensor, replay: ReplayBatch) -> Tensor:
-    """Return each row's distillation term plus its label term, without its weight."""
+def compute_replay_losses(
+    loss: Loss, outputs: Tensor, replay: ReplayBatch, class_fades: Tensor | None = None
+) -> Tensor:
+    """Return each row's distillation term plus its label term, without its weight.
+
+    `class_fades` are those of a `SeparationTracker`.
+    """
     device = outputs.device
     teacher_outputs, targets, counts = (
         each.to(device)
@@ -56,6 +64,13 @@ def compute_replay_losses(loss: Loss, outputs: Tensor, replay: ReplayBatch) -> T
     outputs = replay.add_owner_offsets(loss, outputs)
     teacher_outputs = replay.add_owner_offsets(loss, teacher_outputs)
     distillation = loss.compute_distillation(outputs, teacher_outputs, targets, counts)
+    if isinstance(loss, BuiltinLoss) and replay.owner_fades is not None and class_fades is not None:
+        fades = replay.owner_fades.outer(class_fades)
+        if replay.is_teacher_stale is not None:
+            fades[replay.is_teacher_stale] = 0
+        fade = RareClassFade(loss, counts, fades.to(device) * (targets >= 0))
+        distillation = distillation + fade.compute_bound_losses(outputs, teacher_outputs)
+        outputs = fade.fade_gradients(outputs)
     label_loss = loss.compute_soft_label_loss(outputs, targets, counts)
     row_losses = distillation + LABEL_WEIGHT * label_loss
     if replay.is_teacher_stale is not None:

@@ -34,6 +34,7 @@ from cutlayer.tail.grouping import GroupLimits, find_group_limits
 from cutlayer.tail.local_rates import LocalRateLimiter
 from cutlayer.tail.local_step import create_local_optimizer
 from cutlayer.tail.merge import MAX_GRADIENT, schedule
+from cutlayer.tail.rare_classes import SeparationTracker, center_logits
 from cutlayer.tail.regression import RegressionTracker, damp_correct_gradients
 from cutlayer.tail.replay_loss import ReplayBatch, compute_replay_losses
 from cutlayer.tail.row_clipping import clip_row_gradients, compute_row_limits
@@ -146,6 +147,7 @@ class Replica:
         self._merge_weight = 1.0
         self.is_damping_enabled = False  # See `ReplayPlan.absent_clients`.
         self._regression = RegressionTracker()
+        self._separation = SeparationTracker()
         self.should_group_batches = False
         reserve_huge_pages()
         self._local, self._mismatch = bind_verified_tail(
@@ -315,11 +317,14 @@ class Replica:
             return
         with self._local.preserve_buffers(), torch.no_grad(), reject_batch_on_error():
             outputs = self._local.forward(rows.activations, training=False).to("cpu", torch.float32)
-            probabilities, stored_probabilities = (
-                self._loss.compute_probabilities(
-                    rows.add_owner_offsets(self._loss, each), rows.owner_label_counts
-                )
+            loss, counts = self._loss, rows.owner_label_counts
+            logits, stored_logits = (
+                center_logits(loss, rows.add_owner_offsets(loss, each), counts)
                 for each in (outputs, rows.teacher_outputs)
+            )
+            self._separation.add_rows(logits, stored_logits, rows.targets)
+            probabilities, stored_probabilities = (
+                loss.compute_probabilities(each, counts) for each in (logits, stored_logits)
             )
             self._regression.add_rows(probabilities, stored_probabilities, rows.targets)
 
@@ -419,7 +424,9 @@ class Replica:
             hooks.close()
             replay_losses = []
             if replay:
-                row_losses = compute_replay_losses(self._loss, outputs.pop(0), replay)
+                row_losses = compute_replay_losses(
+                    self._loss, outputs.pop(0), replay, self._separation.class_fades
+                )
                 if not (is_finite := row_losses.isfinite().cpu()).all():
                     if not is_finite.any():
                         raise _create_overflow_error("the replay loss")

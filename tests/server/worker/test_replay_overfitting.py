@@ -1,6 +1,5 @@
 """Long replay of a rare, weakly separable finding leaves an absent client's sensitivity to it."""
 
-import pytest
 import torch
 
 from cutlayer import Client
@@ -19,9 +18,6 @@ def draw_rows(generator, row_count, is_joiner=False):
     return activations, labels[:, None]
 
 
-@pytest.mark.xfail(
-    reason="the label term of replay overfits the cached rows", raises=AssertionError, strict=False
-)
 def test_absent_client_keeps_its_sensitivity_to_a_rare_finding(tmp_path):
     generator = torch.Generator().manual_seed(0)
     (tmp_path / "task.toml").write_text(TASK + MULTILABEL)

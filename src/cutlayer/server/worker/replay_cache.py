@@ -193,6 +193,7 @@ class WorkerCache:
         if len(owners) < len(rows.owners):  # One left or was suspended while this thread read.
             return None
         offsets = [torch.tensor(owner.fitted_offsets) for owner in owners]
+        fades = [self._plan.fades.get(owner, 0.0) for owner in rows.owners]
         return ReplayBatch(
             activations=view_as_tensor(rows.activations),
             teacher_outputs=torch.from_numpy(rows.teacher_outputs),
@@ -203,6 +204,7 @@ class WorkerCache:
             owner_offsets=pad_sequence(offsets, batch_first=True)
             if any(map(len, offsets))
             else None,
+            owner_fades=torch.tensor(fades) if any(fades) else None,
         )
 
     def select_rows(
