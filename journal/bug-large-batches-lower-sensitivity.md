@@ -63,3 +63,6 @@ absent clinic lost 4.6 points of sensitivity on average in nine runs, and up to 
 
 **Tests.** `tests/tail/test_local_rates.py`, `test_absence_does_not_depend_on_a_joiners_batch_size` and `tests/server/worker/test_joiner_with_large_batches.py`.
 `test_joiner_with_batches_of_512_learns_as_much_under_heavy_replay` is expected to fail.
+
+The server test first took one evaluation as its baseline. After the fix, it still failed once in 19 runs: the absent client had stopped at a [peak](threshold-oscillation.md) of 90%, and settled at the usual 80%.
+The baseline is now the mean of that client's last 8 evaluations, with the same rows and limit. The loss was then at most 4.6 points in 16 runs, and 5.9, 13.2, 14.1, 14.2 and 18.6 without the fix.

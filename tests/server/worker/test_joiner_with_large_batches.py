@@ -46,16 +46,20 @@ def test_absent_client_keeps_its_sensitivity(tmp_path):
             client.submit_step(*draw_rows(generator, row_count))
         client.flush()
 
-    def measure_sensitivities(client):
-        return ((client.predict(activations) > 0) * labels).sum(dim=0) / labels.sum(dim=0)
+    def train_and_measure(client, step_count, row_count):
+        """Return the absent client's sensitivities after each of 8 series of steps."""
+        predictions = []
+        for _ in range(8):
+            train_steps(client, step_count, row_count)
+            predictions.append(absent.predict(activations) > 0)
+        return (torch.stack(predictions) * labels).sum(dim=1) / labels.sum(dim=0)
 
     with LocalCluster(tmp_path, 1, tmp_path / "task.toml") as cluster:
         directories = cluster.join_clients(["absent", "joiner"])
         with Client(directories[0]) as absent, Client(directories[1]) as joiner:
-            train_steps(absent, 300, 32)
+            train_steps(absent, 220, 32)
+            # The client's own steps move its sensitivity by 0.1, so one evaluation is no baseline.
+            initial_sensitivities = train_and_measure(absent, 10, 32).mean(dim=0)
             wait_until(lambda: get_client_status(cluster, "absent").cached_samples >= 256)
-            initial_sensitivities, losses = measure_sensitivities(absent), []
-            for _ in range(8):
-                train_steps(joiner, 4, 512)
-                losses.append((initial_sensitivities - measure_sensitivities(absent)).max().item())
-    assert max(losses) < 0.1
+            losses = initial_sensitivities - train_and_measure(joiner, 4, 512)
+    assert losses.max() < 0.1
