@@ -207,6 +207,33 @@ async def test_replication_keeps_to_its_rate(create_cluster):
     assert time.monotonic() - started_at > 0.5
 
 
+@use_simulation
+async def test_raised_rate_shortens_the_wait_in_progress(tmp_path):
+    low_rate = 4 * ROW_SIZE / 2**20 / 60  # Over 60 s for each copy of a block.
+    cluster = await start_cluster(tmp_path, max_replication_mib_per_second=low_rate)
+    for client in "ab":
+        cluster.nodes[0].add_block(client)
+    await asyncio.sleep(100)
+    assert cluster.get_blocks("b") == ()
+    cluster.settings = ReplaySettings()
+    await asyncio.sleep(3)
+    assert len(cluster.get_blocks("b")) == 1
+    stop_cluster(cluster)
+
+
+@pytest.mark.parametrize("server_count", [3, 9])
+@use_simulation
+async def test_low_rate_lists_a_block_before_its_first_copy_expires(tmp_path, server_count):
+    copy_seconds = 2 * cache_local.UNLISTED_RETENTION_SECONDS / (server_count // 2)
+    low_rate = 4 * ROW_SIZE / 2**20 / copy_seconds
+    cluster = await start_cluster(tmp_path, server_count, max_replication_mib_per_second=low_rate)
+    for client in "ab":
+        cluster.nodes[0].add_block(client)
+    await asyncio.sleep(server_count * copy_seconds)
+    assert [len(cluster.get_blocks(client)) for client in "ab"] == [1, 0]
+    stop_cluster(cluster)
+
+
 async def test_consecutive_blocks_need_no_read_of_the_commit_log(create_cluster):
     cluster = await create_cluster()
     cluster.read_count = 0

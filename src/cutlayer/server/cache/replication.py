@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import logging
 import time
+from collections.abc import Sequence
 
 from msgspec.structs import replace
 
@@ -23,6 +24,7 @@ from cutlayer.server.ipc.cache_messages import StoreBlock
 MAX_PROOF_AGE_SECONDS = 2.0
 """A key is sent only if this server knew every tombstone at most this long ago."""
 _RETRY_SECONDS = 0.5
+_RATE_POLL_SECONDS = 1.0
 _MAX_SENDING_COUNT = 16
 
 logger = logging.getLogger(__name__)
@@ -68,7 +70,7 @@ class Replicator:
                 queued = await self._wait_for_block()
                 queued.is_sending = True
                 tasks.create_task(self._send_block(queued, tasks))
-                await self._wait_for_rate(self._peers.server_count * self._get_copy_seconds(queued))
+                await self._wait_for_rate(self._peers.server_count * queued.block.byte_count)
 
     async def spill_blocks(self) -> None:
         """Move the content of the blocks that exceed the queue's memory to this server's disk."""
@@ -88,13 +90,23 @@ class Replicator:
                 self._has_work.clear()
                 await self._has_work.wait()
 
-    async def _wait_for_rate(self, seconds: float) -> None:
-        with contextlib.suppress(TimeoutError):
-            async with asyncio.timeout(seconds):
-                await self.is_flushing.wait()
+    async def _wait_for_rate(
+        self, byte_count: int, earlier_calls: Sequence[asyncio.Task[int | None]] = ()
+    ) -> None:
+        """Wait as long as `byte_count` takes at the replication rate, which may change meanwhile.
 
-    def _get_copy_seconds(self, queued: QueuedBlock) -> float:
-        return queued.block.byte_count / 2**20 / self._host.settings.max_replication_mib_per_second
+        With `earlier_calls`, the wait also ends at the first poll that finds all of them done.
+        """
+        remaining_mib = byte_count / 2**20
+        while not self.is_flushing.is_set():
+            rate = self._host.settings.max_replication_mib_per_second
+            interval_mib = min(remaining_mib, rate * _RATE_POLL_SECONDS)
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(interval_mib / rate):
+                    await self.is_flushing.wait()
+            remaining_mib -= interval_mib
+            if not remaining_mib or (earlier_calls and all(call.done() for call in earlier_calls)):
+                return
 
     def _remove_block(self, queued: QueuedBlock) -> None:
         self._queue.remove_block(queued)
@@ -159,14 +171,11 @@ class Replicator:
     ) -> set[int]:
         """Return the first majority that has fsynced, if any. Other copies continue in `tasks`."""
         request = StoreBlock(queued.client, queued.block, queued.key, content)
-        count, seconds = self._peers.server_count, self._get_copy_seconds(queued)
-        # All copies at once would hold up the event loop, and the deltas on this server's link.
-        calls = [
-            tasks.create_task(
-                self._store_copy((self._peers.index + rank) % count, request, rank * seconds)
-            )
-            for rank in range(count)
-        ]
+        count = self._peers.server_count
+        calls: list[asyncio.Task[int | None]] = []
+        for rank in range(count):
+            copy = self._store_copy((self._peers.index + rank) % count, request, tuple(calls))
+            calls.append(tasks.create_task(copy))
         holders = set()
         for call in asyncio.as_completed(calls):
             if (index := await call) is not None:
@@ -176,10 +185,12 @@ class Replicator:
         return set()
 
     async def _store_copy(
-        self, index: int, request: StoreBlock, delay_seconds: float
+        self, index: int, request: StoreBlock, earlier_calls: Sequence[asyncio.Task[int | None]]
     ) -> int | None:
         """Return `index` if that server has fsynced the block and its share."""
-        await self._wait_for_rate(delay_seconds)
+        # All copies at once would hold up the event loop, and the deltas on this server's link.
+        # Paced by a low rate alone, the first would expire as unlisted before a majority has one.
+        await self._wait_for_rate(len(earlier_calls) * request.block.byte_count, earlier_calls)
         # Under load, the commit that listed the previous block is a recent enough proof.
         if time.monotonic() > self._local.proven_at + MAX_PROOF_AGE_SECONDS:
             try:
