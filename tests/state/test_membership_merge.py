@@ -159,3 +159,12 @@ def test_abandoned_recovery_does_not_win_one_recovery_later() -> None:
     clients = apply_changes_at(merged.clients, ["active"], 2 * number, time=3.0)
     recovered = replace(merged, version=2 * number + 1, recovery_number=2 * number, clients=clients)
     assert "stolen" in abandoned.merge(recovered).earlier_retiring_keys
+
+
+@pytest.mark.xfail(strict=True, reason="the later change of state hides when the key was replaced")
+def test_abandoned_recovery_that_is_first_merged_one_recovery_later_does_not_win() -> None:
+    number, older = 18 * 10**13, enroll_key({}, "first", 1)
+    abandoned = apply_changes_at(older, ["stolen"], number, time=1.0)
+    later = apply_changes_at(older, ["current"], 5, time=2.0)
+    recovered = apply_changes_at(later, ["active"], 2 * number, time=3.0)
+    assert get_key_and_state(merge_records(abandoned, recovered))[0] != "stolen"
