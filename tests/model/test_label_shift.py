@@ -63,6 +63,15 @@ def test_shift_is_the_difference_of_the_log_odds(client):
     assert shift == pytest.approx(-math.log(0.12 / 0.88), abs=0.3)
 
 
+DELAY_MARK = pytest.mark.xfail(reason="chance explains the first batch of one label", strict=True)
+
+
+@pytest.mark.parametrize("batch_index", [pytest.param(0, marks=DELAY_MARK), 3])
+def test_supplement_of_negatives_is_shifted_early(client, batch_index):
+    client.train_rows(6144, 0.1)
+    assert client.train_rows(128, 0)[batch_index] < -1
+
+
 def test_supplement_of_false_positives_keeps_its_gradient(client):
     client.train_rows(6144, 0.1)
     assert not client.train_rows(256, 0, logit_error=4).any()
