@@ -1,4 +1,4 @@
-# A joiner with different cases of a finding erased it for absent clinics (fixed with finding offsets, otherwise open)
+# A joiner with different cases of a finding erased it for absent clinics (fixed with fitted offsets, otherwise open)
 
 **Found by** an independent test of forgetting on public films, run by a model, with one server and frozen heads.
 
@@ -37,17 +37,37 @@ That rate let the last batches decide: a joiner with sorted rows ended at a sens
 That was [not enough](bug-fitted-offset-follows-last-labels.md).
 
 **A wrong step.** `restore` at first rolled the offsets back. An independent test of releases, run by a model, found that a release from before the restore then got the backup's offsets,
-which moved probabilities by 0.12. Now only a step changes them.
+which moved probabilities by 0.12. Keeping them was [wrong too](bug-restore-keeps-offsets-of-discarded-tail.md).
 
 **What remains.**
 
-- Other losses promise that a prediction is the tail's own output, and clinics on 0.5.0 would omit the offsets from releases and model files. Neither gets any.
+- A custom loss promises that a prediction is the tail's own output, and clinics on 0.5.0 would omit the offsets from releases and model files. Neither gets any.
 - In the linear test `overlapping_cases`, the sensitivity ends near 90 instead of 74, but the specificity near 82 instead of 94. Without replay's label term it was 86.
 - Offsets did not reduce the harm of shuffled labels, or of a joiner with healthy children and adults' pneumonia after clinics whose children all had it.
 
 **Cost.** Feature level 4, backup format 5, and new format versions of a clinic's files. A program that scores an export must add the offsets. The fit took about 150 µs for each step, in its first version.
 
 **Tests.** `equal_cases` in `tests/server/worker/test_joiner_with_other_cases.py`, and both `test_fitted_offsets.py`. `overlapping_cases` and `equal_cases_cross_entropy` are expected to fail.
+
+## With cross_entropy
+
+A joiner with a frozen head gets a fitted offset for each class, and a [label shift](bug-fitted-offset-follows-last-labels.md). One server with two workers trained a small tail, and the joiner 12 epochs.
+Cells are the absent clinic's AUROC / sensitivity / specificity for pneumonia, on seeds that no tuning used. It starts near 90 / 83 / 78.
+
+| Seed | Without offsets | With them |
+|---|---|---|
+| 11 | 84.3 / 61 / 86 | 91.1 / 80 / 84 |
+| 12 | 82.0 / 50 / 84 | 89.2 / 91 / 73 |
+| 13 | 88.0 / 65 / 89 | 90.3 / 79 / 87 |
+| 14 | 83.3 / 58 / 85 | 87.8 / 76 / 84 |
+
+- Offsets in training alone would keep `predict` equal to an export, but left the joiner a specificity of about 50 instead of 100. A program that omits them from an export gets that too.
+- So as few clients as possible get them. With trained heads, two runs lost no AUROC with offsets or without, and the earliest clinics need none. No clinic that has already trained gets any.
+- The servers cannot know that a client ignores its gradients, so fixed features without `freeze_head` remain exposed. That is `equal_cases_cross_entropy`. So do clinics that all start together.
+
+**Cost.** A request header, format version 4 of such a joiner's files and 3 of its pins. Its programs must add the offsets to an export.
+
+**Tests.** `test_absent_client_keeps_its_sensitivity_with_cross_entropy_and_frozen_heads` and `tests/clinic/test_softmax_offsets.py`.
 
 ## The first attempt: damping
 

@@ -1,0 +1,17 @@
+# A restore kept the offsets that were fitted to the discarded tail
+
+**Found by** an independent test of the servers, run by a model.
+
+**Symptom.** After a backup, four clinics trained on public films with a learning rate 100 times too high. `restore` returned the AUROC exactly, but their sensitivity to COVID-19 was 0 to 15 instead of 45 to 58.
+
+**Cause.** The clinics' fitted offsets had followed the damaged tail, down to -5.5. A first rollback of offsets had been removed, because a release from before the restore then got the backup's offsets.
+
+**Fix.** From feature level 5, `restore` replaces the offsets. For each rolled-back release that follows a clinic's last step, the ledger keeps the replaced ones, and the clinic pins those.
+A clinic that trained after the release uses the restored offsets for it, since its last ones belong to the damaged tail. `finetune` reads the restored offsets from a server,
+unless its export was rolled back. The same run now returns every score exactly.
+
+**Limits.** Without a server, `finetune` has only the checkpoint's offsets, and says so for an export of a restored tail. A clinic that joined after the backup starts again at 0, but at its decayed rate.
+
+**Cost.** A field in the ledger and in the restore command, two in the session, and a key in an export's metadata.
+
+**Tests.** `test_restore_returns_the_predictions_of_the_backup`, `test_release_that_is_first_used_after_a_restore_keeps_its_predictions` and `test_offline_model_has_the_fitted_offsets_of_the_servers`.
