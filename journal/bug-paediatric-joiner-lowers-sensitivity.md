@@ -1,4 +1,4 @@
-# A paediatric joiner lowers absent clinics' sensitivity to pneumonia (open)
+# A paediatric joiner lowers absent clinics' sensitivity to pneumonia
 
 **Found by** an independent test of fitted offsets on public films, run by a model, with one server and frozen heads.
 
@@ -54,9 +54,50 @@ Each cell has three seeds. The joiner's final AUROC for pneumonia was 99.4 to 99
 | Positives admitted four times as often, up to a prevalence of 1/7 | 3.6, 3.6, 4.8 | 6, -23, -17 | It biases the label term. Probabilities of pneumonia end 1.7 to 1.8 times too high, and the sensitivity to opacity falls by 12 to 20. |
 | `LABEL_WEIGHT = 0` | 3.3, 2.8, 6.6 | 11, 20, 3 | After young pilots, a large clinic reached a sensitivity to COVID-19 of 61 instead of 82, in one run. The term also [gains accuracy](replay-shares.md#rows-against-weight). |
 
-**Next step.** Fade the label term of a client's rows with the number of times that they have been replayed since its last step. A young network would keep the term, and a long absence would not overfit.
-Removing it halved the loss, and two runs with a sole teacher of COVID-19 lost at most 5 points without it. The fade is untried.
-Separately, score each finding's sensitivity at the owner's prevalence for the warning, and measure its false alarms again. About 10 held-out positives may still be too few.
+## The second cause: distillation accepts a fall of all outputs
 
-**Tests.** `tests/server/worker/test_replay_overfitting.py` is expected to fail: its sensitivity falls from 76 to 64, and ends at 77 with `LABEL_WEIGHT = 0`.
-On films, run the scenario `weak-finding` of `python -m experiments.learning film-forgetting`. With ResNet-18 and frozen heads, one run lost 8.2 points of AUROC and 18 of sensitivity, without a warning.
+Fading the label term was not enough. A negative may always fall, and nearly all rows of a rare finding are negatives. So the tail can lower the output everywhere, and keep about 30 positives as exceptions.
+These runs used a new emulation, with three to six of the seeds 11 to 16. The absent clinic starts at about 74 / 79 / 54. The last column is the large clinic's sensitivity in the scenario of young pilots.
+
+| Option | Absent clinic | After young pilots |
+|---|---|---|
+| Unchanged | 69.0 / 37 / 83 | 73 to 76 |
+| The label term fades over 4 replays | 70.1 / 47 / 75 | 70 |
+| That, and a quarter of the distillation on improved outputs | 69.9 / 68 / 61 | 57 |
+| The fade, and both directions against outputs that are renewed every 4 replays | 69.6 / 69 / 59 | 40 |
+| The fade, and both directions for negatives | 71.6 / 78 / 53 | 68 |
+| No fade, but noise on replayed rows | 70.4 / 44 / 80 | |
+| No fade, but a lower bound on the mean probability | 69.6 / 69 / 58 | |
+| The fade, and the mean probability held in both directions | 69.6 / 75 / 52 | 43 |
+| The fade, and the lower bound | 70.7 / 78 / 52 | 61 |
+
+All that were tried on young pilots cost them something, and a finding with a prevalence of one half gained nothing. So the fade needed conditions.
+
+- **Rare findings only.** A joiner that teaches a rare finding to two small absent clinics then reached a sensitivity of 24 at a probability of 0.5, instead of 61.
+- **And only until the held-out separation has gained 0.25 to 0.5.** That joiner reached 59. But ResNet-18 had gained 0.6 in its clinics' own last steps, and lost 34 points, against 35 unchanged.
+  With a relative gain of 40 to 70% it lost 4 and -3.
+
+The emulation overstated the bound. These are the lowest sensitivities on a running server, on seeds 1 and 3, and the joiner's above in the emulation.
+
+| Option, under those conditions | Absent clinic | That joiner at 0.5 |
+|---|---|---|
+| Unchanged | 22, 34 | 60 |
+| The bound on probabilities, divided by the labels' deviation | 41, 60 | 56 |
+| The same, three times as strong | 59, 71 | 29 |
+| The first, and distillation in both directions | 80, 71 | 27 |
+| **The bound on `asin(sqrt(probability))`** | **73, 64** | **32** |
+
+**Fix.** [The label term of a rare class fades, and that bound replaces it](../docs/replay.md#rare-classes). The fade follows the batches that the owner has missed, which the ledger already holds, so no format changed.
+[The manual](../docs/learning.md#a-weakly-learned-finding) has runs on other seeds. The earlier scenarios of young pilots, a sole teacher and unknown findings still passed, once each.
+
+**Cost.** The bound also opposes a tail that rightly becomes confident. In the emulation, the joiner that teaches a rare finding ended at 97.9 / 96 / 87 at its default threshold, instead of 98.3 / 97 / 88, and at a sensitivity
+of 32 instead of 60 at 0.5. The absent clinics' specificity rose from 70 to 81 instead of 90.
+
+## What remains
+
+- Absent clinics still lose 2 to 6 points of AUROC, against 5 to 10 unchanged. Distillation in both directions from the first step lost 4 as well, so the label term is not the cause. More cached positives are the likeliest remedy.
+- The bound restores the level of the stored outputs. A clinic whose last steps left it at a sensitivity of 57 was at 87 during one run, and had lost 32 points of specificity.
+- The separation and the bound pool all absent clients. Young pilots' rows could end the fade for a mature clinic, and one clinic's rise could hide another's fall. Neither was measured.
+
+**Tests.** In `tests/server/worker/test_replay_overfitting.py`, the sensitivity falls from 78 to 68 without the fix. `tests/tail/test_rare_classes.py` covers the rules, and has an expected failure for the cost.
+No test shows the remaining loss of AUROC. On films, run the scenario `weak-finding` of `python -m experiments.learning film-forgetting`.

@@ -54,10 +54,14 @@ def test_bound_opposes_a_shift_of_all_rows_toward_the_frequent_label():
     assert (gradient[:, NEARLY_UNIVERSAL] > 0.01).all()
 
 
-def test_bound_allows_negatives_to_fall_while_positives_rise():
+CONFIDENCE_MARK = pytest.mark.xfail(reason="the bound limits a tail's confidence", strict=True)
+
+
+@pytest.mark.parametrize("fall", [1, pytest.param(3, marks=CONFIDENCE_MARK)])
+def test_bound_allows_negatives_to_fall_while_positives_rise(fall):
     targets, outputs = torch.zeros(2, 8, 4)
     targets[0, RARE] = 1
-    outputs[:, RARE] = 6 * targets[:, RARE] - 1
+    outputs[:, RARE] = torch.where(targets[:, RARE] == 1, 5, -fall)
     gradient = compute_gradient(MULTILABEL_LOSS, outputs, create_replay(targets, FINDING_COUNTS))
     assert not gradient[:, RARE].any()
 
