@@ -58,3 +58,42 @@ An earlier independent test on real films, run by a model, measured losses of 24
 Also, a stored softmax output that exceeds its soft label can be free to fall, if the random signs of its row's probes happen to agree.
 
 **Tests of the regressions.** `tests/tail/test_custom_label_forms.py` and `test_row_that_is_wrongly_given_a_class_that_its_client_lacks_keeps_its_gradient`.
+
+## Rules that do not recognize the loss (not merged)
+
+Each figure is one run on one server with a patched worker, frozen ResNet features of public films and a small new tail. The loss is
+`binary_cross_entropy_with_logits` as a custom loss, unless stated. Sensitivity to COVID-19 is at a logit of 0, on 200 positives among 1,000 unseen films.
+No constant was tuned. Runs with one seed differ by up to 13 points before any joiner.
+
+### Eight joiners without cases
+
+Both rules measure the regression on absent clients' held-out rows in raw outputs, divided by five standard deviations of the stored ones.
+
+- **Damping** scales a live value whose gradient is below half of the largest at the three probes. For a sigmoid that approximates the built-in rule.
+- **Centering** subtracts the batch's mean from the gradient of a regressed output, as an offset of the client would absorb it.
+
+| The only teacher's sensitivity before and after | First two seeds | Three further seeds |
+|---|---|---|
+| Unchanged | 56, 34; 55, 41 | 47, 48; 45, 34; 50, 36 |
+| Damping | 50, 42; 68, 54 | Not run |
+| Centering | 51, 50; 64, 57 | 55, 40; 38, 40; 70, 48 |
+
+Centering repeats the second regression above in a milder form. On synthetic rows under a custom `cross_entropy`, a joiner with two of four classes, whose rows resemble
+the other two, reached an accuracy of 0.53 and 0.39 instead of 0.64 and 0.49. The likely cause is that the mean gradient is also what corrects such rows. Under `mse_loss`,
+a joiner with shifted targets ended at 2.36 and 1.63 instead of 2.57 and 1.34. Damping's gain is within the noise, and it was not run on those two cases or with a softmax.
+
+### One joiner teaches a class that three absent clinics lack
+
+| Rule | Sensitivity | AUROC | Specificity if the joiner's negatives are paediatric | AUROC then |
+|---|---|---|---|---|
+| Unchanged | 0, 0 | 82, 86 | 100, 100 | 87, 88 |
+| An output is not held until a replayed row of its owner has a positive target there | 32, 10 | 85, 90 | 20, 26 | 77, 74 |
+| Such an output is free up to a logit of -1 | 0, 0 | 88, 93 | Not run | Not run |
+| Every negative is free up to a logit of -2 | 0, 0 | 93, 93 | 100, 100 | 91, 92 |
+
+The first rule is harmful: the absent clinics' negatives are the only evidence that their kind of film is not the class. Masking the class in the loss discards the same evidence.
+Under a custom softmax, that rule gave a sensitivity of 20 instead of 0 in one run. The other two rules assume logits, and were run only to see what a stored saturation point
+of each output could gain. They improve the ranking, but not the sensitivity.
+
+**Not tried.** Caching the raw labels, so that replay can add the user's own loss as its label term. That needs a new row format. Nothing new was tried for
+`balance_labels = false` or `finding_offsets = false`.

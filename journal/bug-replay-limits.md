@@ -12,4 +12,7 @@ the others kept at most 0.8 of their gradient. No new fix has been tried for the
 A batch that is over 32 times off its client's input gain is no longer cached. Such batches, as the first two after a change of head, were how one client could own
 most of a pass with extreme rows. `test_batch_that_does_not_fit_its_input_gain_is_not_cached` shows it. Older caches and smaller factors remain.
 
+Comparing rows with the smallest of their pass was tried in one process, and not merged. Beside 7 rows that were 10,000 times too large, the eighth kept all of its gradient
+instead of 0.17. But one row of zeros then marked all 31 other rows as extreme if their RMS was 140, which is ordinary for a tail that expects that scale.
+
 **Test.** `tests/tail/test_replay_limits.py`, expected to fail.
