@@ -63,7 +63,7 @@ Also, a stored softmax output that exceeds its soft label can be free to fall, i
 
 Each figure is one run on one server with a patched worker, frozen ResNet features of public films and a small new tail. The loss is
 `binary_cross_entropy_with_logits` as a custom loss, unless stated. Sensitivity to COVID-19 is at a logit of 0, on 200 positives among 1,000 unseen films.
-No constant was tuned. Runs with one seed differ by up to 13 points before any joiner.
+No constant was tuned. Runs with one seed differ by up to 20 points before any joiner.
 
 ### Eight joiners without cases
 
@@ -78,7 +78,8 @@ Both rules measure the regression on absent clients' held-out rows in raw output
 | Damping | 50, 42; 68, 54 | Not run |
 | Centering | 51, 50; 64, 57 | 55, 40; 38, 40; 70, 48 |
 
-Centering repeats the second regression above in a milder form. On synthetic rows under a custom `cross_entropy`, a joiner with two of four classes, whose rows resemble
+The gain of centering did not repeat: on the further seeds the teacher lost a mean of 12 points with it, and 8 without.
+It also repeats the second regression above in a milder form. On synthetic rows under a custom `cross_entropy`, a joiner with two of four classes, whose rows resemble
 the other two, reached an accuracy of 0.53 and 0.39 instead of 0.64 and 0.49. The likely cause is that the mean gradient is also what corrects such rows. Under `mse_loss`,
 a joiner with shifted targets ended at 2.36 and 1.63 instead of 2.57 and 1.34. Damping's gain is within the noise, and it was not run on those two cases or with a softmax.
 
