@@ -6,7 +6,8 @@
 
 **Cause.** The reader of workbooks repeated a merged cell downward only.
 
-**Fix.** Below the header, it is also repeated in each further column that has a header. A heading, which is alone in its row, stays one cell.
+**Fix.** Below the header, it is also repeated in each label column that it covers. A heading, which is alone in its row, stays one cell.
+The first attempt filled every column. A second independent test, run by a model, found that a file name then became the patient, which split the holdout by film.
 
 **Cost.** None. CSV does not record merges, so there the further cells are still blank.
 

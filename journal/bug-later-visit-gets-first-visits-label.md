@@ -7,7 +7,7 @@ unless the patient cell was merged too and equalled the image cell.
 
 **Cause.** The second row equals that of an examination without a film, and the reader guessed from the cells alone.
 
-**Fix.** The files decide. If the cell above names several films of the task's views, and the row has another label, those films are skipped with a report.
+**Fix.** The files decide. If the cell above names several films of the task's views, and the row has another or an invalid label, those films are skipped with a report.
 A single film is kept, and so is a directory whose name has its examination's ID or date.
 
 **Cost.** A study's directory with several such films is also skipped if the same patient's next row has no film and another label.

@@ -139,8 +139,10 @@ def test_examinations_without_a_film_change_no_label_and_skip_only_directories(c
         inventory = collect(extended, **options)
         skipped_names = expected.keys() - (results := get_results(inventory)).keys()
         assert results.items() <= expected.items(), seed
+        images = [row[rows[0].index("image")] for row in extended]
+        preceding_images = {image for image, below in itertools.pairwise(images) if not below}
         for name in skipped_names:
-            assert name.startswith("S"), seed
+            assert name.startswith("S") and name.partition("/")[0] in preceding_images, seed
             assert any(f"may give image {name!r}" in p.message for p in inventory.problems), seed
 
 
@@ -309,6 +311,7 @@ def test_merged_image_cell_with_an_unknown_synonym_skips_the_image(collect):
         ["image,StudyDate,Edema", "{},2026-01-05,1", ",2026-02-09,0"],
         ["image,patient,StudyDate,Edema", "{},P1,2026-01-05,0", ",P1,2026-02-09,1"],
         ["image,patient,StudyDate,label", "{},P1,2026-01-05,Edema", ",P1,2026-02-09,No Finding"],
+        ["image,StudyDate,Edema", "{},2026-01-05,1", ",2026-02-09,not read"],
         ["image,patient,Date,Edema", "{},P1,2026-01-05,1", ",,2026-02-09,0"],
         ["image,reader,StudyDate,Edema", "{},R1,2026-01-05,1", ",R2,2026-02-09,0"],
     ],

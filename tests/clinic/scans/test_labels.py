@@ -100,6 +100,15 @@ def test_merged_cell_applies_to_each_of_its_columns(read):
     assert list_rows(label_file) == [("a", (1, 1, 0), ""), ("c", (0, 0, 1), "")]
 
 
+def test_cell_merged_sideways_is_no_image_and_no_patient(read):
+    workbook = openpyxl.Workbook()
+    for row in [["site", "image", "patient", "label"], ["A", "a", None, 0], ["B", None, "P2", 1]]:
+        workbook.active.append(row)
+    workbook.active.merge_cells("B2:C2")
+    workbook.active.merge_cells("A3:B3")
+    assert list_rows(read(workbook)) == [("a", 0, "")]
+
+
 def test_error_cell_and_empty_column_are_not_silently_negative(read):
     workbook = openpyxl.Workbook()
     for row in [["image", *CLASSES, "Flu"], ["a", "#REF!", 1], ["b", 1, 0]]:

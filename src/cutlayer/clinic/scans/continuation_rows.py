@@ -1,6 +1,5 @@
 """Rows without an image of their own that may describe the image above them."""
 
-import contextlib
 import itertools
 from collections.abc import Container, Sequence
 
@@ -126,14 +125,25 @@ def find_shared_image_cells(expanded: Table, parser: RowParser) -> dict[int, str
             above = [] if is_one_examination else cells
         elif _has_other_patient(parser, cells, above):
             above = []
-        elif roles.get_cell(above, "patient") or _has_other_examination(parser, cells, above):
-            columns = set(range(len(above))).difference(roles.list_label_columns())
-            # The caller reports these errors, unless a condition excludes the row.
-            with contextlib.suppress(RowError, ConfigurationError):
-                row = parser.parse_row(number, _fill_cells(cells, above, columns), False)
-                if row.label != parser.parse_row(number, above, False).label:
-                    image_cells[number] = row.image
+        elif above and _may_contradict(parser, number, cells, above):
+            image_cells[number] = roles.get_cell(above, "image")
     return image_cells
+
+
+def _may_contradict(parser: RowParser, number: int, cells: Cells, above: Cells) -> bool:
+    has_other_examination = _has_other_examination(parser, cells, above)
+    if not (has_other_examination or parser.roles.get_cell(above, "patient")):
+        return False
+    columns = set(range(len(above))).difference(parser.roles.list_label_columns())
+    try:
+        row = parser.parse_row(number, _fill_cells(cells, above, columns), False)
+        return row.label != parser.parse_row(number, above, False).label
+    except RowError as error:
+        # In a column of names, text such as `cancelled` is no label.
+        is_label = not parser.has_named_findings or parser.may_name_finding(cells)
+        return has_other_examination and is_label and error.reason != "missing_label"
+    except ConfigurationError:
+        return False  # The caller raises it, unless a condition excludes the row.
 
 
 def reject_continuation_rows(label_file: LabelFile, numbers: Container[int]) -> None:

@@ -8,7 +8,7 @@ import io
 import itertools
 import zipfile
 import zlib
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Container, Iterator
 from dataclasses import dataclass
 from pathlib import Path
 from typing import IO
@@ -50,6 +50,17 @@ class Table:
     def get_column(self, column: int) -> Cells:
         return [cells[column] if column < len(cells) else "" for cells in self.rows.values()]
 
+    def fill_covered_cells(self, columns: Container[int]) -> None:
+        """Repeat a merged cell in those of `columns` that it covers, unless it is a heading."""
+        for cells in self.rows.values():
+            if _CoveredCell in map(type, cells) and sum(map(bool, cells)) > 1:
+                value = ""
+                for column, cell in enumerate(cells):
+                    if not isinstance(cell, _CoveredCell):
+                        value = cell
+                    elif column in columns:
+                        cells[column] = value
+
 
 def read_table(
     path: Path,
@@ -85,9 +96,7 @@ def read_table(
         rows = enumerate(cell_rows, start=1)
         for _, cells in itertools.islice(rows, _MAX_HEADER_ROW):
             if is_header(cells):
-                filled_rows = {
-                    number: _fill_covered_cells(row, cells) for number, row in rows if any(row)
-                }
+                filled_rows = {number: row for number, row in rows if any(row)}
                 tables[name] = Table(cells, filled_rows, may_be_truncated)
                 break
             widest_row = max(widest_row, cells, key=lambda row: sum(map(bool, row)))
@@ -96,16 +105,6 @@ def read_table(
     if len(tables) > 1:
         raise ConfigurationError(f"sheets {list(tables)} all have labels; choose one with --sheet")
     return next(iter(tables.values()), Table(widest_row, {}))
-
-
-def _fill_covered_cells(row: Cells, header: Cells) -> Cells:
-    """Repeat a merged cell in each of its columns that has a header, unless `row` is a heading."""
-    if _CoveredCell not in map(type, row) or sum(map(bool, row)) == 1:
-        return row
-    values = Cells()
-    for cell in row:
-        values.append(values[-1] if isinstance(cell, _CoveredCell) else cell)
-    return [value if name else cell for cell, value, name in zip(row, values, header, strict=True)]
 
 
 @contextlib.contextmanager
