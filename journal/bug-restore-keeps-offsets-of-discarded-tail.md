@@ -6,11 +6,14 @@
 
 **Cause.** The clinics' fitted offsets had followed the damaged tail, down to -5.5. A first rollback of offsets had been removed, because a release from before the restore then got the backup's offsets.
 
-**Fix.** From feature level 5, `restore` replaces the offsets. For each rolled-back release that follows a clinic's last step, the ledger keeps the replaced ones, and the clinic pins those.
-A clinic that trained after the release uses the restored offsets for it, since its last ones belong to the damaged tail. `finetune` reads the restored offsets from a server,
+**Fix.** From feature level 5, `restore` replaces the offsets. For each rolled-back release, the ledger keeps the replaced ones, and the clinic pins those.
+`finetune` reads the restored offsets from a server,
 unless its export was rolled back. The same run now returns every score exactly.
 
-**Limits.** Without a server, `finetune` has only the checkpoint's offsets, and says so for an export of a restored tail. A clinic that joined after the backup starts again at 0, but at its decayed rate.
+**A wrong step.** They were at first kept only if the clinic had not trained since the release. An independent test, run by a model, found that one later batch then took a joiner's specificity with that release from 95 to 13.
+
+**Limits.** A clinic with a frozen head that trains on the damaged tail before it first uses a rolled-back release pins the offsets of that tail, as it would without the restore.
+Without a server, `finetune` has only the checkpoint's offsets, and says so for an export of a restored tail. A clinic that joined after the backup starts again at 0, but at its decayed rate.
 
 **Cost.** A field in the ledger and in the restore command, two in the session, and a key in an export's metadata.
 

@@ -13,8 +13,8 @@ from tests.admin.harness import run_command
 from tests.clinic.test_task_download import write_task
 
 GENERATOR = torch.Generator().manual_seed(0)
-ACTIVATIONS, LABELS = torch.rand(4, 64, 16, 16, generator=GENERATOR), torch.arange(4) % 2
-IMAGES = torch.randn(4, 1, 64, 64, generator=GENERATOR)
+ACTIVATIONS, LABELS = torch.rand(8, 64, 16, 16, generator=GENERATOR), torch.arange(8) % 2
+IMAGES = torch.randn(8, 1, 64, 64, generator=GENERATOR)
 
 
 @pytest.fixture(scope="module")
@@ -68,6 +68,15 @@ def test_release_keeps_the_offsets_of_a_joiner(cluster, first_client):
         torch.testing.assert_close(client.predict(ACTIVATIONS, release="pinned"), expected)
         with pytest.raises(ConfigurationError, match="has trained since"):
             client.pin_release("unpinned")
+
+
+def test_class_that_only_the_joiner_has_is_left_to_the_tail(cluster):
+    with join_client(cluster, "new-class") as client:
+        client.train_step(ACTIVATIONS, torch.arange(len(ACTIVATIONS)) % 3)
+        offsets = client.get_session().fitted_offsets
+    assert all(offsets[:2])
+    assert sum(offsets) == pytest.approx(0, abs=1e-6)
+    assert not any(offsets[2:])
 
 
 def test_checkpoint_has_a_format_version_that_earlier_releases_refuse(cluster):

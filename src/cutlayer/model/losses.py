@@ -58,6 +58,7 @@ class Loss(ABC):
         labels: Tensor,
         label_counts: LabelCounts,
         recent_counts: RecentCounts = (),
+        unshared_classes: Sequence[int] = (),
     ) -> FittedOffsets:
         """Return a client's offsets after a batch for which the tail gave `outputs`."""
         return offsets
@@ -195,8 +196,12 @@ class CrossEntropyLoss(BuiltinLoss):
         labels: Tensor,
         label_counts: LabelCounts,
         recent_counts: RecentCounts = (),
+        unshared_classes: Sequence[int] = (),
     ) -> FittedOffsets:
-        """A class with a count of 0 has no probability, so its offset stays 0."""
+        """Only the classes that both this client and another have trained get an offset.
+
+        Their mean is 0, so the tail itself must learn `unshared_classes`, for all clients.
+        """
         counts = outputs.new_tensor(label_counts)
         outputs = self.add_fitted_offsets(outputs, offsets)
         outputs = self.add_label_shifts(outputs, labels, recent_counts, label_counts)
@@ -205,7 +210,14 @@ class CrossEntropyLoss(BuiltinLoss):
         gradients = weights @ (probabilities - functional.one_hot(labels, self._class_count))
         # Twice the diagonal bounds the Hessian of a softmax.
         curvatures = 2 * weights @ (probabilities * (1 - probabilities))
-        return self._step_offsets(offsets, gradients, curvatures, counts.sum())
+        is_fitted = counts > 0
+        is_fitted[list(unshared_classes)] = False
+        stepped = torch.tensor(self._step_offsets(offsets, gradients, curvatures, counts.sum()))
+        previous = self.add_fitted_offsets(torch.zeros_like(stepped), offsets)
+        centered = (stepped - stepped[is_fitted].mean()).clamp(
+            -MAX_FITTED_OFFSET, MAX_FITTED_OFFSET
+        )
+        return tuple(torch.where(is_fitted, centered, previous).tolist())
 
     def adjust_predictions(
         self, outputs: Tensor, label_counts: Sequence[int], fitted_offsets: FittedOffsets = ()
@@ -292,6 +304,7 @@ class MultilabelLoss(BuiltinLoss):
         labels: Tensor,
         label_counts: LabelCounts,
         recent_counts: RecentCounts = (),
+        unshared_classes: Sequence[int] = (),
     ) -> FittedOffsets:
         """The log odds suffice only if all clients' positives, and their negatives, look alike.
 

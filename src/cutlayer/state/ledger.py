@@ -27,6 +27,7 @@ FITTED_OFFSETS_FEATURE_LEVEL = 4
 RECENT_COUNTS_FEATURE_LEVEL = SOFTMAX_OFFSETS_FEATURE_LEVEL = RESTORED_OFFSETS_FEATURE_LEVEL = 5
 MIN_TRAINED_BATCH_COUNT = 32
 """A client whose first step follows this many batches joins a trained tail."""
+MIN_SHARED_LABEL_COUNT = 128
 MIN_REFERENCE_CLIENT_COUNT = 3
 MAX_REFERENCE_CLIENT_COUNT = 255
 
@@ -141,6 +142,17 @@ def can_fit_offsets(entry: LedgerEntry, version: Version, task: Task) -> bool:
         and not entry.sample_count
         and version.batch_count >= MIN_TRAINED_BATCH_COUNT
     )
+
+
+def find_unshared_classes(
+    ledger: dict[str, LedgerEntry], client: str, class_count: int
+) -> tuple[int, ...]:
+    """Return the softmax classes of which no other client has MIN_SHARED_LABEL_COUNT labels."""
+    unshared = tuple(range(class_count))
+    for name, entry in ledger.items():
+        if unshared and name != client and (counts := entry.label_counts):
+            unshared = tuple(index for index in unshared if counts[index] < MIN_SHARED_LABEL_COUNT)
+    return unshared
 
 
 def find_reference_scaling(ledger: dict[str, LedgerEntry]) -> InputScaling:

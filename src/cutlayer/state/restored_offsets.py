@@ -12,15 +12,13 @@ def restore_offsets(
 ) -> LedgerEntry:
     """Return `entry` with the backup's `saved_offsets`, or zeros if the backup has none.
 
-    The replaced offsets are kept for each rolled-back release that follows the client's last step.
+    The replaced offsets are kept for each rolled-back release, so that it does not move.
     """
     releases = table.confirmed + table.staged
     listed_versions = {release.version for release in releases}
     kept = [each for each in entry.release_offsets or () if listed_versions & {*each.versions}]
     versions = {
-        release.version
-        for release in releases
-        if release.version > backup_number and release.batch_count >= entry.batch_index
+        release.version for release in releases if release.version > backup_number
     }.difference(*(each.versions for each in kept))
     if versions:
         kept.append(ReleaseOffsets(tuple(sorted(versions)), entry.get_fitted_offsets()))

@@ -62,6 +62,7 @@ class StepInput:
     fitted_offsets: FittedOffsets = ()
     should_fit_offsets: bool = False
     recent_counts: RecentCounts | None = None
+    unshared_classes: tuple[int, ...] = ()
 
 
 @dataclass(frozen=True)
@@ -495,7 +496,12 @@ class Replica:
         if not step.should_fit_offsets or outputs is None or step.batch.labels is None:
             return step.fitted_offsets
         return self._loss.fit_offsets(
-            step.fitted_offsets, outputs, step.batch.labels, label_counts, recent_counts
+            step.fitted_offsets,
+            outputs,
+            step.batch.labels,
+            label_counts,
+            recent_counts,
+            step.unshared_classes,
         )
 
     def _prepare_replay(self, replay: ReplayBatch) -> tuple[Tensor, Tensor]:

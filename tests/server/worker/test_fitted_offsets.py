@@ -125,6 +125,16 @@ def test_restore_returns_the_predictions_of_the_backup(cluster, tmp_path):
         assert late.pin_release("summer", allow_later_steps=True).fitted_offsets == released_offsets
 
 
+def test_restore_does_not_move_a_release_after_which_the_client_trained(cluster, tmp_path):
+    run_command(cluster, "backup", tmp_path / "backup")
+    with join_client(cluster, "continued") as client:
+        train_steps(client, 4)
+        run_command(cluster, "release", "autumn")
+        offsets = train_steps(client, 1)
+        run_command(cluster, "restore", tmp_path / "backup")
+        assert client.pin_release("autumn", allow_later_steps=True).fitted_offsets == offsets
+
+
 def test_leave_erases_the_offsets(cluster, tmp_path):
     with join_client(cluster, "leaver") as client:
         assert train_steps(client, 1)

@@ -115,6 +115,7 @@ class Admitted(_WorkerMessage, frozen=True):
     reference_scaling: InputScaling | None = None  # Only if `entry` has no scaling.
     can_store_offsets: bool = False
     can_store_recent_counts: bool = False
+    unshared_classes: tuple[int, ...] = ()
 
 
 class Failed(_WorkerMessage, frozen=True):

@@ -33,6 +33,7 @@ from cutlayer.state.ledger import (
     RECENT_COUNTS_FEATURE_LEVEL,
     can_fit_offsets,
     find_reference_scaling,
+    find_unshared_classes,
 )
 from cutlayer.state.version import Tensors, Version
 from cutlayer.tail.merge import MergeRule
@@ -231,7 +232,13 @@ class StepService:
             move_to = self.router.choose_move(client, worker.index, workers, self._serving_peers)
         entry = answer.version.ledger.get(client, EMPTY_ENTRY)
         reference = None if entry.input_scaling else find_reference_scaling(answer.version.ledger)
-        feature_level = answer.version.feature_level
+        feature_level, task = answer.version.feature_level, self._pool.task
+        can_store_offsets = can_fit_offsets(entry, answer.version, task)
+        unshared_classes: tuple[int, ...] = ()
+        if can_store_offsets and not task.task.is_multilabel:
+            unshared_classes = find_unshared_classes(
+                answer.version.ledger, client, task.task.class_count
+            )
         worker.channel.send(
             Admitted(
                 request.request_id,
@@ -239,7 +246,8 @@ class StepService:
                 entry,
                 move_to,
                 reference,
-                can_store_offsets=can_fit_offsets(entry, answer.version, self._pool.task),
+                can_store_offsets=can_store_offsets,
+                unshared_classes=unshared_classes,
                 can_store_recent_counts=feature_level >= RECENT_COUNTS_FEATURE_LEVEL,
             )
         )

@@ -135,6 +135,7 @@ class ComputeQueue:
         fitted_offsets: FittedOffsets = (),
         should_fit_offsets: bool = False,
         recent_counts: RecentCounts | None = None,
+        unshared_classes: tuple[int, ...] = (),
         finish_tag: float = 0.0,
     ) -> tuple[StepOutput, Step]:
         """Take the local step, and hand its gradient to the node."""
@@ -147,6 +148,7 @@ class ComputeQueue:
             fitted_offsets,
             should_fit_offsets,
             recent_counts,
+            unshared_classes,
         )
         queued = _QueuedStep(row_count, request, client, step_id, inputs)
         try:

@@ -84,6 +84,7 @@ class BatchJob:
     reference_scaling: InputScaling | None = None
     should_fit_offsets: bool = False
     should_track_shift: bool = False
+    unshared_classes: tuple[int, ...] = ()
     has_trained: bool = False
     cache_rows: Selection | None = None
     loss: float = 0.0
@@ -248,6 +249,7 @@ class BatchService:
         )
         job.should_fit_offsets = admitted.can_store_offsets and applies_offsets
         job.should_track_shift = admitted.can_store_recent_counts and job.should_fit_offsets
+        job.unshared_classes = admitted.unshared_classes
         with _report_lack_of_memory(errors.OutcomeUnknownError, "outcome unknown"):
             if admitted.is_new:
                 return await self._train_batch(job, batch, previous), self._link.version
@@ -314,6 +316,7 @@ class BatchService:
                 job.reference_scaling.expected_rms if job.reference_scaling else 0.0,
                 fitted_offsets=job.entry.get_fitted_offsets(),
                 should_fit_offsets=job.should_fit_offsets,
+                unshared_classes=job.unshared_classes,
                 recent_counts=(job.entry.recent_counts or ()) if job.should_track_shift else None,
                 finish_tag=job.credit.finish_tag,
             )
