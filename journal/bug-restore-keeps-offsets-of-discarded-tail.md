@@ -8,13 +8,15 @@
 
 **Fix.** From feature level 5, `restore` replaces the offsets. For each rolled-back release, the ledger keeps the replaced ones, and the clinic pins those.
 `finetune` reads the restored offsets from a server,
-unless its export was rolled back. The same run now returns every score exactly.
+or the replaced ones for an export that one of the last four restores rolled back. The same run now returns every score exactly.
 
 **A wrong step.** They were at first kept only if the clinic had not trained since the release. An independent test, run by a model, found that one later batch then took a joiner's specificity with that release from 95 to 13.
 
-**Limits.** A clinic with a frozen head that trains on the damaged tail before it first uses a rolled-back release pins the offsets of that tail, as it would without the restore.
+It also found that the checkpoint, which a rolled-back export at first used, can have other offsets: probabilities moved by 0.085.
+
+**Limits.** A client of an earlier build of 0.6.0 ignores the replaced offsets. A clinic with a frozen head that trains on the damaged tail before it first uses a rolled-back release pins the offsets of that tail, as it would without the restore.
 Without a server, `finetune` has only the checkpoint's offsets, and says so for an export of a restored tail. A clinic that joined after the backup starts again at 0, but at its decayed rate.
 
-**Cost.** A field in the ledger and in the restore command, two in the session, and a key in an export's metadata.
+**Cost.** A field in the ledger and in the restore command, one in the session, and a key in an export's metadata.
 
 **Tests.** `test_restore_returns_the_predictions_of_the_backup`, `test_release_that_is_first_used_after_a_restore_keeps_its_predictions` and `test_offline_model_has_the_fitted_offsets_of_the_servers`.

@@ -51,7 +51,7 @@ class PinnedRelease(ConfigFile, frozen=True, kw_only=True):
     @classmethod
     def from_session(cls, session: SessionReply, release: Release) -> "PinnedRelease":
         check_membership(session, release)
-        offsets = session.get_release_offsets(release)
+        offsets = session.get_version_offsets(release.version)
         offsets_format_version = 2 if session.task.is_multilabel else 3
         return cls(
             format_version=offsets_format_version if offsets else FORMAT_VERSION,

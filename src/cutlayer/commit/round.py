@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from cutlayer.commit.actions import CachePolicy, MergeResult
 from cutlayer.commit.messages import Contribution
 from cutlayer.protocol.cache_records import CacheCommand
-from cutlayer.protocol.records import LedgerEntry
+from cutlayer.protocol.records import LedgerEntry, Restore
 from cutlayer.state.ledger import EMPTY_ENTRY, record_step
 from cutlayer.state.registry import RegistryChanges
 from cutlayer.state.restored_offsets import restore_offsets
@@ -66,11 +66,12 @@ def merge_round(
 
     if registry.backup_number is not None and registry.restored_offsets is not UNSET:
         releases = registry.releases or version.get_releases()
+        restore = Restore(registry.backup_number, version.number + 1)
         for name, entry in (version.ledger | ledger).items():
             if entry.fitted_offsets:  # A leaver has none.
                 offsets = registry.restored_offsets.get(name, ())
                 ledger[name] = replace(
-                    restore_offsets(entry, offsets, registry.backup_number, releases),
+                    restore_offsets(entry, offsets, restore, releases),
                     recent_digests=ledger.get(name, EMPTY_ENTRY).recent_digests,
                 )
     for name, record in registry.clients.items():

@@ -16,9 +16,9 @@ from cutlayer.protocol.records import (
     ClientName,
     ClientState,
     InputScaling,
-    ReleaseOffsets,
-    Restore,
+    ReplacedOffsets,
     ServerAddress,
+    find_replaced_offsets,
 )
 from cutlayer.protocol.releases import Release
 from cutlayer.protocol.scores import CacheScore
@@ -146,18 +146,16 @@ class SessionReply(msgspec.Struct, frozen=True):
     recovery_number: int = 0
     fitted_offsets: tuple[float, ...] = ()
     recovery_numbers: tuple[int, ...] | None = None
-    release_offsets: tuple[ReleaseOffsets, ...] = ()
-    restores: tuple[Restore, ...] = ()
+    replaced_offsets: tuple[ReplacedOffsets, ...] = ()
 
     def __post_init__(self) -> None:
         if self.wire_format:
             clinic = msgspec.structs.replace(self.clinic, wire_format=self.wire_format)
             msgspec.structs.force_setattr(self, "clinic", clinic)
 
-    def get_release_offsets(self, release: Release) -> tuple[float, ...]:
-        """Return `fitted_offsets`, unless a restore has replaced those of `release`."""
-        kept = (each for each in self.release_offsets if release.version in each.versions)
-        return next(kept, self).fitted_offsets
+    def get_version_offsets(self, version_number: int) -> tuple[float, ...]:
+        """Return `fitted_offsets`, or the former ones if a restore has rolled that version back."""
+        return (find_replaced_offsets(self.replaced_offsets, version_number) or self).fitted_offsets
 
     def get_input_scaling(self) -> InputScaling | None:
         """Return None after a leave, which erases the scaling, or from a server of 0.4.0."""

@@ -83,11 +83,19 @@ class InputScaling(
         return self.gain == 1 and not self.channels
 
 
-class ReleaseOffsets(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
-    """A client's offsets for the releases of `versions`, which a restore has rolled back."""
+class ReplacedOffsets(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """A client's last offsets before `restore`, for the versions that it has rolled back."""
 
-    versions: tuple[int, ...]
+    restore: "Restore"
     fitted_offsets: tuple[float, ...]
+
+
+def find_replaced_offsets(
+    replaced_offsets: tuple[ReplacedOffsets, ...], version_number: int
+) -> ReplacedOffsets | None:
+    return next(
+        (each for each in replaced_offsets if each.restore.has_rolled_back(version_number)), None
+    )
 
 
 class LedgerEntry(msgspec.Struct, frozen=True, gc=False, forbid_unknown_fields=True):
@@ -110,7 +118,7 @@ class LedgerEntry(msgspec.Struct, frozen=True, gc=False, forbid_unknown_fields=T
     input_scaling: InputScaling | None = None
     fitted_offsets: tuple[float, ...] | msgspec.UnsetType = msgspec.UNSET
     recent_counts: tuple[float, ...] | msgspec.UnsetType = msgspec.UNSET
-    release_offsets: tuple[ReleaseOffsets, ...] | msgspec.UnsetType = msgspec.UNSET
+    replaced_offsets: tuple[ReplacedOffsets, ...] | msgspec.UnsetType = msgspec.UNSET
 
     def get_fitted_offsets(self) -> tuple[float, ...]:
         return self.fitted_offsets or ()

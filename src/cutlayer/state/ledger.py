@@ -124,7 +124,7 @@ def record_step(
         input_scaling=step.input_scaling,
         fitted_offsets=step.fitted_offsets,
         recent_counts=step.recent_counts,
-        release_offsets=entry.release_offsets,
+        replaced_offsets=entry.replaced_offsets,
     )
 
 

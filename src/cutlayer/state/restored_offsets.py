@@ -1,26 +1,30 @@
 """Fitted offsets calibrate one tail, so a restore replaces them together with its weights."""
 
-from msgspec import UNSET
 from msgspec.structs import replace
 
-from cutlayer.protocol.records import LedgerEntry, ReleaseOffsets
+from cutlayer.protocol.records import LedgerEntry, ReplacedOffsets, Restore, find_replaced_offsets
 from cutlayer.state.release_table import ReleaseTable
+
+RECENT_RESTORE_COUNT = 4
 
 
 def restore_offsets(
-    entry: LedgerEntry, saved_offsets: tuple[float, ...], backup_number: int, table: ReleaseTable
+    entry: LedgerEntry, saved_offsets: tuple[float, ...], restore: Restore, table: ReleaseTable
 ) -> LedgerEntry:
     """Return `entry` with the backup's `saved_offsets`, or zeros if the backup has none.
 
-    The replaced offsets are kept for each rolled-back release, so that it does not move.
+    Replaced offsets are kept for each rolled-back release, and for the recent restores' exports.
     """
-    releases = table.confirmed + table.staged
-    listed_versions = {release.version for release in releases}
-    kept = [each for each in entry.release_offsets or () if listed_versions & {*each.versions}]
-    versions = {
-        release.version for release in releases if release.version > backup_number
-    }.difference(*(each.versions for each in kept))
-    if versions:
-        kept.append(ReleaseOffsets(tuple(sorted(versions)), entry.get_fitted_offsets()))
-    offsets = saved_offsets or (0.0,) * len(entry.get_fitted_offsets())
-    return replace(entry, fitted_offsets=offsets, release_offsets=tuple(kept) or UNSET)
+    replaced = (
+        *(entry.replaced_offsets or ()),
+        ReplacedOffsets(restore, entry.get_fitted_offsets()),
+    )
+    kept = {
+        find_replaced_offsets(replaced, each.version) for each in table.confirmed + table.staged
+    }
+    kept.update(replaced[-RECENT_RESTORE_COUNT:])
+    return replace(
+        entry,
+        fitted_offsets=saved_offsets or (0.0,) * len(entry.get_fitted_offsets()),
+        replaced_offsets=tuple(each for each in replaced if each in kept),
+    )

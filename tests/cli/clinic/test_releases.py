@@ -190,6 +190,7 @@ def test_offline_model_has_the_fitted_offsets_of_the_servers(cluster, dataset, c
     run_admin(cluster, "restore", tmp_path / "backup")
     assert finetune_offsets() == first_offsets
     rolled_back_export.replace(export)
+    run(*train, "--epochs", 2)  # It takes no step, but saves the restored offsets.
     assert finetune_offsets() == second_offsets
     run(*train, "--epochs", 3)
     last_offsets = client.get_session().fitted_offsets

@@ -269,7 +269,7 @@ def _fit_to_export(
                 "run this command while a server is reachable, and before `leave`",
                 err=True,
             )
-    elif checkpoint.fitted_offsets:
+    if checkpoint.fitted_offsets:
         checkpoint = _apply_restored_offsets(checkpoint, export, run.state, proxy, is_from_server)
     if checkpoint.update_count and find_running_statistics(tail):
         if is_unscaled_export:
@@ -314,14 +314,12 @@ def _apply_restored_offsets(
     if is_online:
         with contextlib.suppress(CutlayerError), Client(state, proxy=proxy) as client:
             session = client.get_session(timeout=OFFLINE_TIMEOUT_SECONDS)
-            version = export.metadata.get("version", "")
-            if not session.restores or (
-                version.isdecimal()
-                and any(each.has_rolled_back(int(version)) for each in session.restores)
-            ):
-                return checkpoint
+            if session.replaced_offsets:
+                version = export.metadata.get("version", "")
+                number = int(version) if version.isdecimal() else session.version
+                return replace(checkpoint, fitted_offsets=session.get_version_offsets(number))
             if session.fitted_offsets:
-                return replace(checkpoint, fitted_offsets=session.fitted_offsets)
+                return checkpoint
     if RESTORED_VERSION_KEY in export.metadata:
         click.echo(
             "The tail was restored from a backup. Unless the head has trained since, its fitted "
