@@ -32,7 +32,7 @@ MAX_SHARE = 0.1
 MAX_FINAL_SHARE = 0.125
 """One epoch then allows for all held-out images of the default --holdout."""
 MIN_REPORT_INTERVAL_SECONDS = 30.0
-REPORT_TIMEOUT_SECONDS = 5.0
+REPORT_TIMEOUT_SECONDS = 15.0
 
 _logger = logging.getLogger("cutlayer.client")
 

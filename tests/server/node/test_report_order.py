@@ -1,5 +1,6 @@
 """The order of a client's reports, under late delivery and clocks that are set back."""
 
+import asyncio
 import contextlib
 from unittest.mock import AsyncMock, Mock
 
@@ -102,6 +103,12 @@ async def test_stamp_needs_a_majority_which_may_run_an_older_release(servers):
         await servers[0].create_report(0.5)
     servers[1].answer_peer = AsyncMock(side_effect=CutlayerError("no such method"))
     assert (await servers[0].create_report(0.5)).stamp
+
+
+async def test_stamp_does_not_wait_for_a_peer_beyond_the_majority(servers):
+    servers[0].peers = [servers[2], servers[1]]
+    servers[2].answer_peer = lambda sender, payload: asyncio.Event().wait()
+    assert (await asyncio.wait_for(servers[0].create_report(0.5), 20)).stamp
 
 
 async def test_stamp_that_was_not_issued_to_the_client_is_refused(servers):

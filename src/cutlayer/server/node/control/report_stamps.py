@@ -94,10 +94,19 @@ class ReportStampIssuer:
             return msgspec.msgpack.decode(reply, type=ReportStamp)
 
         stamps = [await self._record_stamp(client, stamp)]
-        replies = await asyncio.gather(*map(call_peer, node.driver.get_status().live_peers))
-        stamps += [reply for reply in replies if reply is not None]
-        if len(stamps) < get_majority(len(node.servers)):
-            raise UnavailableError("not applied: no majority of the servers ordered the report")
+        peers = node.driver.get_status().live_peers
+        pending = {asyncio.create_task(call_peer(peer)) for peer in peers}
+        try:
+            while len(stamps) < get_majority(len(node.servers)):
+                if not pending:
+                    raise UnavailableError(
+                        "not applied: no majority of the servers ordered the report"
+                    )
+                done, pending = await asyncio.wait(pending, return_when=asyncio.FIRST_COMPLETED)
+                stamps += [reply for task in done if (reply := task.result()) is not None]
+        finally:
+            for task in pending:
+                task.cancel()
         return max(stamps)
 
     async def _answer_exchange(self, sender: int, payload: bytes) -> bytes:
