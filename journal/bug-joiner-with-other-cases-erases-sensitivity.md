@@ -64,7 +64,7 @@ Cells are the absent clinic's AUROC / sensitivity / specificity for pneumonia, o
 - Offsets in training alone would keep `predict` equal to an export, but left the joiner a specificity of about 50 instead of 100. A program that omits them from an export gets that too.
 - So as few clients as possible get them. With trained heads, two runs lost no AUROC with offsets or without, and the earliest clinics need none. No clinic that has already trained gets any.
 - The first version also fitted a class that only the joiner had. An independent test, run by a model, found that the tail then hardly learned it: another clinic's recall was 31 and 9, instead of 82 and 80.
-  With only the shared classes fitted, it is 81 and 87.
+  With only the shared classes fitted, it is 81 and 87. Two such joiners then shared it with each other, for 44 to 50, so only clients without offsets count. Other classes remain exposed.
 - The servers cannot know that a client ignores its gradients, so fixed features without `freeze_head` remain exposed. That is `equal_cases_cross_entropy`. So do clinics that all start together.
 
 **Cost.** A request header, format version 4 of such a joiner's files and 3 of its pins. Its programs must add the offsets to an export.

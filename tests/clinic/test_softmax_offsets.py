@@ -70,7 +70,9 @@ def test_release_keeps_the_offsets_of_a_joiner(cluster, first_client):
             client.pin_release("unpinned")
 
 
-def test_class_that_only_the_joiner_has_is_left_to_the_tail(cluster):
+def test_class_that_only_joiners_have_is_left_to_the_tail(cluster):
+    with join_client(cluster, "other-joiner") as client:
+        client.train_step(ACTIVATIONS.repeat(16, 1, 1, 1), torch.full((128,), 2))
     with join_client(cluster, "new-class") as client:
         client.train_step(ACTIVATIONS, torch.arange(len(ACTIVATIONS)) % 3)
         offsets = client.get_session().fitted_offsets

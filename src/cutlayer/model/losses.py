@@ -198,7 +198,7 @@ class CrossEntropyLoss(BuiltinLoss):
         recent_counts: RecentCounts = (),
         unshared_classes: Sequence[int] = (),
     ) -> FittedOffsets:
-        """Only the classes that both this client and another have trained get an offset.
+        """Only the classes that both this client and an early one have trained get an offset.
 
         Their mean is 0, so the tail itself must learn `unshared_classes`, for all clients.
         """

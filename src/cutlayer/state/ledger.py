@@ -144,13 +144,11 @@ def can_fit_offsets(entry: LedgerEntry, version: Version, task: Task) -> bool:
     )
 
 
-def find_unshared_classes(
-    ledger: dict[str, LedgerEntry], client: str, class_count: int
-) -> tuple[int, ...]:
-    """Return the softmax classes of which no other client has MIN_SHARED_LABEL_COUNT labels."""
+def find_unshared_classes(ledger: dict[str, LedgerEntry], class_count: int) -> tuple[int, ...]:
+    """Return the classes of which no client without offsets has MIN_SHARED_LABEL_COUNT labels."""
     unshared = tuple(range(class_count))
-    for name, entry in ledger.items():
-        if unshared and name != client and (counts := entry.label_counts):
+    for entry in ledger.values():
+        if unshared and not entry.fitted_offsets and (counts := entry.label_counts):
             unshared = tuple(index for index in unshared if counts[index] < MIN_SHARED_LABEL_COUNT)
     return unshared
 

@@ -236,9 +236,7 @@ class StepService:
         can_store_offsets = can_fit_offsets(entry, answer.version, task)
         unshared_classes: tuple[int, ...] = ()
         if can_store_offsets and not task.task.is_multilabel:
-            unshared_classes = find_unshared_classes(
-                answer.version.ledger, client, task.task.class_count
-            )
+            unshared_classes = find_unshared_classes(answer.version.ledger, task.task.class_count)
         worker.channel.send(
             Admitted(
                 request.request_id,
