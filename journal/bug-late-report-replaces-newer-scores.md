@@ -26,3 +26,6 @@ With a worker paused, the two reports of the test took 2.2 to 2.4 s together, an
 Servers keep the stamp of an undelivered report only in memory. If they restart and their clocks are set back while it is stalled elsewhere, it can still win.
 
 **Tests.** `tests/server/node/test_report_order.py`, and `test_late_attempt_does_not_replace_a_later_report`.
+
+**A wrong step.** A stamp at first waited for every live peer, twice. An independent test, run by a model, found that one hung disk then lost 6 of 7 reports with `--failure-timeout 3`,
+and that 0.4 s between servers outlasted the report's timeout of 5 s. A majority now suffices, and the timeout is 15 s.
