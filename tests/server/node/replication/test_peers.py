@@ -80,6 +80,8 @@ async def test_call_is_cancelled_even_as_its_reply_arrives(directories):
 
 async def test_only_the_first_transmission_of_a_large_proposal_is_relayed(directories, monkeypatch):
     monkeypatch.setattr(relay, "PROGRESS_INTERVAL_SECONDS", 60)
+    # These servers send no heartbeats, so on a busy machine all of them would count as silent.
+    monkeypatch.setattr("cutlayer.server.node.replication.peers.MAX_RELAY_SILENCE_SECONDS", 60)
     # Server 4 is down.
     origin, received = create_network(directories[0]), asyncio.Queue()
     recipients = [
