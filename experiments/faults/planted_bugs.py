@@ -104,8 +104,8 @@ BUGS = {
 }
 MOVE_AT_EVERY_STEP = Edit(
     "server/node/steps/service.py",
-    "is_new, entry, move_to",
-    "is_new, entry, request.step_id % 3",
+    "    move_to,",
+    "    request.step_id % 3,",
 )
 # With fewer slots than pending steps, a worker sums several steps in one, as with a large tail.
 USE_THREE_SLOTS = Edit("server/ipc/shared_memory.py", "min(32, max(3,", "min(3, max(3,")
