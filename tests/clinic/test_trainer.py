@@ -318,6 +318,22 @@ def test_abandoned_recovery_repeats_no_epoch(ledger, recovery_numbers):
     assert len(store.read_trained_ids()) == 28 and not store.is_record_incomplete()
 
 
+@pytest.mark.parametrize("other_numbers", [(), (2,)], ids=["originals", "older backup"])
+def test_schedule_of_a_recovery_survives_training_on_another_branch(ledger, other_numbers):
+    train(ledger, range(8), epochs=1)
+    backup_batches = ledger.batches.copy()
+    ledger.recover_from(len(backup_batches))
+    train(ledger, range(8), epochs=4)
+    train(ledger, range(24), epochs=5)
+    recovered_batches, ledger.batches = ledger.batches, backup_batches
+    ledger.recovery_number, ledger.recovery_numbers = sum(other_numbers), other_numbers
+    train(ledger, range(24), epochs=2)
+    ledger.batches = recovered_batches
+    ledger.recovery_number, ledger.recovery_numbers = 3, (1, 3)
+    train(ledger, range(24), epochs=6)
+    assert Counter(ledger.list_samples()) == Counter([*range(8)] * 4 + [*range(24)] * 2)
+
+
 def test_samples_of_a_lost_first_step_for_a_new_set_count_as_trained(ledger):
     train(ledger, range(8), epochs=1)
     crash(ledger, 3, "after commit", samples=range(8, 12), epochs=2)

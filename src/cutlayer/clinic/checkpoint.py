@@ -283,19 +283,24 @@ class CheckpointStore:
         return read_tensor_file(self._schedule_path, Schedule)[0]
 
     def read_ledger_schedule(self, session: SessionReply) -> Schedule | None:
-        """Like `read_schedule`, but return to the schedule from before an abandoned recovery."""
+        """Like `read_schedule`, but prefer that of the cluster's nearest ancestor recovery."""
         latest = self.read_schedule()
-        if latest and is_abandoned_recovery(latest.recovery_number, session):
+        if latest and latest.recovery_number != session.recovery_number:
+            is_ancestor = not is_abandoned_recovery(latest.recovery_number, session)
             for number in reversed((0, *(session.recovery_numbers or ()), session.recovery_number)):
+                if is_ancestor and number <= latest.recovery_number:
+                    break
                 if (path := self._get_archived_schedule_path(number)).exists():
                     schedule = read_tensor_file(path, Schedule)[0]
                     retired_ids = latest.known_ids - schedule.sample_ids
                     return msgspec.structs.replace(schedule, retired_ids=retired_ids)
         return latest
 
-    def archive_schedule(self, schedule: Schedule) -> None:
-        """Call this before `schedule` follows a recovery, which discards its later changes."""
-        write_tensor_file(self._get_archived_schedule_path(schedule.recovery_number), schedule, {})
+    def archive_schedule(self, session: SessionReply) -> None:
+        """Copy the stored schedule if it is of another recovery, before `save_schedule`."""
+        latest = self.read_schedule()
+        if latest and latest.recovery_number != session.recovery_number:
+            write_tensor_file(self._get_archived_schedule_path(latest.recovery_number), latest, {})
 
     def _get_archived_schedule_path(self, recovery_number: int) -> Path:
         return self._directory / f"schedule-{recovery_number}.safetensors"

@@ -292,8 +292,7 @@ class Trainer:
         id_set = frozenset(sample_ids)
         recorded_count = session.sample_count - self._store.compare_with_ledger(session)
         previous = self._store.read_ledger_schedule(session) or Schedule(id_set)
-        if previous.recovery_number != session.recovery_number and self._store.read_schedule():
-            self._store.archive_schedule(previous)
+        self._store.archive_schedule(session)
         scheduled_count = session.sample_count
         if direct_steps:
             scheduled_count -= direct_steps.count_samples(session)
