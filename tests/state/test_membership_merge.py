@@ -4,13 +4,14 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
-from cutlayer.deployment.membership import RegistrySnapshot, merge_records
+from cutlayer.deployment.membership import RegistrySnapshot, merge_evidence, merge_records
 from cutlayer.protocol.records import ClientRecord, ClientState, InvitationRecord, LedgerEntry
 from cutlayer.state.registry import Enroll, RegistryChanges, SetClientState
 from cutlayer.state.version import Version
 from cutlayer.storage.backup import describe_membership
 
 RECOVERY_NUMBER = 1000
+FIRST_RECOVERY, SECOND_RECOVERY = 18 * 10**13, 19 * 10**13
 Clients = dict[str, ClientRecord]
 
 
@@ -123,6 +124,22 @@ def apply_changes_at(clients: Clients, changes: list[str], number: int, time: fl
     return {"clinic": replace(clients["clinic"], changed_at=time)}
 
 
+def create_snapshot(clients: Clients, recovery_number: int = 0, *parents: int) -> RegistrySnapshot:
+    """The recovery included the commands that were applied to the versions `parents`."""
+    versions = frozenset(parent + 1 for parent in parents)
+    return RegistrySnapshot(
+        version=clients["clinic"].changed_version,
+        clients=clients,
+        recovery_number=recovery_number,
+        recovery_parents={recovery_number: versions} if recovery_number else {},
+    )
+
+
+def get_valid_key_and_state(snapshot: RegistrySnapshot) -> tuple[str, str]:
+    key, state = get_key_and_state(snapshot.clients)
+    return "" if key in snapshot.earlier_retiring_keys else key, state
+
+
 @pytest.mark.parametrize(
     ("abandoned_changes", "later_changes", "expected"),
     [
@@ -130,7 +147,7 @@ def apply_changes_at(clients: Clients, changes: list[str], number: int, time: fl
         (["active"], ["suspended"], ("first", "suspended")),
         (["stolen", "active"], ["suspended", "current"], ("current", "suspended")),
         (["stolen"], ["current", "suspended"], ("", "suspended")),
-        (["second"], ["active"], ("", "active")),
+        (["second"], ["active"], ("second", "active")),
         (["suspended"], ["current"], ("current", "suspended")),
         (["active"], ["current", "active"], ("current", "active")),
         (["left"], ["active"], ("first", "left")),
@@ -140,31 +157,79 @@ def test_abandoned_recovery_does_not_outrank_later_changes_of_the_original_serve
     abandoned_changes: list[str], later_changes: list[str], expected: tuple[str, str]
 ) -> None:
     older = enroll_key({}, "first", 1)
-    abandoned = apply_changes_at(older, abandoned_changes, 18 * 10**13, time=1.0)
-    later = apply_changes_at(older, later_changes, 5, time=2.0)
-    merged = merge_records(later, abandoned)
-    assert get_key_and_state(merged) == expected
-    assert get_key_and_state(merge_records(merged, abandoned)) == expected
-
-
-def test_abandoned_recovery_does_not_win_one_recovery_later() -> None:
-    number, older = 18 * 10**13, enroll_key({}, "first", 1)
-    abandoned = RegistrySnapshot(
-        version=number + 5,
-        recovery_number=number,
-        clients=apply_changes_at(older, ["stolen", "active"], number, time=1.0),
+    abandoned = create_snapshot(
+        apply_changes_at(older, abandoned_changes, FIRST_RECOVERY, time=1.0), FIRST_RECOVERY, 1
     )
-    later = RegistrySnapshot(version=9, clients=apply_changes_at(older, ["current"], 5, time=2.0))
-    merged = later.merge(abandoned)
-    clients = apply_changes_at(merged.clients, ["active"], 2 * number, time=3.0)
-    recovered = replace(merged, version=2 * number + 1, recovery_number=2 * number, clients=clients)
-    assert "stolen" in abandoned.merge(recovered).earlier_retiring_keys
+    later = create_snapshot(apply_changes_at(older, later_changes, 5, time=2.0))
+    merged = merge_evidence(later, later, [abandoned])
+    assert get_valid_key_and_state(merged) == expected
+    assert get_valid_key_and_state(merge_evidence(later, later, [merged, abandoned])) == expected
 
 
-@pytest.mark.xfail(strict=True, reason="the later change of state hides when the key was replaced")
-def test_abandoned_recovery_that_is_first_merged_one_recovery_later_does_not_win() -> None:
-    number, older = 18 * 10**13, enroll_key({}, "first", 1)
-    abandoned = apply_changes_at(older, ["stolen"], number, time=1.0)
-    later = apply_changes_at(older, ["current"], 5, time=2.0)
-    recovered = apply_changes_at(later, ["active"], 2 * number, time=3.0)
-    assert get_key_and_state(merge_records(abandoned, recovered))[0] != "stolen"
+def create_conflicting_snapshots(time: float) -> tuple[RegistrySnapshot, RegistrySnapshot]:
+    """The originals' join has the timestamp `time`, and that on the recovered servers 1.0."""
+    older = enroll_key({}, "first", 1)
+    recovered = apply_changes_at(older, ["recovered"], FIRST_RECOVERY, time=1.0)
+    original = apply_changes_at(older, ["original"], 5, time)
+    return create_snapshot(original), create_snapshot(recovered, FIRST_RECOVERY, 1)
+
+
+@pytest.mark.parametrize("is_merged_earlier", [True, False])
+def test_abandoned_recovery_does_not_win_one_recovery_later(is_merged_earlier: bool) -> None:
+    later, abandoned = create_conflicting_snapshots(time=2.0)
+    merged = merge_evidence(later, later, [abandoned] * is_merged_earlier)
+    clients = apply_changes_at(merged.clients, ["active"], SECOND_RECOVERY, time=3.0)
+    backup = create_snapshot(clients, SECOND_RECOVERY, later.version)
+    merged = merge_evidence(backup, merged.merge(backup), [abandoned])
+    assert get_valid_key_and_state(merged) == ("", "active")
+
+
+@pytest.mark.parametrize("admin_index", [0, 1])
+@pytest.mark.parametrize("backup_index", [0, 1])
+def test_fast_clock_before_a_recovery_reverts_no_later_change(
+    backup_index: int, admin_index: int
+) -> None:
+    older = apply_changes_at({}, ["stolen", "suspended", "replaced"], 1, time=1800.0)
+    newer = apply_changes_at(older, ["current", "active"], FIRST_RECOVERY, time=1.0)
+    snapshots = [create_snapshot(older), create_snapshot(newer, FIRST_RECOVERY, 3)]
+    merged = merge_evidence(snapshots[backup_index], snapshots[admin_index], snapshots)
+    assert get_valid_key_and_state(merged) == ("current", "active")
+
+
+@pytest.mark.parametrize(("time", "admin_index"), [(0.0, 0), (0.0, 1), (2.0, 1)])
+def test_keys_of_unknown_order_are_revoked(time: float, admin_index: int) -> None:
+    snapshots = create_conflicting_snapshots(time)
+    merged = merge_evidence(snapshots[0], snapshots[admin_index], snapshots)
+    assert get_valid_key_and_state(merged) == ("", "active")
+
+
+def test_late_evidence_does_not_outrank_the_recovery_of_the_backup() -> None:
+    lost, recovered = create_conflicting_snapshots(time=1800.0)
+    merged = merge_evidence(recovered, recovered, [lost])
+    assert get_valid_key_and_state(merged) == ("recovered", "active")
+
+
+def test_admin_directory_without_recovery_parents_keeps_its_key() -> None:
+    backup, admin = create_conflicting_snapshots(time=1800.0)
+    merged = merge_evidence(backup, replace(admin, recovery_parents={}))
+    assert get_valid_key_and_state(merged) == ("recovered", "active")
+
+
+def create_leave_snapshot(
+    version: int, addresses: str, recovery_number: int = 0, *parents: int
+) -> RegistrySnapshot:
+    clients = set_state(enroll_key({}, "first", 1), "left", min(version, FIRST_RECOVERY + 1))
+    snapshot = create_snapshot(clients, recovery_number, *parents)
+    return replace(snapshot, version=version, pending_erasures={"clinic": frozenset(addresses)})
+
+
+def test_confirmations_of_abandoned_servers_hide_no_pending_erasure() -> None:
+    originals = [create_leave_snapshot(5, "abc"), create_leave_snapshot(6, "c")]
+    abandoned = [
+        create_leave_snapshot(FIRST_RECOVERY + offset, addresses, FIRST_RECOVERY, 1)
+        for offset, addresses in ((1, "acd"), (2, "d"))
+    ]
+    expected = {"clinic": {"c", "d"}}
+    assert merge_evidence(originals[0], originals[1], abandoned).pending_erasures == expected
+    second = create_leave_snapshot(SECOND_RECOVERY, "cd", SECOND_RECOVERY, 6)
+    assert merge_evidence(second, second, [originals[0], *abandoned]).pending_erasures == expected

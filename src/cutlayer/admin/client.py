@@ -29,6 +29,7 @@ from cutlayer.deployment.membership import (
     RegistrySnapshot,
     get_membership_file,
     may_span_recovery,
+    merge_evidence,
     read_membership,
 )
 from cutlayer.protocol.api import InviteReply, InviteRequest, Route, ServerStatus, StatusReply
@@ -158,7 +159,7 @@ class AsyncAdmin(Channel):
                 "GET", "/admin/membership", None, RegistrySnapshot, STATUS_TIMEOUT_SECONDS
             )
             with filelock.FileLock(path.with_suffix(".lock"), STATUS_TIMEOUT_SECONDS, mode=0o600):
-                write_config(path, read_membership(self.directory).merge(latest))
+                write_config(path, merge_evidence(latest, read_membership(self.directory)))
         except (CutlayerError, OSError) as error:
             logger.warning("cannot update %s, which `cutlayer recover` reads: %s", path, error)
 

@@ -1,12 +1,14 @@
 """What an admin's directory remembers of the registry, for a recovery from an older backup."""
 
-from collections.abc import Mapping
+import functools
+from collections.abc import Callable, Mapping, Sequence
 from pathlib import Path
 
 import msgspec
 from msgspec.structs import replace
 
 from cutlayer.deployment.directories import AdminDirectory, ConfigFile, read_config
+from cutlayer.deployment.lineage import Lineage
 from cutlayer.protocol.records import ClientRecord
 
 MAX_VERSIONS_PER_SECOND = 100_000
@@ -30,6 +32,7 @@ class RegistrySnapshot(ConfigFile, frozen=True, kw_only=True):
     before `recovery_number` stay in `earlier_retiring_keys`.
     `pending_erasures` has, by leaver, the addresses of its servers that have not confirmed.
     A leaver without an entry is from a release that did not record them.
+    `recovery_parents` is `Lineage.parents`. Only an admin directory records those of evidence.
     """
 
     version: int = 0
@@ -38,6 +41,7 @@ class RegistrySnapshot(ConfigFile, frozen=True, kw_only=True):
     recovery_number: int = 0
     earlier_retiring_keys: frozenset[str] = frozenset()
     pending_erasures: dict[str, frozenset[str]] = msgspec.field(default_factory=dict)
+    recovery_parents: dict[int, frozenset[int]] = msgspec.field(default_factory=dict)
 
     def merge(self, other: "RegistrySnapshot") -> "RegistrySnapshot":
         """Return the newest record of each client. A tombstone has priority over any other."""
@@ -48,58 +52,127 @@ class RegistrySnapshot(ConfigFile, frozen=True, kw_only=True):
         ):
             earlier_keys |= older.retiring_keys
         clients = merge_records(older.clients, newer.clients)
-        # By its version, an abandoned recovery's key would win again in a later recovery.
-        earlier_keys |= {
-            record.key_fingerprint
-            for name, record in newer.clients.items()
-            if _follows_abandoned_recovery(clients[name], record)
-            and record.key_fingerprint != clients[name].key_fingerprint
-        }
         # An invitation also replaces an earlier key of its client that a recovery had lost.
         retiring_keys = newer.retiring_keys | {
             clients[name].key_fingerprint
             for name, record in newer.clients.items()
             if record.key_fingerprint in newer.retiring_keys
         }
-        pending_erasures = older.pending_erasures | {
-            name: addresses & older.pending_erasures.get(name, addresses)
-            for name, addresses in newer.pending_erasures.items()
-        }
         return replace(
             newer,
             clients=clients,
             retiring_keys=retiring_keys,
             earlier_retiring_keys=earlier_keys,
-            pending_erasures=pending_erasures,
+            pending_erasures=_merge_pending_erasures((older, newer)),
+            recovery_parents=dict(_merge_lineages((older, newer)).parents),
         )
 
 
-def _follows_abandoned_recovery(original: ClientRecord, recovered: ClientRecord) -> bool:
-    """Version numbers do not order the changes of servers that ran again after a recovery."""
-    return (
-        may_span_recovery(original.changed_version, recovered.changed_version)
-        and original.changed_at > recovered.changed_at
-        and "left" not in (original.state, recovered.state)
+def merge_evidence(
+    base: RegistrySnapshot, admin: RegistrySnapshot, others: Sequence[RegistrySnapshot] = ()
+) -> RegistrySnapshot:
+    """Merge the registries of the operator's directory, `admin`, and of `others` into `base`.
+
+    `base` is of the backup or of the running cluster. A recovery that it does not descend from can
+    be abandoned, so a change there outranks only its ancestors. A conflict refuses the client.
+    """
+    snapshots = sorted((base, admin, *others), key=lambda each: each.version)
+    merged, lineage = (
+        functools.reduce(RegistrySnapshot.merge, snapshots),
+        _merge_lineages(snapshots),
+    )
+    continued_branches = {0, base.recovery_number, *base.recovery_parents}
+    if not lineage.parents.get(admin.recovery_number):  # An earlier release wrote `admin`.
+        continued_branches.add(admin.recovery_number)
+
+    def list_conflicts(name: str, get_version: Callable[[ClientRecord], int]) -> list[ClientRecord]:
+        records = [each.clients[name] for each in snapshots if name in each.clients]
+        versions = set(map(get_version, records))
+        if lineage.get_branch(max(versions)) in continued_branches:
+            return []
+        return [
+            record
+            for record in records
+            if not any(lineage.is_ancestor(get_version(record), each) for each in versions)
+        ]
+
+    clients, revoked_keys = dict(merged.clients), merged.earlier_retiring_keys
+    for name, record in merged.clients.items():
+        if record.state == "left":
+            continue
+        for other in list_conflicts(name, ClientRecord.get_state_version):
+            if other.state == "suspended" and record.state == "active":
+                record = _copy_key(record, other)
+        conflicts = list_conflicts(name, ClientRecord.get_key_version)
+        if len(keys := {each.key_fingerprint for each in conflicts}) > 1:
+            saved = base.clients.get(name)
+            is_admin_continued = admin.recovery_number in continued_branches
+            if saved and is_admin_continued and _can_keep_key(saved, conflicts):
+                record = _copy_key(saved, record)
+                keys.remove(saved.key_fingerprint)
+            revoked_keys |= keys
+        clients[name] = record
+    return replace(
+        merged,
+        clients=clients,
+        earlier_retiring_keys=revoked_keys,
+        pending_erasures=_merge_pending_erasures(snapshots),
     )
 
 
-def _merge_abandoned_record(original: ClientRecord, abandoned: ClientRecord) -> ClientRecord:
-    """Only the last change of `original` is known to be later. In doubt, refuse the client.
+def _can_keep_key(saved: ClientRecord, conflicts: Sequence[ClientRecord]) -> bool:
+    """Return whether `saved` is of a join that none of `conflicts` appears to follow.
 
-    A suspension always stays, since one server's clock dates a resumption.
+    A wrong clock can thus revoke the key of `saved`, but it cannot admit another.
     """
-    record = original
-    if (
-        abandoned.get_key_version() > original.get_key_version()
-        and abandoned.key_fingerprint != original.key_fingerprint
-        and original.key_version != original.changed_version
-    ):
-        record = replace(record, key_fingerprint="")
-    state_version = abandoned.get_state_version()
-    is_suspended = "suspended" in (original.state, abandoned.state)
-    if is_suspended and state_version > original.get_state_version():
-        record = replace(record, state="suspended", state_version=state_version)
-    return record
+    others = [each for each in conflicts if each.key_fingerprint != saved.key_fingerprint]
+    return (
+        saved in conflicts
+        and saved.key_version == saved.changed_version
+        and all(each.changed_at < saved.changed_at for each in others)
+    )
+
+
+def _copy_key(source: ClientRecord, target: ClientRecord) -> ClientRecord:
+    return replace(
+        target,
+        key_fingerprint=source.key_fingerprint,
+        key_version=source.get_key_version(),
+        invitation_digest=source.invitation_digest,
+        certificate_expires_at=source.certificate_expires_at,
+    )
+
+
+def _merge_lineages(snapshots: Sequence[RegistrySnapshot]) -> Lineage:
+    parents = {each.recovery_number: frozenset[int]() for each in snapshots if each.recovery_number}
+    for snapshot in snapshots:
+        for number, versions in snapshot.recovery_parents.items():
+            parents[number] = versions.union(parents.get(number, ()))
+    return Lineage(parents)
+
+
+def _merge_pending_erasures(snapshots: Sequence[RegistrySnapshot]) -> dict[str, frozenset[str]]:
+    """A confirmation holds for the servers of one branch, and a recovery carries over its parents'.
+
+    `snapshots` are sorted by version.
+    """
+    lineage, pending_erasures = _merge_lineages(snapshots), {}
+    for name in sorted({name for each in snapshots for name in each.pending_erasures}):
+        versions: dict[tuple[int, int], int] = {}
+        addresses: dict[tuple[int, int], frozenset[str]] = {}
+        for snapshot in snapshots:
+            if (pending := snapshot.pending_erasures.get(name)) is not None:
+                # Only the tombstones tell apart the branches of releases before 0.6.0.
+                branch = snapshot.recovery_number, snapshot.clients[name].changed_version
+                versions[branch] = snapshot.version
+                addresses[branch] = pending & addresses.get(branch, pending)
+        pending_erasures[name] = frozenset(
+            address
+            for branch, version in versions.items()
+            if not any(lineage.is_ancestor(version, each) for each in versions.values())
+            for address in addresses[branch]
+        )
+    return pending_erasures
 
 
 def merge_records(
@@ -113,24 +186,13 @@ def merge_records(
 
     def merge_record(*records: ClientRecord) -> ClientRecord:
         """Rank keys and states separately: a recovery can lose one and then change the other."""
-        lower, higher = sorted(records, key=lambda each: each.changed_version)
-        if _follows_abandoned_recovery(lower, higher):
-            return _merge_abandoned_record(lower, higher)
         keyed, record = max(records, key=get_key_rank), max(records, key=get_state_rank)
         if keyed.key_version is msgspec.UNSET:
             # A recovery from below feature level 3 can have changed only the state since `other`.
             other = min(records, key=get_key_rank)
             if other.key_version and other.changed_version < keyed.changed_version:
                 keyed = other
-        if keyed is record:
-            return record
-        return replace(
-            record,
-            key_fingerprint=keyed.key_fingerprint,
-            key_version=keyed.get_key_version(),
-            invitation_digest=keyed.invitation_digest,
-            certificate_expires_at=keyed.certificate_expires_at,
-        )
+        return record if keyed is record else _copy_key(keyed, record)
 
     return dict(older) | {
         name: merge_record(record, older.get(name, record)) for name, record in newer.items()

@@ -252,6 +252,9 @@ def describe_membership(version: Version) -> RegistrySnapshot:
             for name, record in version.clients.items()
             if record.state == "left"
         },
+        recovery_parents={
+            each.number: frozenset({each.backup_number}) for each in version.recoveries or ()
+        },
     )
 
 

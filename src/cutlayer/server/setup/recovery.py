@@ -1,6 +1,5 @@
 """`cutlayer recover`: writes the directories of a cluster that continues from a backup."""
 
-import functools
 import logging
 from collections.abc import Iterable, Sequence
 from pathlib import Path
@@ -20,6 +19,7 @@ from cutlayer.deployment.membership import (
     RegistrySnapshot,
     get_membership_file,
     may_span_recovery,
+    merge_evidence,
     merge_records,
     read_membership,
 )
@@ -64,13 +64,15 @@ def create_recovery_directory(
     servers = tuple(addresses or (old_admin.config if is_admin_newer else saved).servers)
     check_addresses(servers)
     evidence = [_read_evidence(path, backup) for path in (old_admin.path, *evidence_paths)]
+    membership = merge_evidence(backup.membership, evidence[0], evidence[1:])
     evidence = sorted([backup.membership, *evidence], key=lambda each: each.version)
-    membership = functools.reduce(RegistrySnapshot.merge, evidence)
     membership = _revoke_unordered_keys(membership, evidence)
     version = _retire_unconfirmed_servers(_apply_membership(saved, membership), membership)
     backup = replace(backup, version=version)
     min_number = ((old_admin.config.min_server_generation or 0) + 1) * VERSIONS_PER_GENERATION
     backup = backup.prepare_recovery(servers, max(membership.version, min_number))
+    parents = {backup.version.number: frozenset(each.version for each in evidence)}
+    recovered = replace(describe_membership(backup.version), recovery_parents=parents)
     encoded = replace(backup, release_files={}).encode()
     config = replace(
         old_admin.config,
@@ -84,9 +86,7 @@ def create_recovery_directory(
         tokens = filter(Path.exists, [old_admin.dashboard_token_file])
         copy_shared_files(old_admin, (old_admin.certificate_file, *keys, *tokens), admin.path)
         write_config(admin.config_file, config)
-        write_config(
-            get_membership_file(admin), membership.merge(describe_membership(backup.version))
-        )
+        write_config(get_membership_file(admin), membership.merge(recovered))
         for index in range(len(servers)):
             server = write_server_directory(staging_directory / f"server-{index}", admin, index)
             write_atomically(server.recovery_file, encoded)
