@@ -7,9 +7,7 @@ After the next `recover`, with the abandoned admin directory as evidence, the re
 
 **Cause.** Records were ranked by version, and every recovered version outranks those of the originals.
 
-**Fix.** If the record from before the jump of the version numbers has the later `changed_at`, its servers ran again, and it is kept. That dates only its last change.
-So its key stays if that change was the join, and a disputed key is revoked otherwise. A suspension on either side stays. The losing key is remembered as retiring.
-
-**Cost.** A needless revocation or suspension, which `recover` prints. If the abandoned evidence is first passed two recoveries later, and the clinic's state changed in between, its key still wins.
+**Fix.** A change on a recovery that the backup does not descend from outranks only the versions that this recovery had seen.
+The first fix compared `changed_at` instead, and [broke ordinary recoveries](bug-ordinary-recovery-taken-for-abandoned.md). That entry has the rule and its cost.
 
 **Tests.** The two `test_abandoned_recovery_` tests of `tests/state/test_membership_merge.py`.
