@@ -233,3 +233,9 @@ def test_confirmations_of_abandoned_servers_hide_no_pending_erasure() -> None:
     assert merge_evidence(originals[0], originals[1], abandoned).pending_erasures == expected
     second = create_leave_snapshot(SECOND_RECOVERY, "cd", SECOND_RECOVERY, 6)
     assert merge_evidence(second, second, [originals[0], *abandoned]).pending_erasures == expected
+
+
+@pytest.mark.xfail(strict=True, reason="the inputs equal those after an abandoned recovery")
+def test_backup_of_a_lost_join_with_a_fast_clock_does_not_keep_its_key() -> None:
+    lost, recovered = create_conflicting_snapshots(time=1800.0)
+    assert get_valid_key_and_state(merge_evidence(lost, lost, [recovered]))[0] != "original"
