@@ -8,6 +8,7 @@ import types
 from collections import Counter
 from concurrent.futures import Future
 
+import msgspec
 import numpy as np
 import pytest
 import torch
@@ -332,6 +333,20 @@ def test_schedule_of_a_recovery_survives_training_on_another_branch(ledger, othe
     ledger.recovery_number, ledger.recovery_numbers = 3, (1, 3)
     train(ledger, range(24), epochs=6)
     assert Counter(ledger.list_samples()) == Counter([*range(8)] * 4 + [*range(24)] * 2)
+
+
+@pytest.mark.parametrize("has_unrecorded_steps", [False, True])
+def test_record_of_release_0_5_0_survives_an_abandoned_recovery(ledger, has_unrecorded_steps):
+    train(ledger, epochs=5)
+    store = CheckpointStore(ledger.state_directory)
+    store.save_schedule(msgspec.structs.replace(store.read_schedule(), max_sample_count=None))
+    original_batches = ledger.batches * (4 if has_unrecorded_steps else 1)
+    ledger.recover_from(2)
+    train(ledger, epochs=3)
+    ledger.batches = original_batches
+    ledger.recovery_number, ledger.recovery_numbers = 2, (2,)
+    train(ledger, epochs=5)
+    assert store.is_record_incomplete() == has_unrecorded_steps
 
 
 def test_samples_of_a_lost_first_step_for_a_new_set_count_as_trained(ledger):

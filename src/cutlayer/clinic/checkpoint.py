@@ -300,6 +300,8 @@ class CheckpointStore:
         """Copy the stored schedule if it is of another recovery, before `save_schedule`."""
         latest = self.read_schedule()
         if latest and latest.recovery_number != session.recovery_number:
+            if latest.max_sample_count is None:
+                latest = msgspec.structs.replace(latest, max_step_id=self._read_max_step_id())
             write_tensor_file(self._get_archived_schedule_path(latest.recovery_number), latest, {})
 
     def _get_archived_schedule_path(self, recovery_number: int) -> Path:
@@ -364,6 +366,10 @@ class CheckpointStore:
         records = self._step_file.read_records() if self._step_file.path.exists() else ()
         return max((key.step_id for key in records), default=0)
 
+    def _read_max_step_id(self) -> int:
+        checkpoint = self.read_checkpoint()
+        return max(checkpoint.step_id if checkpoint else 0, self.read_last_sent_step_id())
+
     def _get_max_sample_count(self, session: SessionReply) -> int:
         if (schedule := self.read_ledger_schedule(session)) is None:
             return 0
@@ -371,8 +377,9 @@ class CheckpointStore:
             return schedule.max_sample_count
         # Without that field: a run that ends saves its head, and an interrupted one leaves the
         # record of its last step. Releases before 0.4.0 wrote no such records.
-        has_step_file, checkpoint = self._step_file.path.exists(), self.read_checkpoint()
-        last_step_id = max(checkpoint.step_id if checkpoint else 0, self.read_last_sent_step_id())
+        has_step_file, last_step_id = self._step_file.path.exists(), schedule.max_step_id
+        if last_step_id is msgspec.UNSET:
+            last_step_id = self._read_max_step_id()
         step_count = session.last_step_id - last_step_id
         if step_count <= (0 if has_step_file else MAX_INTERRUPTED_STEP_COUNT):
             return session.sample_count

@@ -73,6 +73,7 @@ class Schedule(msgspec.Struct, frozen=True):
     0.3.0 wrote `leading_ids`, which come first in `first_epoch`, and `uncertain_ids`, which may
     have been trained in it. No step that this state directory has planned takes the ledger past
     `max_sample_count` since recovery `recovery_number`; release 0.5.0 did not write these.
+    The archive of its schedule has the bound `max_step_id` instead.
 
     `changes` lead from `origin` to this schedule, so each earlier one can be rebuilt after a
     `recover`. Release 0.5.0 wrote neither.
@@ -90,6 +91,7 @@ class Schedule(msgspec.Struct, frozen=True):
     recovery_number: int = 0
     origin: "Schedule | None" = None
     changes: tuple[SetChange, ...] = ()
+    max_step_id: int | msgspec.UnsetType = msgspec.UNSET
 
     @property
     def known_ids(self) -> frozenset[int]:
