@@ -5,6 +5,9 @@ that exceeds its senders' fair shares, and draws from the clients that are below
 
 Joiners dilute those shares. So replay also grows with the part of the earlier training, and of
 each label's examples, that came from clients that are now absent.
+
+A client whose labels change abruptly harms the others before they have missed enough batches to be
+absent. While it sends the live rows, the idle clients therefore count as absent at once.
 """
 
 import itertools
@@ -80,6 +83,7 @@ class ShareTracker:
         # The fraction of the average that is unknown, because it precedes a restart.
         self._unknown_fraction = float(any(self._sample_counts.values()))
         self._excess = self._unknown_fraction
+        self._min_absences: dict[str, float] = {}
         self.plan = ReplayPlan()
 
     def update_plan(
@@ -103,10 +107,12 @@ class ShareTracker:
         mean_count = weighted_sum / sum(sample_counts[name] for name in counts)
         if any(row_counts.values()):
             self._add_rows(row_counts, fair_shares)
+            self._min_absences = _compute_min_absences(ledger, row_counts)
         absent_fraction, draw_weights, missed_counts = _weigh_clients(
             [ledger[client] for client in fair_shares],
             np.array(list(fair_shares.values())),
             np.array([self._live_shares.get(client, 0.0) for client in fair_shares]),
+            np.array([self._min_absences.get(client, 0.0) for client in fair_shares]),
         )
         min_weight = MIN_WEIGHT * mean_count / FULL_SHARE_SAMPLE_COUNT
         weight = _compute_weight(max(self._excess, absent_fraction), min_weight)
@@ -137,8 +143,31 @@ class ShareTracker:
         self._excess = excess + math.exp(-duration) * (self._excess - excess)
 
 
+def _compute_min_absences(
+    ledger: Mapping[str, LedgerEntry], row_counts: dict[str, int]
+) -> dict[str, float]:
+    """Give each idle client with stable labels the fraction of rows from clients without them."""
+    stable_counts = {
+        client: count
+        for client, count in row_counts.items()
+        if not _is_window_reset(ledger[client])
+    }
+    fraction = 1 - sum(stable_counts.values()) / sum(row_counts.values())
+    return {client: fraction for client, count in stable_counts.items() if not count}
+
+
+def _is_window_reset(entry: LedgerEntry) -> bool:
+    """Whether a class's current run has replaced its window, as in `model/label_shift.py`."""
+    if not entry.recent_counts:
+        return False
+    window, run = np.reshape(entry.recent_counts, (2, 2, -1))
+    # With `cross_entropy`, `label_counts` has no row of negatives.
+    totals = np.reshape(entry.label_counts, (-1, run.shape[1]))
+    return bool(((run[: len(totals)] < totals) & ~window.any(axis=0)).any())
+
+
 def _weigh_clients(
-    entries: Sequence[LedgerEntry], fair_shares: Floats, live_shares: Floats
+    entries: Sequence[LedgerEntry], fair_shares: Floats, live_shares: Floats, min_absences: Floats
 ) -> tuple[float, Floats, Floats]:
     """Return the absent part of the training or of any label, draw weights and missed batches."""
     sample_counts, step_counts, batch_indices = np.array(
@@ -152,6 +181,7 @@ def _weigh_clients(
     # A larger batch of another client counts as several of this client's.
     own_sizes = (sample_counts / step_counts).clip(min=REFERENCE_BATCH_SIZE)
     missed_counts *= (later_sizes / own_sizes).clip(min=1)
+    missed_counts = np.maximum(missed_counts, min_absences * ABSENT_BATCH_COUNT)
     absences = np.minimum(1, missed_counts / ABSENT_BATCH_COUNT)
     absent_shares = absences * np.minimum(former_shares, MAX_SHARE_FACTOR * fair_shares)
 
