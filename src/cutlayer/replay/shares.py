@@ -146,19 +146,17 @@ class ShareTracker:
 def _compute_min_absences(
     ledger: Mapping[str, LedgerEntry], row_counts: dict[str, int]
 ) -> dict[str, float]:
-    """Give each idle client with stable labels the fraction of rows from clients without them."""
+    """Return the fraction of rows sent with a reset window, for each idle client without one."""
     stable_counts = {
-        client: count
-        for client, count in row_counts.items()
-        if not _is_window_reset(ledger[client])
+        client: count for client, count in row_counts.items() if not is_window_reset(ledger[client])
     }
     fraction = 1 - sum(stable_counts.values()) / sum(row_counts.values())
     return {client: fraction for client, count in stable_counts.items() if not count}
 
 
-def _is_window_reset(entry: LedgerEntry) -> bool:
+def is_window_reset(entry: LedgerEntry | None) -> bool:
     """Whether a class's current run has replaced its window, as in `model/label_shift.py`."""
-    if not entry.recent_counts:
+    if entry is None or not entry.recent_counts:
         return False
     window, run = np.reshape(entry.recent_counts, (2, 2, -1))
     # With `cross_entropy`, `label_counts` has no row of negatives.

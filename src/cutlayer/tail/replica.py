@@ -52,7 +52,7 @@ Result = TypeVar("Result")
 class StepInput:
     """A live batch, and its client's state before it. See InputScaler for `reference_rms`.
 
-    `recent_counts` is None for a client whose label shift is not tracked.
+    `recent_counts` is None if untracked. They shift a new step only with `should_fit_offsets`.
     """
 
     batch: Batch
@@ -437,8 +437,12 @@ class Replica:
             offsets = [step.fitted_offsets for step in steps]
             tail_outputs = outputs
             outputs = list(map(self._loss.add_fitted_offsets, outputs, offsets))
+            shift_counts = [
+                recent if step.should_fit_offsets or is_duplicate else ()
+                for step, recent in zip(steps, recent_counts, strict=True)
+            ]
             outputs = list(
-                map(self._loss.add_label_shifts, outputs, labels, recent_counts, label_counts)
+                map(self._loss.add_label_shifts, outputs, labels, shift_counts, label_counts)
             )
             count_tensors = [
                 torch.tensor(counts, dtype=torch.float32, device=self._device)

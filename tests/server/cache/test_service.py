@@ -349,3 +349,13 @@ async def test_gauges_follow_a_block_and_its_erasure(create_cluster):
     assert node.gauges["cache_keys"] == 1
     await node.send_admin_request("remove", "a")
     await wait_until(lambda: node.gauges["cache_bytes"] == node.gauges["cache_keys"] == 0)
+
+
+async def test_reset_label_window_updates_the_plan_without_delay(create_cluster):
+    cluster = await create_cluster(1)
+    (node,) = cluster.nodes
+    entry = LedgerEntry(label_counts=(232, 1800), sample_count=2032, recent_counts=(0, 0, 32, 0))
+    number = cluster.version.number + 1
+    cluster.version = replace(cluster.version, number=number, ledger={"a": entry})
+    node.publish()
+    assert list(node.draw_weights) == ["a"]

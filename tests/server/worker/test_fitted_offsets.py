@@ -144,3 +144,15 @@ def test_leave_erases_the_offsets(cluster, tmp_path):
     entry = read_backup(cluster, tmp_path / "backup").version.ledger["leaver"]
     assert not entry.fitted_offsets
     assert not entry.recent_counts
+
+
+def test_client_without_offsets_has_recent_counts_but_no_shift(cluster, monkeypatch, tmp_path):
+    monkeypatch.setattr(window, "FIT_OFFSETS_HEADER", "Unknown-Header")
+    activations, positives = torch.zeros(32, 1), torch.ones(32, 1)
+    with join_client(cluster, "unshifted") as client:
+        train_steps(client, 3)
+        for _ in range(2):
+            result = client.train_step(activations, positives, step_id=4)
+            assert result.gradient.sum() == pytest.approx(80 / 128 - 1, abs=1e-3)
+    entry = read_backup(cluster, tmp_path / "backup").version.ledger["unshifted"]
+    assert entry.recent_counts == (0, 0, 32, 0)

@@ -13,7 +13,7 @@ from cutlayer.protocol.errors import CutlayerError
 from cutlayer.replay.admission import NewBlock
 from cutlayer.replay.quota import get_quota
 from cutlayer.replay.sampling import ReadableBlock
-from cutlayer.replay.shares import ShareTracker
+from cutlayer.replay.shares import ShareTracker, is_window_reset
 from cutlayer.server.cache.erasure import Eraser
 from cutlayer.server.cache.escrow import EscrowManager
 from cutlayer.server.cache.health import HealthMonitor
@@ -129,6 +129,12 @@ class CacheService:
             self._quota = get_quota(self._settings, version.clients)
             self._observe_registry(clients)
             self._send_changes()
+        if any(
+            is_window_reset(version.ledger.get(client))
+            and not is_window_reset(previous.ledger.get(client))
+            for client in changed.ledger
+        ):
+            self._update_plan()  # A small tail trains several batches before the periodic update.
 
     def set_flushing(self, is_flushing: bool) -> None:
         if is_flushing:
@@ -164,11 +170,7 @@ class CacheService:
         local = self._local
         self._send_changes()
         if self._is_plan_stale:
-            self._is_plan_stale = False
-            records = local.version.clients.items()
-            suspended = {client for client, record in records if record.state == "suspended"}
-            self._shares.update_plan(local.version.ledger, suspended)
-            self._send_instruction(PlanUpdate(self._shares.plan))
+            self._update_plan()
         self._host.publish_health(self._monitor.update_health())
         self._host.update_gauges(
             {
@@ -178,6 +180,13 @@ class CacheService:
                 "cache_queued_bytes": local.queue.byte_count,
             }
         )
+
+    def _update_plan(self) -> None:
+        self._is_plan_stale = False
+        records = self._local.version.clients.items()
+        suspended = {client for client, record in records if record.state == "suspended"}
+        self._shares.update_plan(self._local.version.ledger, suspended)
+        self._send_instruction(PlanUpdate(self._shares.plan))
 
     def _send_changes(self) -> None:
         if clients := self._local.review_changed_clients():

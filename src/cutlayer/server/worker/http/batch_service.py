@@ -248,7 +248,7 @@ class BatchService:
             caller.applies_offsets if is_multilabel else caller.applies_softmax_offsets
         )
         job.should_fit_offsets = admitted.can_store_offsets and applies_offsets
-        job.should_track_shift = admitted.can_store_recent_counts and job.should_fit_offsets
+        job.should_track_shift = admitted.can_store_recent_counts
         job.unshared_classes = admitted.unshared_classes
         with _report_lack_of_memory(errors.OutcomeUnknownError, "outcome unknown"):
             if admitted.is_new:
@@ -362,7 +362,7 @@ class BatchService:
             label_counts=job.entry.label_counts,
             scaling=scaling,
             fitted_offsets=job.entry.get_fitted_offsets(),
-            recent_counts=job.entry.recent_counts or (),
+            recent_counts=(job.entry.recent_counts or ()) if job.should_fit_offsets else (),
         )
         output, version = await self._queue.run_committed(
             row_count, recompute, is_retryable=True, finish_tag=finish_tag
