@@ -32,7 +32,7 @@ uploaded 35.7 KB a sample instead of 5.1, and trained 10 samples/s instead of 55
 so slow links should still choose it. An independent test, run by a model, found a further cost: a clinic on 0.3.0 cannot train in a new cluster. It also found that an upgraded cluster no longer warned of
 `wire_format = "sparse"` in an edited task file, since that equals the new default. An added key now counts as an edit.
 
-`cutlayer bench --servers 3 --clients 32 --absent-clients 16 --duration 15` on 32 cores gave 15,303, 14,925 and 15,045 samples/s with all fixes of 0.6.0 and `sparse`,
-against 16,869, 17,803 and 16,709 for 0.5.0 and `int4`, in alternating runs. A sample took 39 KB on the network instead of 7.
+`cutlayer bench --servers 3 --clients 32 --absent-clients 16 --duration 15` on 32 cores gave 14,891, 14,741 and 14,275 samples/s with the fixes up to 9e29ecf and `sparse`,
+against 15,175, 16,555 and 16,988 for 0.5.0 and `int4`, in alternating runs. A sample took 39 KB on the network instead of 7.
 
 **Tests.** `tests/pretrained/test_int4_gradient.py`, `tests/client/steps/test_wire_formats.py` and `test_trained_tail_has_no_finding_offsets_before_its_task_is_committed`.
