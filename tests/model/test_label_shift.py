@@ -26,8 +26,11 @@ class TrackedClient:
             if self.is_softmax:
                 outputs, labels = torch.cat([0 * outputs, outputs], dim=1), labels[:, 0].long()
             counts = self.label_counts = loss.add_label_counts(self.label_counts, labels)
-            recent = self.recent_counts = loss.add_recent_counts(self.recent_counts, labels, counts)
+            recent = loss.add_recent_counts(self.recent_counts, labels, counts)
             outputs_with_offsets = loss.add_fitted_offsets(outputs, self.offsets)
+            recent = self.recent_counts = loss.reset_mispredicted_windows(
+                outputs_with_offsets, labels, recent, counts
+            )
             shifted = loss.add_label_shifts(outputs_with_offsets, labels, recent, counts)
             shifts.append(get_logit((shifted - outputs_with_offsets)[0].tolist()))
             self.offsets = loss.fit_offsets(self.offsets, outputs, labels, counts, recent)

@@ -39,6 +39,17 @@ def update_recent_counts(
     return tuple(torch.cat([window, run]).flatten().tolist())
 
 
+def reset_windows(recent_counts: RecentCounts, log_losses: Tensor) -> RecentCounts:
+    """Empty the window of each class with a run of one label, if the tail rules out that run.
+
+    `log_losses` are each class's sums over the last batch. They reveal a supplement of
+    misclassified rows several batches before its counts do.
+    """
+    window, run = torch.tensor(recent_counts, dtype=torch.float64).view(2, 2, -1)
+    is_reset = (run.amin(dim=0) == 0) & (log_losses >= MIN_RESET_LOG_LIKELIHOOD_RATIO)
+    return tuple(torch.cat([window * ~is_reset, run]).flatten().tolist())
+
+
 def estimate_prevalences(
     recent_counts: RecentCounts, total_counts: Tensor, predicted_prevalences: Tensor
 ) -> Tensor:

@@ -9,7 +9,12 @@ import torch
 from torch import Tensor
 from torch.nn import functional
 
-from cutlayer.model.label_shift import RecentCounts, estimate_prevalences, update_recent_counts
+from cutlayer.model.label_shift import (
+    RecentCounts,
+    estimate_prevalences,
+    reset_windows,
+    update_recent_counts,
+)
 from cutlayer.protocol.task import Task, TaskSettings, import_function
 
 LabelCounts = tuple[int, ...]
@@ -68,6 +73,16 @@ class Loss(ABC):
     ) -> RecentCounts:
         """Return a client's recent counts after a batch, if this loss has a label shift."""
         return ()
+
+    def reset_mispredicted_windows(
+        self,
+        outputs: Tensor,
+        labels: Tensor,
+        recent_counts: RecentCounts,
+        label_counts: LabelCounts,
+    ) -> RecentCounts:
+        """Return the result of `add_recent_counts`, once the batch's `outputs` are known."""
+        return recent_counts
 
     def add_label_shifts(
         self,
@@ -140,8 +155,7 @@ class BuiltinLoss(Loss):
     ) -> Tensor:
         if not (self._has_offsets and recent_counts):
             return outputs
-        logits = outputs.detach().cpu() - self.class_weights.log()
-        probabilities = self.compute_probabilities(logits, logits.new_tensor(label_counts))
+        probabilities = self._compute_unweighted_probabilities(outputs, label_counts)
         is_known = labels.cpu().reshape(len(labels), -1) >= 0
         predicted = (probabilities * is_known).sum(dim=0) / is_known.sum(dim=0).clamp(min=1)
         prevalences = estimate_prevalences(
@@ -150,6 +164,28 @@ class BuiltinLoss(Loss):
         shifts = torch.sub(*self._compute_logits(prevalences))
         # The logits of a class without positives or without negatives are infinite.
         return outputs + shifts.nan_to_num(0).to(outputs)
+
+    def reset_mispredicted_windows(
+        self,
+        outputs: Tensor,
+        labels: Tensor,
+        recent_counts: RecentCounts,
+        label_counts: LabelCounts,
+    ) -> RecentCounts:
+        if not recent_counts:
+            return ()
+        probabilities = self._compute_unweighted_probabilities(outputs, label_counts)
+        labels = labels.cpu()
+        if labels.dim() == 1:
+            labels = functional.one_hot(labels, probabilities.shape[1])
+        likelihoods = torch.where(labels == 1, probabilities, 1 - probabilities)
+        return reset_windows(recent_counts, -torch.xlogy(labels >= 0, likelihoods).sum(dim=0))
+
+    def _compute_unweighted_probabilities(
+        self, outputs: Tensor, label_counts: LabelCounts
+    ) -> Tensor:
+        logits = outputs.detach().cpu() - self.class_weights.log()
+        return self.compute_probabilities(logits, logits.new_tensor(label_counts))
 
     def _step_offsets(
         self, offsets: FittedOffsets, gradients: Tensor, curvatures: Tensor, label_totals: Tensor

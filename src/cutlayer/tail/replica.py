@@ -437,6 +437,11 @@ class Replica:
             offsets = [step.fitted_offsets for step in steps]
             tail_outputs = outputs
             outputs = list(map(self._loss.add_fitted_offsets, outputs, offsets))
+            if not is_duplicate:
+                reset_windows = self._loss.reset_mispredicted_windows
+                recent_counts = list(
+                    map(reset_windows, outputs, labels, recent_counts, label_counts)
+                )
             shift_counts = [
                 recent if step.should_fit_offsets or is_duplicate else ()
                 for step, recent in zip(steps, recent_counts, strict=True)

@@ -156,3 +156,16 @@ def test_client_without_offsets_has_recent_counts_but_no_shift(cluster, monkeypa
             assert result.gradient.sum() == pytest.approx(80 / 128 - 1, abs=1e-3)
     entry = read_backup(cluster, tmp_path / "backup").version.ledger["unshifted"]
     assert entry.recent_counts == (0, 0, 32, 0)
+
+
+@pytest.mark.parametrize(("logit", "expected_window"), [(3.0, (0, 0)), (0.0, (4, 124))])
+def test_first_batch_of_false_positives_resets_the_window(
+    cluster, tmp_path, logit, expected_window
+):
+    name, negatives = f"supplement-{logit:.0f}", torch.zeros(32, 1)
+    with join_client(cluster, name) as client:
+        for _ in range(4):
+            client.train_step(torch.zeros(32, 1), torch.eye(32, 1))
+        client.train_step(torch.full((32, 1), logit), negatives)
+    entry = read_backup(cluster, tmp_path / "backup").version.ledger[name]
+    assert entry.recent_counts == (*expected_window, 0, 32)
