@@ -46,7 +46,7 @@ A label shift for the earliest clinics of a `cross_entropy` task gained nothing.
 
 - The first batches still train at the full rate. The seed with 49 gave 8 and 42 in two more runs; why is not known. At a threshold of 0.5, the losses reach 44.
   In the last column's `multilabel` runs, the loss at the default threshold was at most 4 after 1,024 samples.
-- The clinic can be suspended for that harm, which ends the recovery. The 24 above stayed at 23.
+- The clinic can be suspended for that harm, which ends the recovery. The 24 above stayed at 23. With `cross_entropy` and normal adults, it was suspended in 3 of 6 runs, against 0 of 6 before the fix.
 - Films of another source with the usual label mix reset no window.
 - An idle clinic whose own window is reset, as when it no longer sees a finding, is protected no earlier than before. A second independent test, run by a model, measured losses of 55 and 28.
 
