@@ -5,7 +5,13 @@ import pytest
 from msgspec.structs import replace
 
 from cutlayer.deployment.membership import RegistrySnapshot, merge_evidence, merge_records
-from cutlayer.protocol.records import ClientRecord, ClientState, InvitationRecord, LedgerEntry
+from cutlayer.protocol.records import (
+    ClientRecord,
+    ClientState,
+    InvitationRecord,
+    LedgerEntry,
+    Recovery,
+)
 from cutlayer.state.registry import Enroll, RegistryChanges, SetClientState
 from cutlayer.state.version import Version
 from cutlayer.storage.backup import describe_membership
@@ -209,6 +215,12 @@ def test_late_evidence_does_not_outrank_the_recovery_of_the_backup() -> None:
     assert get_valid_key_and_state(merged) == ("recovered", "active")
 
 
+def test_late_evidence_does_not_outrank_the_recovery_of_the_admin_directory() -> None:
+    lost, recovered = create_conflicting_snapshots(time=1800.0)
+    merged = merge_evidence(create_snapshot(enroll_key({}, "first", 1)), recovered, [lost])
+    assert get_valid_key_and_state(merged) == ("recovered", "active")
+
+
 def test_admin_directory_without_recovery_parents_keeps_its_key() -> None:
     backup, admin = create_conflicting_snapshots(time=1800.0)
     merged = merge_evidence(backup, replace(admin, recovery_parents={}))
@@ -239,3 +251,78 @@ def test_confirmations_of_abandoned_servers_hide_no_pending_erasure() -> None:
 def test_backup_of_a_lost_join_with_a_fast_clock_does_not_keep_its_key() -> None:
     lost, recovered = create_conflicting_snapshots(time=1800.0)
     assert get_valid_key_and_state(merge_evidence(lost, lost, [recovered]))[0] != "original"
+
+
+def create_unrecorded_recovery() -> tuple[RegistrySnapshot, RegistrySnapshot]:
+    """Return the originals' registry, and a backup's after a new key and a resumption."""
+    older = apply_changes_at({}, ["first", "replaced", "suspended"], 1, time=1.0)
+    newer = apply_changes_at(older, ["current", "active"], FIRST_RECOVERY, time=2.0)
+    recoveries = (Recovery(backup_number=2, number=FIRST_RECOVERY, batch_count=0),)
+    version = replace(
+        Version(FIRST_RECOVERY + 2, b"", {}, ()), clients=newer, recoveries=recoveries
+    )
+    return create_snapshot(older), describe_membership(version)
+
+
+@pytest.mark.parametrize("admin_index", [0, 1])
+def test_recovery_without_recorded_parents_ranks_by_version(admin_index: int) -> None:
+    snapshots = create_unrecorded_recovery()
+    merged = merge_evidence(snapshots[0], snapshots[admin_index], snapshots)
+    assert get_valid_key_and_state(merged) == ("current", "active")
+
+
+@pytest.mark.parametrize(
+    ("changes", "key"), [([], "current"), (["suspended", "active", "latest"], "latest")]
+)
+def test_recovery_without_recorded_parents_ranks_by_version_one_recovery_later(
+    changes: list[str], key: str
+) -> None:
+    original, first = create_unrecorded_recovery()
+    clients = apply_changes_at(first.clients, changes, SECOND_RECOVERY, time=3.0)
+    second = create_snapshot(clients, SECOND_RECOVERY, first.version)
+    admin = first.merge(replace(second, version=SECOND_RECOVERY + 5))
+    assert get_valid_key_and_state(merge_evidence(original, admin)) == (key, "active")
+
+
+@pytest.mark.xfail(strict=True, reason="only a recovery's admin directory records its parents")
+def test_abandoned_recovery_without_recorded_parents_does_not_win() -> None:
+    later, abandoned = create_conflicting_snapshots(time=2.0)
+    merged = merge_evidence(later, later, [replace(abandoned, recovery_parents={})])
+    assert get_valid_key_and_state(merged)[0] != "recovered"
+
+
+@pytest.mark.parametrize(("is_leave_repeated", "expected"), [(False, set()), (True, {"c"})])
+def test_recovery_without_recorded_parents_confirms_only_the_leave_that_it_read(
+    is_leave_repeated: bool, expected: set[str]
+) -> None:
+    backup = create_leave_snapshot(5, "c")
+    admin = replace(create_leave_snapshot(SECOND_RECOVERY, "", FIRST_RECOVERY), recovery_parents={})
+    admin = admin if is_leave_repeated else replace(admin, clients=backup.clients)
+    assert merge_evidence(backup, admin).pending_erasures == {"clinic": expected}
+
+
+@pytest.mark.parametrize(("parent", "key"), [(1, ""), (5, "recovered")])
+def test_invitation_revokes_the_key_of_a_recovery_that_did_not_read_it(
+    parent: int, key: str
+) -> None:
+    backup = create_snapshot(enroll_key({}, "first", 1))
+    admin = replace(backup, version=6, retiring_keys=frozenset({"first"}))
+    clients = enroll_key(backup.clients, "recovered", FIRST_RECOVERY)
+    merged = merge_evidence(backup, admin, [create_snapshot(clients, FIRST_RECOVERY, parent)])
+    assert get_valid_key_and_state(merged) == (key, "active")
+
+
+@pytest.mark.parametrize(
+    ("parent", "expected"), [(1, ("", "suspended")), (6, ("recovered", "active"))]
+)
+def test_backup_of_a_recovery_outranks_only_the_admin_directory_that_it_read(
+    parent: int, expected: tuple[str, str]
+) -> None:
+    older = enroll_key({}, "first", 1)
+    admin = create_snapshot(apply_changes_at(older, ["original", "suspended"], 5, time=1.0))
+    clients = apply_changes_at(older, ["suspended", "active", "recovered"], FIRST_RECOVERY, 2.0)
+    backup = create_snapshot(clients, FIRST_RECOVERY, parent)
+    merged = merge_evidence(backup, admin, [backup])
+    assert get_valid_key_and_state(merged) == expected
+    second = replace(merged, version=SECOND_RECOVERY, recovery_number=SECOND_RECOVERY)
+    assert get_valid_key_and_state(merge_evidence(backup, second)) == expected

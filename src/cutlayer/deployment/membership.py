@@ -32,7 +32,7 @@ class RegistrySnapshot(ConfigFile, frozen=True, kw_only=True):
     before `recovery_number` stay in `earlier_retiring_keys`.
     `pending_erasures` has, by leaver, the addresses of its servers that have not confirmed.
     A leaver without an entry is from a release that did not record them.
-    `recovery_parents` is `Lineage.parents`. Only an admin directory records those of evidence.
+    `recovery_parents` is `Lineage.parents`. Only an admin directory records the versions.
     """
 
     version: int = 0
@@ -75,15 +75,26 @@ def merge_evidence(
 
     `base` is of the backup or of the running cluster. A recovery that it does not descend from can
     be abandoned, so a change there outranks only its ancestors. A conflict refuses the client.
+    The same holds for a recovery that `admin` diverged from. One without recorded parents ranks by
+    version.
     """
     snapshots = sorted((base, admin, *others), key=lambda each: each.version)
     merged, lineage = (
         functools.reduce(RegistrySnapshot.merge, snapshots),
         _merge_lineages(snapshots),
     )
-    continued_branches = {0, base.recovery_number, *base.recovery_parents}
-    if not lineage.parents.get(admin.recovery_number):  # An earlier release wrote `admin`.
-        continued_branches.add(admin.recovery_number)
+    diverged_branches = {
+        number
+        for number in lineage.parents
+        if number > admin.version and not lineage.is_outranked(admin.version, number)
+    }
+    continued_branches = {0, base.recovery_number, *base.recovery_parents} - diverged_branches
+    continued_branches |= {number for number, parents in lineage.parents.items() if not parents}
+    continued_branches |= {  # The recoveries between `base` and `admin`.
+        number
+        for number in lineage.parents
+        if lineage.is_outranked(base.version, number) and lineage.is_ancestor(number, admin.version)
+    }
 
     def list_conflicts(name: str, get_version: Callable[[ClientRecord], int]) -> list[ClientRecord]:
         records = [each.clients[name] for each in snapshots if name in each.clients]
@@ -93,7 +104,7 @@ def merge_evidence(
         return [
             record
             for record in records
-            if not any(lineage.is_ancestor(get_version(record), each) for each in versions)
+            if not any(lineage.is_outranked(get_version(record), each) for each in versions)
         ]
 
     clients, revoked_keys = dict(merged.clients), merged.earlier_retiring_keys
@@ -102,12 +113,23 @@ def merge_evidence(
             continue
         for other in list_conflicts(name, ClientRecord.get_state_version):
             if other.state == "suspended" and record.state == "active":
-                record = _copy_key(record, other)
+                # With the rank of `record`, the suspension also wins in later merges.
+                record = replace(
+                    _copy_key(record, other),
+                    state_version=record.state_version,
+                    changed_version=record.changed_version,
+                )
+        if (
+            name in admin.clients
+            and admin.clients[name].key_fingerprint in admin.retiring_keys
+            and lineage.get_branch(record.get_key_version()) in diverged_branches
+        ):
+            revoked_keys |= {record.key_fingerprint}
         conflicts = list_conflicts(name, ClientRecord.get_key_version)
         if len(keys := {each.key_fingerprint for each in conflicts}) > 1:
             saved = base.clients.get(name)
-            is_admin_continued = admin.recovery_number in continued_branches
-            if saved and is_admin_continued and _can_keep_key(saved, conflicts):
+            is_continued = {admin.recovery_number, base.recovery_number} <= continued_branches
+            if saved and is_continued and _can_keep_key(saved, conflicts):
                 record = _copy_key(saved, record)
                 keys.remove(saved.key_fingerprint)
             revoked_keys |= keys
@@ -154,7 +176,7 @@ def _merge_lineages(snapshots: Sequence[RegistrySnapshot]) -> Lineage:
 def _merge_pending_erasures(snapshots: Sequence[RegistrySnapshot]) -> dict[str, frozenset[str]]:
     """A confirmation holds for the servers of one branch, and a recovery carries over its parents'.
 
-    `snapshots` are sorted by version.
+    `snapshots` are sorted by version. A later branch with the same tombstone has carried it over.
     """
     lineage, pending_erasures = _merge_lineages(snapshots), {}
     for name in sorted({name for each in snapshots for name in each.pending_erasures}):
@@ -168,9 +190,13 @@ def _merge_pending_erasures(snapshots: Sequence[RegistrySnapshot]) -> dict[str, 
                 addresses[branch] = pending & addresses.get(branch, pending)
         pending_erasures[name] = frozenset(
             address
-            for branch, version in versions.items()
-            if not any(lineage.is_ancestor(version, each) for each in versions.values())
-            for address in addresses[branch]
+            for (number, tombstone), version in versions.items()
+            if not any(
+                lineage.is_ancestor(version, each)
+                or (tombstone == other_tombstone and lineage.is_outranked(version, each))
+                for (_, other_tombstone), each in versions.items()
+            )
+            for address in addresses[number, tombstone]
         )
     return pending_erasures
 

@@ -252,9 +252,7 @@ def describe_membership(version: Version) -> RegistrySnapshot:
             for name, record in version.clients.items()
             if record.state == "left"
         },
-        recovery_parents={
-            each.number: frozenset({each.backup_number}) for each in version.recoveries or ()
-        },
+        recovery_parents={each.number: frozenset() for each in version.recoveries or ()},
     )
 
 
