@@ -7,8 +7,7 @@ A `recover` from the abandoned servers' backup also dropped the originals' later
 
 **Cause.** An open invitation revoked only the key that the originals knew. The branch of the backup always counted as continued.
 
-**Fix.** A recovery has diverged if it is later than the registry of `--admin` and does not descend from it. That directory's open invitations revoke such a recovery's keys, and its changes conflict with that recovery's, whichever backup is used.
+**Open.** One attempt took a recovery for abandoned if it did not descend from the registry of `--admin`. That fixed both cases.
+It also revoked a current key where nothing was abandoned: a second, stale admin directory with an invitation that the recovery never read gives the same inputs.
 
-**Cost.** A stale copy of the admin directory as `--admin`, with changes that an earlier recovery never read, can cause a needless revocation or suspension. `recover` prints both.
-
-**Tests.** The last two of `tests/state/test_membership_merge.py`.
+**Tests.** The last two of `tests/state/test_membership_merge.py` each have an expected failure.

@@ -75,20 +75,14 @@ def merge_evidence(
 
     `base` is of the backup or of the running cluster. A recovery that it does not descend from can
     be abandoned, so a change there outranks only its ancestors. A conflict refuses the client.
-    The same holds for a recovery that `admin` diverged from. One without recorded parents ranks by
-    version.
+    A recovery without recorded parents, or between `base` and `admin`, ranks by version.
     """
     snapshots = sorted((base, admin, *others), key=lambda each: each.version)
     merged, lineage = (
         functools.reduce(RegistrySnapshot.merge, snapshots),
         _merge_lineages(snapshots),
     )
-    diverged_branches = {
-        number
-        for number in lineage.parents
-        if number > admin.version and not lineage.is_outranked(admin.version, number)
-    }
-    continued_branches = {0, base.recovery_number, *base.recovery_parents} - diverged_branches
+    continued_branches = {0, base.recovery_number, *base.recovery_parents}
     continued_branches |= {number for number, parents in lineage.parents.items() if not parents}
     continued_branches |= {  # The recoveries between `base` and `admin`.
         number
@@ -113,23 +107,12 @@ def merge_evidence(
             continue
         for other in list_conflicts(name, ClientRecord.get_state_version):
             if other.state == "suspended" and record.state == "active":
-                # With the rank of `record`, the suspension also wins in later merges.
-                record = replace(
-                    _copy_key(record, other),
-                    state_version=record.state_version,
-                    changed_version=record.changed_version,
-                )
-        if (
-            name in admin.clients
-            and admin.clients[name].key_fingerprint in admin.retiring_keys
-            and lineage.get_branch(record.get_key_version()) in diverged_branches
-        ):
-            revoked_keys |= {record.key_fingerprint}
+                record = _copy_key(record, other)
         conflicts = list_conflicts(name, ClientRecord.get_key_version)
         if len(keys := {each.key_fingerprint for each in conflicts}) > 1:
             saved = base.clients.get(name)
-            is_continued = {admin.recovery_number, base.recovery_number} <= continued_branches
-            if saved and is_continued and _can_keep_key(saved, conflicts):
+            is_admin_continued = admin.recovery_number in continued_branches
+            if saved and is_admin_continued and _can_keep_key(saved, conflicts):
                 record = _copy_key(saved, record)
                 keys.remove(saved.key_fingerprint)
             revoked_keys |= keys
