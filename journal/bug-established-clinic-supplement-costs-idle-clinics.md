@@ -9,6 +9,7 @@
 ## The fix
 
 - While clinics with a reset [label window](bug-fitted-offset-follows-last-labels.md) send the live rows, idle clinics count as absent at once.
+- An idle clinic whose own window is reset must first miss one batch. The first version exempted it wholly, and a second independent test, run by a model, measured losses of 55 and 28. They are now 3, 11 and 6.
 - The version that commits a reset updates the replay plan, without the periodic delay of up to 0.2 s.
 - A batch of one label also resets the window if its log loss in that class is at least 8. The counts alone need about four batches.
 - The ledger tracks the window of clinics without fitted offsets too, such as the earliest ones of a `cross_entropy` task. Their loss is unchanged.
@@ -48,10 +49,9 @@ A label shift for the earliest clinics of a `cross_entropy` task gained nothing.
   In the last column's `multilabel` runs, the loss at the default threshold was at most 4 after 1,024 samples.
 - The clinic can be suspended for that harm, which ends the recovery. The 24 above stayed at 23. With `cross_entropy` and normal adults, it was suspended in 3 of 6 runs, against 0 of 6 before the fix.
 - Films of another source with the usual label mix reset no window.
-- An idle clinic whose own window is reset, as when it no longer sees a finding, is protected no earlier than before. A second independent test, run by a model, measured losses of 55 and 28.
 
 **Cost.** While a clinic with a reset window trains alone, replay has its full weight and the tail learns more slowly. With 14 simulated findings, the counts of shuffled rows reset a window in at most 0.24% of batches.
 A plan for 600 clinics takes 6 ms longer. After sorted rows, supplements and changes of prevalence, the clinic's own scores were about as before, in one to five runs each.
 
-**Tests.** `tests/replay/test_supplement_replay.py`, with expected failures for the first batch and for idle clinics with a reset window, `test_reset_label_window_updates_the_plan_without_delay`,
+**Tests.** `tests/replay/test_supplement_replay.py`, with an expected failure for the first batch, `test_reset_label_window_updates_the_plan_without_delay`,
 `test_first_batch_of_false_positives_resets_the_window` and `test_client_without_offsets_has_recent_counts_but_no_shift`.

@@ -79,7 +79,6 @@ def test_supplements_of_all_clients_keep_the_minimum_weight(ledger):
     assert ledger.train_batches("abcd", POSITIVE_FREQUENCIES).weight == MIN_WEIGHT
 
 
-@pytest.mark.xfail(reason="only idle clients without a reset window count as absent", strict=True)
 def test_idle_clients_with_reset_windows_become_absent(ledger):
     ledger.train_batches("bcd", POSITIVE_FREQUENCIES)
     assert ledger.train_batches("a" * 5, POSITIVE_FREQUENCIES).absent_clients == set("bcd")

@@ -146,12 +146,12 @@ class ShareTracker:
 def _compute_min_absences(
     ledger: Mapping[str, LedgerEntry], row_counts: dict[str, int]
 ) -> dict[str, float]:
-    """Return the fraction of rows sent with a reset window, for each idle client without one."""
+    """Return the fraction of rows sent with a reset window, for each idle client."""
     stable_counts = {
         client: count for client, count in row_counts.items() if not is_window_reset(ledger[client])
     }
     fraction = 1 - sum(stable_counts.values()) / sum(row_counts.values())
-    return {client: fraction for client, count in stable_counts.items() if not count}
+    return {client: fraction for client, count in row_counts.items() if not count}
 
 
 def is_window_reset(entry: LedgerEntry | None) -> bool:
@@ -179,7 +179,9 @@ def _weigh_clients(
     # A larger batch of another client counts as several of this client's.
     own_sizes = (sample_counts / step_counts).clip(min=REFERENCE_BATCH_SIZE)
     missed_counts *= (later_sizes / own_sizes).clip(min=1)
-    missed_counts = np.maximum(missed_counts, min_absences * ABSENT_BATCH_COUNT)
+    # Otherwise clients that all send sorted rows would be absent between their own batches.
+    is_exempt = (missed_counts < 1) & np.array(list(map(is_window_reset, entries)))
+    missed_counts = np.maximum(missed_counts, ~is_exempt * min_absences * ABSENT_BATCH_COUNT)
     absences = np.minimum(1, missed_counts / ABSENT_BATCH_COUNT)
     absent_shares = absences * np.minimum(former_shares, MAX_SHARE_FACTOR * fair_shares)
 
