@@ -11,6 +11,7 @@ import pytest
 import uvloop
 
 from cutlayer.bench.cluster.ports import reserve_port_block
+from cutlayer.commit.election import HEARTBEAT_SECONDS
 from cutlayer.commit.log import CommitRecord
 from cutlayer.commit.messages import Committed, Proposal
 from cutlayer.deployment.directories import ServerDirectory
@@ -19,7 +20,11 @@ from cutlayer.protocol.records import ServerAddress
 from cutlayer.server.ipc.calls import CallReturn
 from cutlayer.server.ipc.inbox import create_inbox
 from cutlayer.server.node.replication import relay
-from cutlayer.server.node.replication.peers import MIN_RELAYED_BYTES, PeerNetwork
+from cutlayer.server.node.replication.peers import (
+    MAX_RELAY_SILENCE_SECONDS,
+    MIN_RELAYED_BYTES,
+    PeerNetwork,
+)
 from cutlayer.server.setup.initialize import create_cluster_directory
 
 
@@ -80,6 +85,7 @@ async def test_call_is_cancelled_even_as_its_reply_arrives(directories):
 
 async def test_only_the_first_transmission_of_a_large_proposal_is_relayed(directories, monkeypatch):
     monkeypatch.setattr(relay, "PROGRESS_INTERVAL_SECONDS", 60)
+    assert 2 * HEARTBEAT_SECONDS < MAX_RELAY_SILENCE_SECONDS
     # These servers send no heartbeats, so on a busy machine all of them would count as silent.
     monkeypatch.setattr("cutlayer.server.node.replication.peers.MAX_RELAY_SILENCE_SECONDS", 60)
     # Server 4 is down.
