@@ -18,6 +18,7 @@ from cutlayer.etcd.cluster import EtcdCluster
 from cutlayer.etcd.contents import encode_record
 from cutlayer.etcd.gateway import EtcdError
 from cutlayer.etcd.process import EtcdExit
+from cutlayer.etcd.wal import advance_watermark
 from cutlayer.protocol.errors import ConfigurationError, OutcomeUnknownError
 from tests.etcd_harness import RESTORE_METHODS, EtcdHarness, swap_until_known, wait_until
 
@@ -32,8 +33,13 @@ async def harness(tmp_path):
 
 async def wait_for_marker_write(harness, index):
     """Commit until the server's marker covers everything that was committed before the call."""
-    last_count = harness.members[index].disk.get_report(index).stamp.write_count + 2
-    while harness.members[index].disk.get_report(index).stamp.write_count < last_count:
+    disk = harness.members[index].disk
+    wal_directory = disk_identity.get_wal_directory(harness.data_directories[index])
+    # A watermark omits the last frame, which is smaller than 1 KiB.
+    wal_size = advance_watermark(wal_directory, disk.marker.watermark).size + 1024
+    last_count = disk.marker.write_count + 2
+    # A write for the record's watermark raises `write_count` without advancing that of the WAL.
+    while disk.marker.write_count < last_count or disk.marker.watermark.size <= wal_size:
         await harness.commit()
         await asyncio.sleep(0.05)
 
