@@ -65,6 +65,12 @@ def test_backup_of_an_earlier_release_proves_no_confirmation(cluster, tmp_path):
     assert list_replaced_servers(cluster, "old-backup", tmp_path / "new") == expected
 
 
+@pytest.mark.xfail(strict=True, reason="such a backup does not say which servers confirmed")
+def test_backup_of_an_earlier_release_reopens_no_confirmed_erasure(cluster, tmp_path):
+    early_servers, _ = list_replaced_servers(cluster, "old-backup", tmp_path / "new")
+    assert early_servers == set()
+
+
 def test_dashboard_names_the_unconfirmed_server_through_two_recoveries(cluster, tmp_path):
     backup_file = shutil.copy(cluster.directory / "backup", tmp_path)
     for directory_name in ("first", "second"):
