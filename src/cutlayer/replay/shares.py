@@ -84,7 +84,27 @@ class ShareTracker:
         self._unknown_fraction = float(any(self._sample_counts.values()))
         self._excess = self._unknown_fraction
         self._min_absences: dict[str, float] = {}
+        self._uncounted_row_counts: dict[str, int] = {}
         self.plan = ReplayPlan()
+        self.is_update_due = False
+        """Whether `plan` must not wait for its periodic update. A small tail trains dozens of
+        batches in that interval, and a joiner's would all be undamped and at the full rate."""
+
+    def observe_ledger(
+        self,
+        previous: Mapping[str, LedgerEntry],
+        ledger: Mapping[str, LedgerEntry],
+        changed_clients: Sequence[str],
+    ) -> None:
+        """Set `is_update_due` after a time constant of the live shares, or a window's reset."""
+        for client in changed_clients:
+            if entry := ledger.get(client):
+                row_count = entry.sample_count - self._sample_counts.get(client, 0)
+                self._uncounted_row_counts[client] = max(0, row_count)
+                if is_window_reset(entry) and not is_window_reset(previous.get(client)):
+                    self.is_update_due = True
+        if sum(self._uncounted_row_counts.values()) >= WINDOW_ROWS_PER_CLIENT * max(1, len(ledger)):
+            self.is_update_due = True
 
     def update_plan(
         self, ledger: Mapping[str, LedgerEntry], suspended: Container[str] = ()
@@ -97,6 +117,7 @@ class ShareTracker:
             if count and client not in suspended
         }
         self._sample_counts = sample_counts
+        self._uncounted_row_counts, self.is_update_due = {}, False
         if not row_counts:
             self.plan = ReplayPlan(0.0)
             return

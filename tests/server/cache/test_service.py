@@ -359,3 +359,22 @@ async def test_reset_label_window_updates_the_plan_without_delay(create_cluster)
     cluster.version = replace(cluster.version, number=number, ledger={"a": entry})
     node.publish()
     assert list(node.draw_weights) == ["a"]
+
+
+async def test_merged_rows_update_the_plan_before_the_periodic_update(create_cluster):
+    cluster = await create_cluster(1)
+    (node,) = cluster.nodes
+
+    def publish_counts(**sample_counts):
+        """Return the workers' draw weights. The event loop does not run in between."""
+        ledger = {name: LedgerEntry(sample_count=count) for name, count in sample_counts.items()}
+        cluster.version = replace(cluster.version, number=cluster.version.number + 1, ledger=ledger)
+        node.publish()
+        return node.draw_weights
+
+    assert list(publish_counts(a=2048)) == ["a"]
+    assert list(publish_counts(a=2048, b=224)) == ["a"]
+    draw_weights = publish_counts(a=2048, b=256)
+    assert list(draw_weights) == ["a", "b"]
+    assert publish_counts(a=2048, b=384) == draw_weights
+    assert publish_counts(a=2176, b=384) != draw_weights

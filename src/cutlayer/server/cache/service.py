@@ -13,7 +13,7 @@ from cutlayer.protocol.errors import CutlayerError
 from cutlayer.replay.admission import NewBlock
 from cutlayer.replay.quota import get_quota
 from cutlayer.replay.sampling import ReadableBlock
-from cutlayer.replay.shares import ShareTracker, is_window_reset
+from cutlayer.replay.shares import ShareTracker
 from cutlayer.server.cache.erasure import Eraser
 from cutlayer.server.cache.escrow import EscrowManager
 from cutlayer.server.cache.health import HealthMonitor
@@ -129,12 +129,9 @@ class CacheService:
             self._quota = get_quota(self._settings, version.clients)
             self._observe_registry(clients)
             self._send_changes()
-        if any(
-            is_window_reset(version.ledger.get(client))
-            and not is_window_reset(previous.ledger.get(client))
-            for client in changed.ledger
-        ):
-            self._update_plan()  # A small tail trains several batches before the periodic update.
+        self._shares.observe_ledger(previous.ledger, version.ledger, changed.ledger)
+        if self._shares.is_update_due:
+            self._update_plan()
 
     def set_flushing(self, is_flushing: bool) -> None:
         if is_flushing:
