@@ -2,9 +2,8 @@
 
 import torch
 
-from cutlayer import Client
-from cutlayer.bench.cluster.local import LocalCluster, wait_until
-from tests.admin.harness import get_client_status
+from tests.server.worker.seeded_server import SeededServer
+from tests.virtual_time import use_virtual_time
 
 TASK = """
 [task]
@@ -35,31 +34,29 @@ def draw_rows(generator, row_count):
     return (1 + 0.2 * (features.repeat(1, 16)[..., None, None] + noise)).relu(), labels
 
 
-def test_absent_client_keeps_its_sensitivity(tmp_path):
+@use_virtual_time
+async def test_absent_client_keeps_its_sensitivity(tmp_path):
     (tmp_path / "task.toml").write_text(TASK)
     (tmp_path / "convolutional.py").write_text(TAIL)
     generator = torch.Generator().manual_seed(0)
     activations, labels = draw_rows(generator, 512)
 
-    def train_steps(client, step_count, row_count):
-        for _ in range(step_count):
-            client.submit_step(*draw_rows(generator, row_count))
-        client.flush()
+    async def train_steps(client, step_count, row_count):
+        batches = (draw_rows(generator, row_count) for _ in range(step_count))
+        await server.train_batches(client, batches)
 
-    def train_and_measure(client, step_count, row_count):
+    async def train_and_measure(client, step_count, row_count):
         """Return the absent client's sensitivities after each of 8 series of steps."""
         predictions = []
         for _ in range(8):
-            train_steps(client, step_count, row_count)
-            predictions.append(absent.predict(activations) > 0)
+            await train_steps(client, step_count, row_count)
+            predictions.append(await server.predict("absent", activations) > 0)
         return (torch.stack(predictions) * labels).sum(dim=1) / labels.sum(dim=0)
 
-    with LocalCluster(tmp_path, 1, tmp_path / "task.toml") as cluster:
-        directories = cluster.join_clients(["absent", "joiner"])
-        with Client(directories[0]) as absent, Client(directories[1]) as joiner:
-            train_steps(absent, 220, 32)
-            # The client's own steps move its sensitivity by 0.1, so one evaluation is no baseline.
-            initial_sensitivities = train_and_measure(absent, 10, 32).mean(dim=0)
-            wait_until(lambda: get_client_status(cluster, "absent").cached_samples >= 256)
-            losses = initial_sensitivities - train_and_measure(joiner, 4, 512)
+    async with SeededServer(tmp_path, ["absent", "joiner"], seed=0) as server:
+        await train_steps("absent", 220, 32)
+        # The client's own steps move its sensitivity by 0.1, so one evaluation is no baseline.
+        initial_sensitivities = (await train_and_measure("absent", 10, 32)).mean(dim=0)
+        await server.wait_for_cached_rows("absent", 256)
+        losses = initial_sensitivities - await train_and_measure("joiner", 4, 512)
     assert losses.max() < 0.1

@@ -1,12 +1,18 @@
 """A joiner whose positives differ from an absent client's leaves that client's sensitivity."""
 
+import asyncio
+import contextlib
+from types import SimpleNamespace
+
 import pytest
 import torch
 from safetensors.torch import save_file
 
-from cutlayer import Client
+from cutlayer import AsyncClient
 from cutlayer.bench.cluster.local import LocalCluster, wait_until
 from tests.admin.harness import get_client_status
+from tests.server.worker.seeded_server import SeededServer
+from tests.virtual_time import use_virtual_time
 
 FEATURE_COUNT = 1024
 """The features outnumber the cached rows, so the tail can memorize those."""
@@ -67,38 +73,70 @@ SOFTMAX_MARK = pytest.mark.xfail(reason="no fitted offsets without freeze_head",
         "equal_cases_cross_entropy",
     ],
 )
-def test_absent_client_keeps_its_sensitivity(tmp_path, settings, distances):
-    check_recalls(tmp_path, settings, distances)
+@use_virtual_time
+async def test_absent_client_keeps_its_sensitivity(tmp_path, settings, distances):
+    await check_recalls(start_seeded_server, tmp_path, settings, distances)
 
 
-def test_absent_client_keeps_its_sensitivity_with_cross_entropy_and_frozen_heads(tmp_path):
+async def test_absent_client_keeps_its_sensitivity_on_a_running_server(tmp_path):
+    """Only cases whose recalls exceed the limits by over 10 standard deviations may use one."""
+    await check_recalls(start_local_cluster, tmp_path, MULTILABEL, (1, 0))
+
+
+async def test_absent_client_keeps_its_sensitivity_with_cross_entropy_and_frozen_heads(tmp_path):
     save_file({"weight": torch.ones(1)}, tmp_path / "head.safetensors")
-    check_recalls(tmp_path, SOFTMAX, (1, 0), FROZEN_HEAD)
+    await check_recalls(start_local_cluster, tmp_path, SOFTMAX, (1, 0), FROZEN_HEAD)
 
 
-def check_recalls(tmp_path, settings, distances, clinic_settings=""):
+def start_seeded_server(directory, names):
+    return SeededServer(directory, names, seed=0)
+
+
+@contextlib.asynccontextmanager
+async def start_local_cluster(directory, names):
+    """Yield the methods of `SeededServer` for a running server with two clients."""
+
+    async def train_batches(name, batches):
+        for batch in batches:
+            await clients[name].train_step(*batch)
+
+    def wait_for_cached_rows(name, row_count):
+        return asyncio.to_thread(
+            wait_until, lambda: get_client_status(cluster, name).cached_samples == row_count
+        )
+
+    with LocalCluster(directory, 1, directory / "task.toml") as cluster:
+        directories = cluster.join_clients(names)
+        async with AsyncClient(directories[0]) as first, AsyncClient(directories[1]) as second:
+            clients = dict(zip(names, (first, second), strict=True))
+            yield SimpleNamespace(
+                train_batches=train_batches,
+                wait_for_cached_rows=wait_for_cached_rows,
+                predict=lambda name, activations: clients[name].predict(activations),
+            )
+
+
+async def check_recalls(start_server, tmp_path, settings, distances, clinic_settings=""):
     is_softmax, generator = "cross_entropy" in settings, torch.Generator().manual_seed(0)
     task = TASK.replace("build_tail", "build_softmax_tail") if is_softmax else TASK
     clinic_table = f'\n[clinic]\nwire_format = "float32"\n{clinic_settings}'
     (tmp_path / "task.toml").write_text(task + settings + clinic_table)
     (tmp_path / "linear.py").write_text(TAIL)
 
-    def train_steps(client, step_count, is_joiner):
+    def draw_batches(step_count, is_joiner):
         for _ in range(step_count):
             activations, classes = draw_rows(generator, 32, is_joiner, *distances)
-            client.train_step(activations, classes if is_softmax else classes[:, None].float())
+            yield activations, classes if is_softmax else classes[:, None].float()
 
-    def measure_recalls(client, is_joiner):
+    async def measure_recalls(client, is_joiner):
         activations, classes = draw_rows(generator, 1024, is_joiner, *distances)
-        logits = torch.cat([client.predict(batch) for batch in activations.split(128)])
+        logits = torch.cat([await server.predict(client, each) for each in activations.split(128)])
         predictions = logits.argmax(dim=1) if is_softmax else logits[:, 0] > 0
         return (predictions == classes).float().view(-1, 2).mean(dim=0)
 
-    with LocalCluster(tmp_path, 1, tmp_path / "task.toml") as cluster:
-        directories = cluster.join_clients(["absent", "joiner"])
-        with Client(directories[0]) as absent, Client(directories[1]) as joiner:
-            train_steps(absent, 32, is_joiner=False)
-            wait_until(lambda: get_client_status(cluster, "absent").cached_samples == 384)
-            train_steps(joiner, 600, is_joiner=True)
-            assert measure_recalls(absent, is_joiner=False).min() > 0.89
-            assert measure_recalls(joiner, is_joiner=True).min() > 0.85
+    async with start_server(tmp_path, ["absent", "joiner"]) as server:
+        await server.train_batches("absent", draw_batches(32, is_joiner=False))
+        await server.wait_for_cached_rows("absent", 384)
+        await server.train_batches("joiner", draw_batches(600, is_joiner=True))
+        assert (await measure_recalls("absent", is_joiner=False)).min() > 0.89
+        assert (await measure_recalls("joiner", is_joiner=True)).min() > 0.85
