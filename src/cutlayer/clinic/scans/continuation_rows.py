@@ -8,12 +8,11 @@ from cutlayer.clinic.scans.ditto_marks import resolve_ditto_marks
 from cutlayer.clinic.scans.label_rows import LabelFile, LabelOptions, LabelRow, RejectedRow
 from cutlayer.clinic.scans.label_values import Label, list_class_indices
 from cutlayer.clinic.scans.patients import are_different_patients
-from cutlayer.clinic.scans.problems import Problem, RowError
+from cutlayer.clinic.scans.problems import Problem
 from cutlayer.clinic.scans.row_parser import EMPTY_IMAGE_MESSAGE, RowParser
 from cutlayer.clinic.scans.table import Cells, Table
-from cutlayer.protocol.errors import ConfigurationError
 
-_MIN_EMBEDDED_ID_LENGTH = 4
+MIN_EMBEDDED_ID_LENGTH = 4
 
 
 def expand_table(
@@ -33,30 +32,29 @@ def expand_table(
             first, above, separate = cells, cells, []
             continue
         # Below a record without a film, an empty patient or examination cell is that record's.
-        record = _fill_cells(cells, separate, roles.list_record_columns())
+        record = fill_cells(cells, separate, roles.list_record_columns())
         if above and (image or _may_continue(parser, record, above, number in formula_numbers)):
             # In a column that the image's first row leaves empty, an empty cell is a value.
             columns = {i for i, cell in enumerate(first) if cell}.difference(label_columns)
             is_healthy = options.blank_rows == "healthy" and _has_other_reader(parser, cells, above)
             if not (is_healthy or any(roles.get_label_cells(cells))):
                 columns.update(label_columns)
-            above, separate = _fill_cells(cells, above, columns), []
+            above, separate = fill_cells(cells, above, columns), []
             expanded.rows[number] = above
             numbers.add(number)
         elif sum(map(bool, cells)) > 1 and (  # A single cell may be a heading.
-            _has_other_patient(parser, record, above)
-            or _has_other_examination(parser, record, above)
+            has_other_patient(parser, record, above) or has_other_examination(parser, record, above)
         ):
             separate = record
     return expanded, numbers
 
 
-def _fill_cells(cells: Cells, above: Cells, columns: Container[int | None]) -> Cells:
+def fill_cells(cells: Cells, above: Cells, columns: Container[int | None]) -> Cells:
     pairs = enumerate(itertools.zip_longest(cells, above, fillvalue=""))
     return [own or (cell if i in columns else "") for i, (own, cell) in pairs]
 
 
-def _has_other_patient(parser: RowParser, cells: Cells, above: Cells) -> bool:
+def has_other_patient(parser: RowParser, cells: Cells, above: Cells) -> bool:
     patient, patient_above = (parser.roles.get_cell(row, "patient") for row in (cells, above))
     # An unquoted separator can shift a finding into the patient cell.
     return are_different_patients(patient, patient_above) and not parser.names_finding(patient)
@@ -67,7 +65,7 @@ def _has_other_reader(parser: RowParser, cells: Cells, above: Cells) -> bool:
     return get_cell(cells, "reader") not in ("", get_cell(above, "reader"))
 
 
-def _has_other_examination(parser: RowParser, cells: Cells, above: Cells) -> bool:
+def has_other_examination(parser: RowParser, cells: Cells, above: Cells) -> bool:
     if len(cells) > max(len(above), len(parser.roles.header)):
         return False  # An unquoted separator may have shifted `cells`.
     pairs = zip(*map(parser.roles.get_examination_cells, (cells, above)), strict=True)
@@ -80,14 +78,14 @@ def _may_continue(parser: RowParser, cells: Cells, above: Cells, has_formula: bo
     roles = parser.roles
     patient, patient_above = roles.get_cell(cells, "patient"), roles.get_cell(above, "patient")
     omits_patient = bool(patient_above) and not patient
-    if _has_other_patient(parser, cells, above) or roles.is_further_header(above):
+    if has_other_patient(parser, cells, above) or roles.is_further_header(above):
         return False
     has_single_cell = sum(map(bool, cells)) == 1
     if parser.has_totals(cells):
         return has_single_cell and parser.may_name_finding(cells)  # As in `Effusion 2 cm`.
     if has_single_cell and parser.may_name_finding(cells, accepts_unknown_name=omits_patient):
         return True
-    if _has_other_examination(parser, cells, above):
+    if has_other_examination(parser, cells, above):
         if omits_patient and patient_above == roles.get_cell(above, "image"):
             return True  # The image cell names the films of all of this patient's examinations.
         # Named findings add up, and the image cell may name a directory of several examinations.
@@ -106,44 +104,6 @@ def _may_continue(parser: RowParser, cells: Cells, above: Cells, has_formula: bo
     role_columns = {*roles.list_label_columns(), *roles.list_attribute_columns()}
     pairs = enumerate(itertools.zip_longest(cells, above, fillvalue=""))
     return all(own in ("", cell) for i, (own, cell) in pairs if i not in role_columns)
-
-
-def find_shared_image_cells(expanded: Table, parser: RowParser) -> dict[int, str]:
-    """Map each row without an image that may be a later examination to the image cell above it.
-
-    If that cell names several files, some may be this examination's. Rows with the same label are
-    omitted, and so are image cells that state their own examination.
-    """
-    roles, image_cells, above = parser.roles, {}, Cells()
-    for number, cells in expanded.rows.items():
-        if image := roles.get_cell(cells, "image"):
-            # A short ID, such as a visit's number, can occur in any name.
-            is_one_examination = any(
-                cell == image or (len(cell) >= _MIN_EMBEDDED_ID_LENGTH and cell in image)
-                for cell in roles.get_examination_cells(cells)
-            )
-            above = [] if is_one_examination else cells
-        elif _has_other_patient(parser, cells, above):
-            above = []
-        elif above and _may_contradict(parser, number, cells, above):
-            image_cells[number] = roles.get_cell(above, "image")
-    return image_cells
-
-
-def _may_contradict(parser: RowParser, number: int, cells: Cells, above: Cells) -> bool:
-    has_other_examination = _has_other_examination(parser, cells, above)
-    if not (has_other_examination or parser.roles.get_cell(above, "patient")):
-        return False
-    columns = set(range(len(above))).difference(parser.roles.list_label_columns())
-    try:
-        row = parser.parse_row(number, _fill_cells(cells, above, columns), False)
-        return row.label != parser.parse_row(number, above, False).label
-    except RowError as error:
-        # In a column of names, text such as `cancelled` is no label.
-        is_label = not parser.has_named_findings or parser.may_name_finding(cells)
-        return has_other_examination and is_label and error.reason != "missing_label"
-    except ConfigurationError:
-        return False  # The caller raises it, unless a condition excludes the row.
 
 
 def reject_continuation_rows(label_file: LabelFile, numbers: Container[int]) -> None:

@@ -52,15 +52,23 @@ class LabelRow:
 
 @dataclass(frozen=True)
 class RejectedRow:
-    """A skipped row, with the image and the classes to which it may refer.
-
-    It may also refer to `shared_image`, the cell above it, if that names several files.
-    """
+    """A skipped row, with the image and the classes to which it may refer."""
 
     problem: Problem
     image: str
     class_indices: set[int]
-    shared_image: str = ""
+
+
+@dataclass(frozen=True)
+class SharedImage:
+    """An image cell whose rows may describe several examinations.
+
+    `conflicting_number` is a row of an examination that does not have the cell's label.
+    Unless the conflict `is_stated`, that row may as well be an examination without a film.
+    """
+
+    conflicting_number: int | None
+    is_stated: bool
 
 
 @dataclass(frozen=True)
@@ -82,6 +90,7 @@ class LabelFile:
     excluded_views: Mapping[str, set[str]]
     continued_views: Mapping[str, set[str]]
     formula_errors: Mapping[str, str]
+    shared_images: dict[str, SharedImage] = field(default_factory=dict)
 
     @property
     def has_row_per_finding(self) -> bool:

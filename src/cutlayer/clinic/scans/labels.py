@@ -7,15 +7,12 @@ from collections.abc import Iterable, Iterator, Sequence
 from pathlib import Path
 
 from cutlayer.clinic.scans.column_roles import ColumnRoles
-from cutlayer.clinic.scans.continuation_rows import (
-    expand_table,
-    find_shared_image_cells,
-    reject_continuation_rows,
-)
+from cutlayer.clinic.scans.continuation_rows import expand_table, reject_continuation_rows
 from cutlayer.clinic.scans.label_rows import LabelFile, LabelOptions, RejectedRow
 from cutlayer.clinic.scans.problems import Problem, RowError
 from cutlayer.clinic.scans.row_filter import compile_condition
 from cutlayer.clinic.scans.row_parser import RowParser
+from cutlayer.clinic.scans.shared_images import SharedImageFinder
 from cutlayer.clinic.scans.table import Table, read_table
 from cutlayer.clinic.scans.views import ViewSelection
 from cutlayer.protocol.errors import ConfigurationError
@@ -90,7 +87,6 @@ def _parse_table(
         continued_views=_list_excluded_views(roles, expanded, continued_numbers, views),
         formula_errors=errors_by_image,
     )
-    shared_images = find_shared_image_cells(expanded, parser)
     for number, cells in table.rows.items():
         try:
             if number in formula_errors:
@@ -101,9 +97,9 @@ def _parse_table(
             class_indices = parser.find_possible_classes(cells)
             image = roles.get_cell(cells, "image")
             problem = Problem(number, error.reason, str(error))
-            label_file.rejected_rows.append(
-                RejectedRow(problem, image, class_indices, shared_images.get(number, ""))
-            )
+            label_file.rejected_rows.append(RejectedRow(problem, image, class_indices))
+    finder = SharedImageFinder(parser, original, expanded, table.rows, label_file)
+    label_file.shared_images.update(finder.find_shared_images())
     reject_continuation_rows(label_file, continued_numbers)
     parser.check_named_findings(table, label_file.rows)
     parser.check_finding_columns(table, label_file.rows)

@@ -1,5 +1,6 @@
 """The join of label rows with image files, and the split by patient."""
 
+import statistics
 from collections import Counter, defaultdict
 from collections.abc import Collection, Container, Mapping, Sequence
 from dataclasses import dataclass
@@ -251,9 +252,7 @@ def _group_rows(
         if row.problem.reason != "missing_label"
         for name in _list_names(matches[row.image])
     }
-    for rejected in label_file.rejected_rows:
-        if len(names := _list_names(matches.get(rejected.shared_image, []))) > 1:
-            rejected_numbers.update(dict.fromkeys(names, rejected.problem.row))
+    examination_numbers = _find_shared_files(label_file, matches)
     problems = label_file.problems
     rows_by_name = defaultdict(list)
     for row in label_file.rows:
@@ -264,11 +263,37 @@ def _group_rows(
             if number := rejected_numbers.get(name):
                 message = f"row {number} may give image {name!r} another label; correct that row"
                 problems.append(Problem(row.number, "conflicting_rows", message))
+            elif number := examination_numbers.get(name):
+                message = (
+                    f"row {number} may give image {name!r} another label or none, since "
+                    f"{row.image!r} may hold several examinations; name each examination's own "
+                    "file or directory in its row, and delete the rows of those without a film"
+                )
+                problems.append(Problem(row.number, "conflicting_rows", message))
             elif name in view_problems:
                 problems.append(Problem(row.number, "ambiguous_image", view_problems[name]))
             else:
                 rows_by_name[name].append(row)
     return rows_by_name, problems
+
+
+def _find_shared_files(label_file: LabelFile, matches: Matches) -> dict[str, int]:
+    """Map each file that may belong to an examination without its label to that row's number.
+
+    If the table leaves that open, a cell must name more files than one examination usually has.
+    """
+    file_counts = [
+        len(names)
+        for image in {row.image for row in label_file.rows} - label_file.shared_images.keys()
+        if (names := _list_names(matches[image]))
+    ]
+    median_count = statistics.median_low(file_counts or [1])
+    numbers: dict[str, int] = {}
+    for image, shared in label_file.shared_images.items():
+        names = _list_names(matches.get(image, []))
+        if shared.conflicting_number and len(names) > (1 if shared.is_stated else median_count):
+            numbers.update(dict.fromkeys(names, shared.conflicting_number))
+    return numbers
 
 
 def _list_names(match: list[str] | RowError) -> list[str]:
