@@ -215,6 +215,7 @@ def test_ditto_marks_outside_the_image_and_labels_change_nothing(collect):
         (["image,label", "f0.png,Edema", ",Hernia"], {"ignores_other_findings": True}),
         (["image,label,patient", "f0.png,Edema,P1", ",cancelled,P1"], {}),
         (["image,label,patient,date", "f0.png,Edema,P1,2026-01-05", ",cancelled,,2026-02-09"], {}),
+        (["image,label,StudyDate", "f0.png,Edema,2026-01-05", ",cancelled,2026-01-05"], {}),
         (["image,label,patient", "f0.png,Edema,P1", ",60 films,"], {}),
         (
             ["image,Accession,reader,label", "f0.png,A1,R1,Edema", ",A2,R2,cancelled"],
@@ -246,6 +247,7 @@ def test_row_without_an_image_that_changes_no_label_skips_nothing(collect, rows,
         ),
         (["image,label,x,y", "f0.png,Edema,1,2", ",Efusion,3,4"], {}),
         (["image,patient,label", "f0.png,P1,Edema", ",,pleural fluid"], {}),
+        (["image,patient,Accession,label", "f0.png,P1,A1,Edema", ",P1,A1,pleural fluid"], {}),
         (["image,label", "f0.png,Edema", ",Effusion 2 cm"], {}),
         (["image,patient,label", "f0.png,P1,Edema", ",P2,Edema", ",P1,Effusion"], {}),
         (["patient,image,label", "P1,f0.png,Edema", "Page 2,,", ",,Effusion"], {}),
@@ -292,6 +294,25 @@ def test_repeated_carets_or_arrows_may_be_a_value(collect, cell):
 def test_ditto_mark_repeats_the_empty_cell_of_an_image(collect, row, expected):
     rows = ["image,label,exclude", "f0.png,Edema,yes", row, f"f2.png,Edema,{MARK}"]
     assert list(get_results(collect(rows, conditions=["exclude!=yes"]))) == expected
+
+
+@pytest.mark.parametrize(
+    ("first", "second", "expected"),
+    [
+        ("P007_pa.png", "P007_ap.png", "P007"),
+        ("scans/P007/a.png", "scans/P007/b.png", "P007"),
+        ("P007_pa.png", "P0071_pa.png", ""),
+        ("P007_pa.png", "XP007_pa.png", ""),
+        ("a.png", "P007.png", ""),
+    ],
+)
+def test_merged_patient_cell_is_restored_if_both_paths_have_the_id(
+    tmp_path, first, second, expected
+):
+    path = tmp_path / "labels.csv"
+    path.write_text(f"patient,image,label\nP007,{first},Edema\n,{second},Effusion\n")
+    rows = read_labels(path, CLASSES, True, LabelOptions()).rows
+    assert [row.patient for row in rows] == ["P007", expected]
 
 
 @pytest.mark.xfail(strict=True, reason="in CSV, this merged cell equals a missing patient ID")

@@ -109,6 +109,25 @@ def test_cell_merged_sideways_is_no_image_and_no_patient(read):
     assert list_rows(read(workbook)) == [("a", 0, "")]
 
 
+@pytest.mark.parametrize(
+    ("header", "cells", "options"),
+    [
+        (["patient", "label"], [1], {}),
+        (["reader", "label"], [1], {}),
+        (["patient", "label"], ["P7"], {"is_multilabel": True, "ignores_other_findings": True}),
+        (["patient", *CLASSES], [1, None, 0, 0], {"is_multilabel": True}),
+    ],
+)
+def test_id_merged_into_a_label_column_is_no_label(read, header, cells, options):
+    workbook = openpyxl.Workbook()
+    for row in [["image", *header], ["a", *cells]]:
+        workbook.active.append(row)
+    workbook.active.merge_cells("B2:C2")
+    label_file = read(workbook, **options)
+    assert label_file.rows == []
+    assert ["#MERGED" in problem.message for problem in label_file.problems] == [True]
+
+
 def test_error_cell_and_empty_column_are_not_silently_negative(read):
     workbook = openpyxl.Workbook()
     for row in [["image", *CLASSES, "Flu"], ["a", "#REF!", 1], ["b", 1, 0]]:

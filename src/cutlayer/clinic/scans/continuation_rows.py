@@ -1,6 +1,7 @@
 """Rows without an image of their own that may describe the image above them."""
 
 import itertools
+import re
 from collections.abc import Container, Sequence
 
 from cutlayer.clinic.scans.combination import collect_labels_and_patients, combine_rows
@@ -29,7 +30,10 @@ def expand_table(
     for number, cells in expanded.rows.items():
         image = roles.get_cell(cells, "image")
         if image and image == roles.get_cell(table.rows[number], "image"):
-            first, above, separate = cells, cells, []
+            if _omits_embedded_patient(parser, cells, above):
+                expanded.rows[number] = fill_cells(cells, above, [roles.patient_column])
+            first = above = expanded.rows[number]
+            separate = []
             continue
         # Below a record without a film, an empty patient or examination cell is that record's.
         record = fill_cells(cells, separate, roles.list_record_columns())
@@ -54,6 +58,18 @@ def fill_cells(cells: Cells, above: Cells, columns: Container[int | None]) -> Ce
     return [own or (cell if i in columns else "") for i, (own, cell) in pairs]
 
 
+def _omits_embedded_patient(parser: RowParser, cells: Cells, above: Cells) -> bool:
+    """Return whether the patient cell is empty, and both image cells contain the ID above it."""
+    get_cell = parser.roles.get_cell
+    if get_cell(cells, "patient") or len(cells) != len(above):
+        return False
+    patient = get_cell(above, "patient")
+    return len(patient) >= MIN_EMBEDDED_ID_LENGTH and all(
+        re.search(rf"(?<![^\W_]){re.escape(patient)}(?![^\W_])", get_cell(row, "image"))
+        for row in (cells, above)
+    )
+
+
 def has_other_patient(parser: RowParser, cells: Cells, above: Cells) -> bool:
     patient, patient_above = (parser.roles.get_cell(row, "patient") for row in (cells, above))
     # An unquoted separator can shift a finding into the patient cell.
@@ -73,6 +89,12 @@ def has_other_examination(parser: RowParser, cells: Cells, above: Cells) -> bool
     return any(itertools.starmap(are_different_patients, pairs))
 
 
+def _repeats_examination(parser: RowParser, cells: Cells, above: Cells) -> bool:
+    """Return whether `cells` state the patient and the examination of the row `above`."""
+    own, other = map(parser.roles.get_examination_cells, (cells, above))
+    return any(own) and own == other and bool(parser.roles.get_cell(cells, "patient"))
+
+
 def _may_continue(parser: RowParser, cells: Cells, above: Cells, has_formula: bool) -> bool:
     """Return False if `cells`, with an empty image cell, are totals or a record without a film."""
     roles = parser.roles
@@ -90,7 +112,10 @@ def _may_continue(parser: RowParser, cells: Cells, above: Cells, has_formula: bo
             return True  # The image cell names the films of all of this patient's examinations.
         # Named findings add up, and the image cell may name a directory of several examinations.
         return parser.has_named_findings and (has_formula or parser.may_name_finding(cells))
-    if _has_other_reader(parser, cells, above):
+    if _has_other_reader(parser, cells, above) or (
+        _repeats_examination(parser, cells, above)
+        and parser.may_name_finding(cells, accepts_unknown_name=True)
+    ):
         return True
     if has_formula:
         return parser.has_named_findings

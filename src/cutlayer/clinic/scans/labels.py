@@ -56,7 +56,8 @@ def _parse_table(
     roles = parser.roles
     truncated_number = max(original.rows, default=0) if original.may_be_truncated else 0
     roles.select_columns(original)
-    original.fill_covered_cells(roles.list_label_columns())
+    id_columns = [*roles.list_attribute_columns(), *roles.list_record_columns()]
+    original.fill_covered_cells(roles.list_label_columns(), id_columns)
     formula_errors = roles.clear_uncalculated_cells(original)
     errors_by_image = {
         roles.get_cell(original.rows[number], "image"): message

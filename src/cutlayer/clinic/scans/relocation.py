@@ -20,7 +20,7 @@ _DATE_FIELD = re.compile(
     r"(?=(?:r?uary|ch|il|[eyt]|ust|(?:t?em|o)ber)?(?![a-z]))"
 )
 _DATE_SEPARATOR = re.compile(r"(?<=\d)/(?=\d\d?(/|$))")
-_EXPORT_WORD = re.compile("export|batch")
+_EXPORT_WORD = re.compile(r"export|batch|(?<![a-z\d])(cd|dvd|disc)[ _-]?\d")
 _SPLIT_NAMES = {"train", "training", "val", "valid", "validation", "test", "testing"}
 _SERIAL_NAME = re.compile(r"[^/\d]*0*\d{1,5}[^/\d]*")
 
@@ -103,7 +103,7 @@ def _find_other_export(prefix_parts: Sequence[str], roots: Sequence[Sequence[str
 def _has_other_number(name: str, root_name: str) -> bool:
     """Return whether two different names have other dates in one year, or number two exports."""
     if _EXPORT_WORD.search(name) and _NUMBER.sub("0", name) == _NUMBER.sub("0", root_name):
-        return True
+        return list(map(int, _NUMBER.findall(name))) != list(map(int, _NUMBER.findall(root_name)))
     if not _find_years(name) & _find_years(root_name):
         return False
     fields = zip(_list_date_fields(name), _list_date_fields(root_name), strict=False)

@@ -22,6 +22,7 @@ from cutlayer.protocol.errors import ConfigurationError
 MAX_FILE_MIB = 256
 MAX_CELL_COUNT = 20_000_000
 UNCALCULATED_CELL = "#UNCALCULATED!"
+_MERGED_ID_CELL = "#MERGED WITH THE CELL TO ITS LEFT!"
 _MAX_HEADER_ROW = 100
 _MIN_ROUNDED_NUMBER = 1e15  # Spreadsheets keep 15 significant digits.
 _DELIMITERS = ",;\t|"
@@ -50,14 +51,19 @@ class Table:
     def get_column(self, column: int) -> Cells:
         return [cells[column] if column < len(cells) else "" for cells in self.rows.values()]
 
-    def fill_covered_cells(self, columns: Container[int]) -> None:
-        """Repeat a merged cell in those of `columns` that it covers, unless it is a heading."""
+    def fill_covered_cells(
+        self, columns: Container[int], id_columns: Container[int | None]
+    ) -> None:
+        """Repeat a merged cell in those of `columns` that it covers, unless it is a heading.
+
+        A cell of `id_columns` makes them invalid instead, since patient `1` is no label.
+        """
         for cells in self.rows.values():
             if _CoveredCell in map(type, cells) and sum(map(bool, cells)) > 1:
                 value = ""
                 for column, cell in enumerate(cells):
                     if not isinstance(cell, _CoveredCell):
-                        value = cell
+                        value = _MERGED_ID_CELL if cell and column in id_columns else cell
                     elif column in columns:
                         cells[column] = value
 
