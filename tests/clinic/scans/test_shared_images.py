@@ -3,6 +3,7 @@ import csv
 import openpyxl
 import pytest
 
+from cutlayer.clinic.scans.class_coverage import describe_class_losses
 from cutlayer.clinic.scans.image_directory import ImageDirectory
 from cutlayer.clinic.scans.labels import LabelOptions, read_labels
 from cutlayer.clinic.scans.samples import collect_samples
@@ -112,6 +113,16 @@ def test_row_that_may_have_no_film_skips_only_a_directory_with_extra_films(colle
 def test_further_rows_of_a_labelled_examination_skip_nothing(collect, rows, conditions):
     inventory = collect([f"image,patient,{rows[0]}", *rows[1:]], conditions=conditions)
     assert len(inventory.samples) == 2
+
+
+@ALL_FORMATS
+@pytest.mark.parametrize(("later", "is_refused"), [("", False), ("0", True), ("1?", True)])
+def test_only_contradicting_visits_count_as_the_loss_of_a_class(
+    collect, file_format, later, is_refused
+):
+    inventory = collect(["image,Accession,Edema", "four,A1,1", f"four,A2,{later}"], file_format)
+    assert_skipped(inventory, "four")
+    assert bool(describe_class_losses(inventory.listed_images, ["Edema"], True)) == is_refused
 
 
 @pytest.mark.xfail(strict=True, reason="the row equals that of an examination without a film")

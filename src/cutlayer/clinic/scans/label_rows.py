@@ -64,11 +64,13 @@ class SharedImage:
     """An image cell whose rows may describe several examinations.
 
     `conflicting_number` is a row of an examination that does not have the cell's label.
-    Unless the conflict `is_stated`, that row may as well be an examination without a film.
+    If `is_certain`, the cell names that examination's films, provided that it has any.
+    `is_contradiction` is false if the table may be correct as written.
     """
 
-    conflicting_number: int | None
-    is_stated: bool
+    conflicting_number: int | None = None
+    is_certain: bool = False
+    is_contradiction: bool = False
 
 
 @dataclass(frozen=True)

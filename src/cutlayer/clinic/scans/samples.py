@@ -14,7 +14,7 @@ from cutlayer.clinic.scans.headers import FileHeader
 from cutlayer.clinic.scans.image_cache import CachedImage, ImageCache
 from cutlayer.clinic.scans.image_directory import ImageDirectory
 from cutlayer.clinic.scans.images import DecodeFailure
-from cutlayer.clinic.scans.label_rows import LabelFile, LabelRow
+from cutlayer.clinic.scans.label_rows import LabelFile, LabelRow, SharedImage
 from cutlayer.clinic.scans.label_values import Label, list_class_indices
 from cutlayer.clinic.scans.matching import match_images
 from cutlayer.clinic.scans.patients import (
@@ -103,7 +103,8 @@ def collect_samples(
     stated_views, view_problems = _list_stated_views(label_file, matches, headers)
     other_views, view_notes = label_file.views.find_excluded(stated_views)
     matches = _remove_files(matches, other_views)
-    rows_by_name, problems = _group_rows(label_file, matches, view_problems)
+    shared_files = _find_shared_files(label_file, matches)
+    rows_by_name, problems = _group_rows(label_file, matches, view_problems, shared_files)
     rows = _select_one_row_per_image(label_file, rows_by_name, problems, notes)
     cached_names = cache.list_file_names()
     results = cache.update([directory.paths[name] for name in rows])
@@ -140,12 +141,15 @@ def collect_samples(
     notes += _describe_samples(samples) + view_notes
     if names := directory.unreadable_directories:
         notes.append(f"{len(names)} directories, such as {names[0]!r}, cannot be read.")
+    # A table that may be correct is not refused for the loss of these files.
+    uncounted_names = {name for name, shared in shared_files.items() if not shared.is_contradiction}
+    uncounted_names -= _find_rejected_files(label_file, matches).keys()
     return Inventory(
         samples,
         sorted([*problems, *file_problems.values()], key=lambda problem: problem.row),
         len(directory.paths) - len(rows_by_name) - len(other_views),
         notes,
-        _list_images(label_file, matches, images, problems, file_problems),
+        _list_images(label_file, matches, images.keys() | uncounted_names, problems, file_problems),
     )
 
 
@@ -243,16 +247,13 @@ def split_by_patient(
 
 
 def _group_rows(
-    label_file: LabelFile, matches: Matches, view_problems: Mapping[str, str]
+    label_file: LabelFile,
+    matches: Matches,
+    view_problems: Mapping[str, str],
+    shared_files: Mapping[str, SharedImage],
 ) -> tuple[dict[str, list[LabelRow]], list[Problem]]:
     """Return the valid rows by image. An invalid label excludes all rows of its image."""
-    rejected_numbers = {
-        name: row.problem.row
-        for row in label_file.rejected_rows
-        if row.problem.reason != "missing_label"
-        for name in _list_names(matches[row.image])
-    }
-    examination_numbers = _find_shared_files(label_file, matches)
+    rejected_numbers = _find_rejected_files(label_file, matches)
     problems = label_file.problems
     rows_by_name = defaultdict(list)
     for row in label_file.rows:
@@ -263,10 +264,10 @@ def _group_rows(
             if number := rejected_numbers.get(name):
                 message = f"row {number} may give image {name!r} another label; correct that row"
                 problems.append(Problem(row.number, "conflicting_rows", message))
-            elif number := examination_numbers.get(name):
+            elif shared := shared_files.get(name):
                 message = (
-                    f"row {number} may give image {name!r} another label or none, since "
-                    f"{row.image!r} may hold several examinations; name each examination's own "
+                    f"row {shared.conflicting_number} may give image {name!r} another label or "
+                    f"none, since {row.image!r} may hold several examinations; name each one's own "
                     "file or directory in its row, and delete the rows of those without a film"
                 )
                 problems.append(Problem(row.number, "conflicting_rows", message))
@@ -277,8 +278,18 @@ def _group_rows(
     return rows_by_name, problems
 
 
-def _find_shared_files(label_file: LabelFile, matches: Matches) -> dict[str, int]:
-    """Map each file that may belong to an examination without its label to that row's number.
+def _find_rejected_files(label_file: LabelFile, matches: Matches) -> dict[str, int]:
+    """Map each file that has an invalid row to that row's number."""
+    return {
+        name: row.problem.row
+        for row in label_file.rejected_rows
+        if row.problem.reason != "missing_label"
+        for name in _list_names(matches[row.image])
+    }
+
+
+def _find_shared_files(label_file: LabelFile, matches: Matches) -> dict[str, SharedImage]:
+    """Return the files that may belong to an examination without their image cell's label.
 
     If the table leaves that open, a cell must name more files than one examination usually has.
     """
@@ -288,12 +299,12 @@ def _find_shared_files(label_file: LabelFile, matches: Matches) -> dict[str, int
         if (names := _list_names(matches[image]))
     ]
     median_count = statistics.median_low(file_counts or [1])
-    numbers: dict[str, int] = {}
+    shared_files: dict[str, SharedImage] = {}
     for image, shared in label_file.shared_images.items():
         names = _list_names(matches.get(image, []))
-        if shared.conflicting_number and len(names) > (1 if shared.is_stated else median_count):
-            numbers.update(dict.fromkeys(names, shared.conflicting_number))
-    return numbers
+        if shared.conflicting_number and len(names) > (1 if shared.is_certain else median_count):
+            shared_files.update(dict.fromkeys(names, shared))
+    return shared_files
 
 
 def _list_names(match: list[str] | RowError) -> list[str]:

@@ -87,7 +87,10 @@ class SharedImageFinder:
         if not any(self._roles.get_label_cells(cells)):
             return _is_heading(cells, above)
         record = [self._roles.get_cell(cells, "patient"), *self._roles.get_examination_cells(cells)]
-        return is_below_images and not any(record) and self._parser.has_totals(cells)
+        is_caption = _is_heading(cells, above) and any(map(str.isalpha, "".join(cells)))
+        return (
+            (is_below_images or is_caption) and not any(record) and self._parser.has_totals(cells)
+        )
 
     def _add_separate_row(self, number: int, above: Cells) -> None:
         """Parse a row without an image as a row of the image in `above`."""
@@ -114,16 +117,18 @@ class SharedImageFinder:
 
     def _compare_examinations(self, numbers: Sequence[int]) -> SharedImage | None:
         if contradicting_numbers := self._contradicting_numbers.intersection(numbers):
-            return SharedImage(max(contradicting_numbers), is_stated=True)
+            return SharedImage(max(contradicting_numbers), is_certain=True, is_contradiction=True)
         if len(groups := self._group_by_examination(numbers)) == 1:
             return None
         labels = self._combine_labels([n for n in numbers if n not in self._separate_numbers])
+        conflicts = {g[0]: own for g in groups if (own := self._combine_labels(g)) != labels}
+        if len(labels) != 1 or not conflicts:  # Rows that do not combine skip their image anyway.
+            return SharedImage()
         first, *others = (self._cells[n] for n in numbers if self._get_own_cell(n, "image"))
-        return SharedImage(
-            next((g[0] for g in reversed(groups) if self._combine_labels(g) != labels), None),
-            is_stated=self._names_patient(first)
-            or any(has_other_examination(self._parser, cells, first) for cells in others),
+        is_certain = self._names_patient(first) or any(
+            has_other_examination(self._parser, cells, first) for cells in others
         )
+        return SharedImage(max(conflicts), is_certain, is_certain and any(conflicts.values()))
 
     def _group_by_examination(self, numbers: Sequence[int]) -> list[list[int]]:
         rows = [self._cells[number] for number in numbers]
