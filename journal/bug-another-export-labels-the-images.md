@@ -21,7 +21,10 @@ has at most a short serial number. It also compares the directories above `--ima
 Names of one year are now compared by their other numbers and English month names, also in the form `2026/03`. A bare number above `--images` counts beside
 `export` or `batch`. So one date that is written in two orders counts as two.
 
+**Fourth fix.** `cd`, `dvd` and `disc` before a number count like `export`. The numbers are compared by value, so `cd1` still matches `cd01`.
+
 **Still open.** Two exports match if none of these rules tells their names apart. The product then gets the same table and the same file names as from a copied and renamed archive,
-and the table holds nothing of the pixels. Refusing both would stop most published data sets.
+and the table holds nothing of the pixels. Refusing both would stop most published data sets. The expected failure and `test_foreign_path_matches_unless_it_names_other_images`
+show this: `E:/old-export/` must not match, and `/mnt/old/` must. Comparing the patient column with DICOM headers was rejected, since pseudonymized headers differ in correct tables too.
 
 **Tests.** `test_serial_number_of_another_export_is_no_match` and the two after it in `tests/clinic/scans/test_pacs_exports.py`, of which the last is an expected failure.

@@ -42,9 +42,21 @@ has the same rows, and `test_examinations_without_a_film_change_no_sample` requi
 **Cost.** Without another patient or examination in a known column, a record that lacks its image cannot be told from a further reader or finding, and skips
 the image above. Many of them stop the command until they are deleted. A note or a count such as `Edema: 12`, alone in the label column, can skip the image above too.
 
+**Narrowed later.** Two cases have evidence in the table. A row that repeats the patient and the examination above is no other examination, so its unknown text skips the image.
+The patient is required, since a list sorted by date repeats dates. An empty patient cell is restored if both image cells contain the ID above it. In a stored split of 500 patients,
+a third of them with a merged second row, that moved 24 of 57 held-out films to training: exactly those whose patient had trained. No film entered the holdout.
+
+The other cases have two meanings with the same cells and files. These remedies were considered and not built:
+
+- Refusing a patient column with blanks and no repeated ID would refuse every table of one film per patient with a missing ID.
+- Splitting a film without an ID with the patient above would move films of correct tables, and make the holdout depend on the rows' order.
+  Only withholding such pairs from the scores would leave 1% instead of 10% of a table with two films per patient.
+- A list of words such as `cancelled` would skip good films in every other language.
+- Another reader's row under a plain date must skip the film if it is a second reading, and need not if it is another examination. The tests have both, with the same pattern of cells. The skip stays, since it gives no wrong label.
+
 **Open.** In CSV, a cell that was merged over rows with their own image cells equals a missing value. Filling it would give an unread film another film's label,
 and an unknown patient another's ID, so it stays empty (`test_patient_cell_merged_over_two_images`). An unknown synonym in any other row equals `cancelled`, and a further examination
-in any other directory equals one without a film. Both are reported, and skip nothing (`test_merged_image_cell_with_another_label_skips_the_image`).
+in any other directory equals one without a film. Both are reported, and skip only [some directories](bug-unread-visit-gets-another-visits-label.md) (`test_merged_image_cell_with_an_unknown_synonym_skips_the_image`).
 
 **Tests.** `tests/clinic/scans/test_continuation_rows.py` compares 1,200 seeded tables with their written-out forms. One run of 12,000 passed too.
 `test_examinations_without_a_film_change_no_sample` covers the regression.
