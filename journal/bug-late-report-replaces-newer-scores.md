@@ -23,7 +23,8 @@ The version does not rise in an idle cluster. Comparing with the report that the
 With a worker paused, the two reports of the test took 2.2 to 2.4 s together, and 3 of 3 runs kept the second.
 
 **Limits.** A report of an older clinic, or one that an older server receives, is still ordered by arrival: nothing in that request says when it was sent.
-Servers keep the stamp of an undelivered report only in memory. If they restart and their clocks are set back while it is stalled elsewhere, it can still win.
+Servers keep the stamp of an undelivered report only in memory. If they restart and their clocks are set back while it is stalled elsewhere, it can still win, as it did on three real servers.
+Only a stored stamp tells that run from one with no earlier report, and the history's format has no kind of point for it.
 
 **Tests.** `tests/server/node/test_report_order.py`, and `test_late_attempt_does_not_replace_a_later_report`.
 

@@ -105,6 +105,17 @@ async def test_stamp_needs_a_majority_which_may_run_an_older_release(servers):
     assert (await servers[0].create_report(0.5)).stamp
 
 
+async def test_peer_that_cannot_read_its_history_is_not_part_of_the_majority(servers):
+    first = await servers[0].create_report(0.95)
+    servers[1].api._replica.call_store.side_effect = UnavailableError("cannot use the history")
+    servers[2].node.clock.fetch_time.return_value = 1000.0
+    with pytest.raises(UnavailableError, match="no majority"):
+        await servers[2].create_report(0.55)
+    servers[2].peers = [servers[1], servers[0]]
+    second = await servers[2].create_report(0.55)
+    assert (await servers[2].deliver_reports(second, first))["accuracy"] == 0.55
+
+
 async def test_stamp_does_not_wait_for_a_peer_beyond_the_majority(servers):
     servers[0].peers = [servers[2], servers[1]]
     servers[2].answer_peer = lambda sender, payload: asyncio.Event().wait()
@@ -123,3 +134,13 @@ async def test_stamp_that_was_not_issued_to_the_client_is_refused(servers):
 async def test_late_attempt_without_a_stamp_does_not_replace_a_later_report(servers):
     first, second = (StampedReport(patient_count=50, accuracy=each) for each in (0.95, 0.55))
     assert (await servers[0].deliver_reports(first, second, first))["accuracy"] == 0.55
+
+
+@pytest.mark.xfail(strict=True, reason="the stamp of an undelivered report is only in memory")
+async def test_stamp_follows_an_undelivered_report_after_a_restart_with_clocks_set_back(servers):
+    first = await servers[0].create_report(0.95)
+    for server in servers[1:]:
+        server.restart_api()
+        server.node.clock.fetch_time.return_value = 1000.0
+    second = await servers[2].create_report(0.55)
+    assert (await servers[0].deliver_reports(second, first))["accuracy"] == 0.55

@@ -87,9 +87,9 @@ class ReportStampIssuer:
         async def call_peer(peer: int) -> ReportStamp | None:
             try:
                 reply = await node.peers.call(peer, _METHOD, payload, node.driver.timeouts.failure)
-            except OutcomeUnknownError:
+            except (OutcomeUnknownError, UnavailableError):
                 return None
-            except CutlayerError:  # It runs an older release, or cannot read its history.
+            except CutlayerError:  # It runs an older release, which keeps no stamps.
                 return stamp
             return msgspec.msgpack.decode(reply, type=ReportStamp)
 
