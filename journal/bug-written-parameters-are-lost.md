@@ -11,6 +11,6 @@
 - **Not built:** Keeping the writes. Each worker has its own count and its own first batch, so the servers would disagree.
 - **Cost:** A tail that counts its passes copies its parameters once and checksums them twice in each pass. An existing
   cluster with an uninitialized ActNorm computes in plain float32.
-- **Limit:** A write after pass 128 is named only by `status`. A count in the `state_dict` advances only by merges, or never if it is
+- **Limit:** A write that [`init` misses](bug-late-cache-lasts-one-step.md) is named only by `status`. A count in the `state_dict` advances only by merges, or never if it is
   an integer, so `init` follows it on a plain module, and `status` does not name what it schedules.
 - **Test:** The two `test_parameter_that_*` tests and the case `ActNormTail` in `tests/tail/test_comparison.py`.

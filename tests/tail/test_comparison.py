@@ -145,15 +145,7 @@ def test_random_tail_is_not_taken_for_a_mismatch(monkeypatch):
         assert not harness.replica.committed.is_plain
 
 
-@pytest.mark.parametrize(
-    "tail",
-    [
-        "LateMaskTail",
-        pytest.param(
-            "VeryLateMaskTail", marks=pytest.mark.xfail(reason="init runs 128 passes", strict=True)
-        ),
-    ],
-)
+@pytest.mark.parametrize("tail", ["LateMaskTail", "VeryLateMaskTail"])
 def test_mask_that_is_first_computed_in_a_later_pass_is_refused(tail):
     harness = create_harness(f"stateful_tails:{tail}")
     with pytest.raises(ConfigurationError, match=r"sets \['mask'\] in some training passes"):

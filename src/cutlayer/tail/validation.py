@@ -18,12 +18,12 @@ from cutlayer.protocol.errors import ConfigurationError
 from cutlayer.protocol.task import Task, TaskSettings, import_function
 from cutlayer.tail.bound_module import BoundModule
 from cutlayer.tail.comparison import bind_verified_tail, format_problem
-from cutlayer.tail.late_caches import LateCacheDetector
+from cutlayer.tail.late_caches import LateCacheDetector, find_scheduled_counts
 from cutlayer.tail.segments import Segments
 
 ROW_COUNT = 3
 COUNTED_PASS_COUNT = 128
-"""A tail that counts its passes runs this many. Workers report a cache that it fills later."""
+"""A tail that counts its passes runs this many, and then those of `find_scheduled_counts`."""
 _ONE_ROW_STAGE = "on a batch of one row"
 
 logger = logging.getLogger(__name__)
@@ -65,7 +65,7 @@ def validate_task(task: Task, task_directory: Path, state: Mapping[str, Tensor])
     if problem := problem or format_problem(task, tail.problem):
         raise ConfigurationError(problem)
     with report_tail_failure(settings, "in training mode"):
-        cause = _follow_stored_counts(task, task_directory, state, tail, activations.detach())
+        cause = _follow_counts(task, task_directory, state, tail, activations.detach())
     if cause:
         raise ConfigurationError(format_problem(task, cause))
     try:
@@ -87,23 +87,25 @@ def report_tail_failure(settings: TaskSettings, stage: str) -> Iterator[None]:
         ) from error
 
 
-def _follow_stored_counts(
+def _follow_counts(
     task: Task, task_directory: Path, state: Mapping[str, Tensor], tail: BoundModule, rows: Tensor
 ) -> str:
-    """Describe what a count in the `state_dict` schedules. No pass of `tail` advances that one."""
+    """Describe what later counts schedule. No pass of `tail` advances one in the `state_dict`."""
     names = {
         each for each in tail.merged_buffer_names if each in state and state[each].numel() == 1
     }
-    if not names:
+    counters = names.union(tail.cache_detector.counters if tail.cache_detector else ())
+    if not counters:
         return ""
     module = build_seeded_tail(task, task_directory)
     module.load_state_dict(state)
     module.train()
     for name in tail.frozen_names:
         module.get_submodule(name).training = False
-    detector = LateCacheDetector(module, names, rows)
-    for _ in range(COUNTED_PASS_COUNT):
+    detector = LateCacheDetector(module, counters, rows)
+    for _ in range(COUNTED_PASS_COUNT if names else 0):
         detector.run_pass()
+    detector.run_scheduled_passes(find_scheduled_counts(module, task.task.tail.partition(":")[0]))
     return detector.problem
 
 
