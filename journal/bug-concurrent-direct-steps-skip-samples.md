@@ -11,5 +11,6 @@
 **Rejected.** Refusing direct steps while `Trainer` runs. Processes may share a state directory.
 
 **Cost.** One lock for each such step. A process that is stopped while it records a step holds up `Trainer` at its next plan.
+In a run, a third process's step then ended at its timeout, `Trainer` finished within 0.4 s of the holder's SIGCONT or SIGKILL, and every sample's count was right. Going on without the lock would restore the bug.
 
 **Test.** `test_direct_step_while_a_trainer_plans_skips_no_sample`.

@@ -11,4 +11,7 @@ data directories included, and records the remaining addresses as `replace-serve
 
 **Cost.** Such a receipt stays pending for good. If no evidence holds a confirmation, as with only a backup of an earlier release, a server that did erase is listed too.
 
+One real server of each of the backup formats 1 to 5 confirmed an erasure. It was listed after `recover` from its backup, and not with its data directory as `--evidence`.
+Those formats drop the confirmations, so the backup cannot tell a server that erased from one that was off. Listing neither would restore this bug.
+
 **Test.** `tests/admin/test_erasure_after_recovery.py`.

@@ -7,7 +7,7 @@ figures and the attempts that failed.
 their pass, which one client can own. Replay's weight holds back a joiner with few, large batches.
 
 **State.** Clipping each row's gradient in a final BatchNorm too was not enough: with 5 of 8 rows 80 times too large, or 7 of 8 rows 10,000 times,
-the others kept at most 0.8 of their gradient. No new fix has been tried for the other two. The last of the three shows only in runs of `python -m experiments.learning`, and has no test.
+the others kept at most 0.8 of their gradient. The attempts for [the offsets](threshold-oscillation.md#turning-offsets-on-in-an-older-cluster) and for [large batches](bug-large-batches-lower-sensitivity.md) cost absent clinics up to about 9 points.
 
 A batch that is over 32 times off its client's input gain is no longer cached. Such batches, as the first two after a change of head, were how one client could own
 most of a pass with extreme rows. `test_batch_that_does_not_fit_its_input_gain_is_not_cached` shows it. Older caches and smaller factors remain.
