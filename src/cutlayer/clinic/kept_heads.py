@@ -86,7 +86,7 @@ class KeptHeads:
     def keep_matching_heads(self, head: nn.Module, checkpoint: Checkpoint) -> None:
         """Call this before the thresholds of `head` are replaced."""
         releases = (each for each in self.session.releases if not self._get_path(each).exists())
-        matching = [each for each in releases if self.is_head_matching(each, checkpoint)]
+        matching = [each for each in releases if self._is_state_unchanged(each, checkpoint)]
         self.keep_head(matching, head, checkpoint)
 
     def list_matching_releases(
@@ -103,7 +103,7 @@ class KeptHeads:
         return [
             release
             for release in self.session.releases
-            if self.is_head_matching(release, checkpoint)
+            if self._is_state_unchanged(release, checkpoint)
             or (
                 is_intact
                 and release not in previous.releases
@@ -223,6 +223,12 @@ class KeptHeads:
             lambda: model.tail_name,
             model.count_distinct_labels(),
         )
+
+    def _is_state_unchanged(self, release: Release, checkpoint: Checkpoint) -> bool:
+        """A frozen head matches after later steps too, but they change the label counts."""
+        if has_later_step(self.session, release):
+            return False
+        return self.is_head_matching(release, checkpoint)
 
     def _compute_stored_digest(self, release: Release) -> str:
         path = self._get_path(release)

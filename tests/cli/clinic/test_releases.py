@@ -342,6 +342,22 @@ def test_head_from_an_abandoned_recovery_matches_no_release(cluster, client, tra
     assert is_head_matching(recovery_number=2, recovery_numbers=None)
 
 
+def test_frozen_head_pins_an_earlier_release_only_at_its_first_use(cluster, client, trainer):
+    run_admin(cluster, "release", "before-pilot")
+    heads, release = open_heads(client)
+    settings = replace(heads.description.clinic, freeze_head=True, head_weights="head.safetensors")
+    description = replace(heads.description, clinic=settings)
+    checkpoint = CheckpointStore(client.state_directory).read_checkpoint()
+    pilot = replace(heads.session, last_batch_index=release.batch_count + 1)
+    pilot_heads = KeptHeads(client, pilot, description)
+    assert release not in pilot_heads.list_matching_releases(checkpoint, pilot, pilot.version)
+    pilot_heads.keep_matching_heads(trainer.head, checkpoint)
+
+    later = replace(pilot, label_counts=tuple(count + 50 for count in pilot.label_counts))
+    header = KeptHeads(client, later, description).require_head(release, trainer.head)
+    assert header.pinned.label_counts == later.label_counts
+
+
 def test_state_that_a_leave_erased_is_not_pinned(cluster, client, trainer):
     run_admin(cluster, "release", "left")
     client.leave()
