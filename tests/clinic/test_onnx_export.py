@@ -4,6 +4,7 @@ import numpy as np
 import onnxruntime
 import pytest
 import torch
+from msgspec.structs import replace
 from PIL import ExifTags, Image
 from torch import nn
 
@@ -11,6 +12,7 @@ from cutlayer.clinic import onnx_export
 from cutlayer.clinic.offline_model import ModelHeader, OfflineModel
 from cutlayer.clinic.scans.dataset import preprocess_pixels
 from cutlayer.clinic.scans.images import WHITE, decode_image, resize_image
+from cutlayer.clinic.thresholds import Thresholds
 from cutlayer.protocol.errors import ConfigurationError
 from cutlayer.protocol.task import ClinicSettings
 from tests.clinic.test_classifier import describe_task
@@ -46,6 +48,23 @@ def test_pixel_that_is_no_brightness_is_refused(session, value):
 def test_untrained_class_is_never_predicted(session):
     probabilities, prediction = session.run(None, {"images": np.ones((1, 1, 8, 8), np.float32)})
     assert (probabilities[0, 1], prediction[0]) == (0, probabilities.argmax())
+
+
+def test_threshold_near_zero_gives_the_decisions_of_predict():
+    model, images = create_model(), torch.rand(64, 1, 8, 8).mul(WHITE).round() / WHITE
+    clinic = model.header.description.clinic
+    description = describe_task(clinic, class_count=3, loss="multilabel")
+    header = ModelHeader(description, (50,) * 6, frozenset())
+    nn.init.constant_(model.tail[1].bias, -21)
+    classifier = OfflineModel(header, model.head, model.tail).create_classifier()
+    expected = classifier.predict((images - clinic.pixel_mean) / clinic.pixel_std)
+    thresholds = expected.quantile(0.5, dim=0)
+    assert thresholds.max() < 1e-8
+
+    header = replace(header, thresholds=Thresholds(tuple(thresholds.tolist()), frozenset(), ""))
+    content = onnx_export.encode_onnx(OfflineModel(header, model.head, model.tail))
+    _, prediction = onnxruntime.InferenceSession(content).run(None, {"images": images.numpy()})
+    np.testing.assert_array_equal(prediction, expected >= thresholds)
 
 
 @pytest.mark.parametrize("orientation", [1, 6])

@@ -44,7 +44,8 @@ class _WholeModel(nn.Module):
         logits = logits.reshape(-1, self._offsets.numel()) + self._offsets
         if not self.is_multilabel:
             return logits.softmax(1).where(self._is_trained, 0), logits.argmax(1)
-        probabilities = logits.sigmoid().where(self._is_trained, math.nan)
+        # onnxruntime's Sigmoid returns 0 below about 1e-7, and a fitted threshold can be lower.
+        probabilities = (1 / (1 + (-logits).exp())).where(self._is_trained, math.nan)
         return probabilities, probabilities >= torch.tensor(self.thresholds)
 
     def _preprocess_images(self, images: Tensor) -> Tensor:
