@@ -119,6 +119,21 @@ def test_a_history_without_its_first_report_starts_at_the_end_of_an_interval(sto
     assert compute_mean_scores(changes, first_report) == {"accuracy": [(400, 0.6)]}
 
 
+def test_expiry_changes_no_later_mean(store):
+    clients = [*"abc"]
+    store.add_points([create_score("a", 0, 0.1), create_score("a", 10 * DAY, 0.5)])
+    store.add_points([create_score("b", DAY, 0.7), create_score("c", 50 * DAY, 0.9)])
+    store.add_points(create_score(name, 300 * DAY, 0.95) for name in clients)
+
+    def read_means(now):
+        store.downsample_points(clients, now)
+        return compute_mean_scores(store.list_score_changes(clients, now)).get("accuracy")
+
+    assert read_means(400 * DAY) == [(10 * DAY, 0.6), (50 * DAY, 0.7), (300 * DAY, 0.95)]
+    assert store.read_series("a")["accuracy"] == [(10 * DAY, 0.5), (300 * DAY, 0.95)]
+    assert read_means(672 * DAY) is None
+
+
 def test_erasure_leaves_no_bytes_and_ignores_late_points(store, tmp_path):
     def read_files():
         return b"".join(path.read_bytes() for path in tmp_path.iterdir())

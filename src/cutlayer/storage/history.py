@@ -95,7 +95,12 @@ _IS_VISIBLE = f"""(kind != 'scores' OR NOT EXISTS (
     SELECT 1 FROM points AS report WHERE report.kind = 'report' AND report.client = points.client
     AND json_extract(report.content, '$.reported_at') < points.time - {_TIME_INCREMENT / 2}
 ))"""
-_EXPIRE = f"DELETE FROM points WHERE kind = :kind AND {_HAS_CLIENT} AND time < :start"
+# The scores that precede a client's first unexpired ones are a term of the means up to those.
+_EXPIRE = f"""
+DELETE FROM points AS old WHERE kind = :kind AND {_HAS_CLIENT} AND time < :start AND (
+    SELECT min(time) >= :start FROM points
+    WHERE kind = :kind AND kind = 'scores' AND client = old.client AND bucket > old.bucket
+) IS NOT TRUE"""
 _DOWNSAMPLE = f"""
 DELETE FROM points AS old WHERE kind = :kind AND {_HAS_CLIENT} AND bucket < :end AND EXISTS (
     SELECT 1 FROM points WHERE kind = :kind AND client = old.client AND bucket > old.bucket
@@ -116,7 +121,7 @@ _SCORE_SUMS = ", ".join(
     for name in SCORE_METRICS
 )
 _SCORE_CHANGES = f"""
-SELECT CASE {_INTERVAL_CASES} END, max(time), {_SCORE_SUMS}
+SELECT max(:first_end, CASE {_INTERVAL_CASES} END), max(time), {_SCORE_SUMS}
 FROM (
     SELECT time, {_SCORE_COLUMNS} FROM (
         SELECT time, content, lag(content) OVER (PARTITION BY client ORDER BY bucket) AS previous
@@ -227,6 +232,8 @@ class HistoryStore:
         ends = _get_tier_ends(_CLIENT_TIERS, now)
         parameters = {f"end_{interval}": end for interval, end in ends.items()}
         parameters |= {f"end_{_CLIENT_TIERS[0].interval}": math.inf}
+        interval = _CLIENT_TIERS[-1].interval
+        parameters["first_end"] = ((now - RETENTION_SECONDS) // interval + 1) * interval
         return self._database.execute(_SCORE_CHANGES, parameters | names).fetchall()
 
     def read_first_scores(self, clients: Sequence[str]) -> HistoryPoint | None:
