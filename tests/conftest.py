@@ -12,9 +12,12 @@ from pathlib import Path
 import pytest
 import torch
 
+from cutlayer.model.layout import use_fixed_seed
+
 # Parallel test processes that each start a thread per core run many times slower.
 os.environ["OMP_NUM_THREADS"] = os.environ["OPENBLAS_NUM_THREADS"] = "1"
 torch.set_num_threads(1)
+
 
 # Each takes minutes, so parallel runs start them first instead of waiting for them at the end.
 SLOW_FILES = (
@@ -37,6 +40,20 @@ def pytest_collection_modifyitems(items):
     ranks = {Path(__file__).parent / name: rank for rank, name in enumerate(SLOW_FILES)}
     assert all(map(Path.exists, ranks)), "SLOW_FILES names a file that does not exist"
     items.sort(key=lambda item: ranks.get(item.path, len(ranks)))
+
+
+@pytest.hookimpl(wrapper=True)
+def pytest_make_collect_report():
+    """Seed the global generators for each module's constants."""
+    with use_fixed_seed():
+        return (yield)
+
+
+@pytest.hookimpl(wrapper=True)
+def pytest_runtest_protocol():
+    """Seed the global generators for each test and its fixtures, whichever tests ran before."""
+    with use_fixed_seed():
+        return (yield)
 
 
 def _run_cluster(tmp_path_factory, server_count):
