@@ -109,6 +109,14 @@ def test_older_state_copy_scores_only_patients_that_were_held_out(clinic, tmp_pa
     assert clinic.list_scored_names() == held_out & {name for name, _ in clinic.rows[:60]}
 
 
+def test_new_head_with_a_larger_holdout_scores_no_patient_that_trained_the_tail(clinic):
+    clinic.train(1)
+    held_out = clinic.list_scored_names()
+    shutil.rmtree(clinic.state / "training")
+    clinic.train(5, "--holdout", 0.6)
+    assert clinic.list_scored_names() == held_out
+
+
 def remove_max_sample_count(state):
     """Release 0.5.0 wrote none."""
     path = state / "training/schedule.safetensors"

@@ -205,7 +205,7 @@ class TrainingRecord:
     def select_untrained(self, samples: Sequence[Sample], trained_ids: Set[int]) -> list[Sample]:
         """Return the samples of the patients of whom no image is among `trained_ids`.
 
-        If `trained_ids` can be incomplete, only patients that were held out qualify.
+        If `trained_ids` can be incomplete, only patients that were always held out qualify.
         Raises UnknownTrainingSetError if not even those do.
         """
         if self._store.read_origin().unknown_digest:
@@ -218,9 +218,9 @@ class TrainingRecord:
         stored = self._read_related_ids()
         if unknown_ids := trained_ids - stored.by_sample_id.keys() - self._store.read_trained_ids():
             _require_samples(samples, unknown_ids, self._path.parent)
-        untrained = stored.select_untrained(samples, trained_ids)
         if not self._store.is_record_incomplete():
-            return untrained
+            return stored.select_untrained(samples, trained_ids)
+        untrained = stored.select_untrained(samples, trained_ids | stored.by_sample_id.keys())
         held_out_groups = {
             sample.group
             for sample in untrained
