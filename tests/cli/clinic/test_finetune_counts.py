@@ -1,4 +1,4 @@
-"""After a killed `train`, a model does not keep the label counts of the last checkpoint."""
+"""A model does not keep the label counts of a checkpoint that is behind the ledger."""
 
 import pytest
 from safetensors.torch import save_file
@@ -46,3 +46,16 @@ def test_model_counts_the_labels_after_the_last_checkpoint(
         assert sum(counts) == 2 + 40
     else:
         assert counts == ledger_counts
+
+
+def test_model_counts_the_labels_of_steps_after_a_complete_run(
+    tmp_path, state_directory, client, make_batch
+):
+    images, labels = write_scans(tmp_path, 40)
+    dataset = ["--state", state_directory, "--images", images, "--labels", labels, "--holdout", 0]
+    run("train", *dataset, "--epochs", 1)
+    client.train_step(*make_batch(30))
+    save_file(build_tail().state_dict(), tail := tmp_path / "tail")
+    model = tmp_path / "model"
+    run("finetune", *dataset, "--tail-weights", tail, "--epochs", 0, "--output", model)
+    assert sum(OfflineModel.load(model).header.label_counts) == 40 + 30

@@ -255,7 +255,7 @@ def _fit_to_export(
             if digest := session.public_files.head_weights:
                 load_public_weights(client, digest, head, math.inf)
     input_scaling, has_outdated_counts = None, False
-    if checkpoint.update_count and not checkpoint.is_scaling_current:
+    if checkpoint.update_count and (is_from_server or not checkpoint.is_scaling_current):
         checkpoint, is_current = _update_from_ledger(checkpoint, run.state, proxy)
         lost_update_count = store.read_last_sent_step_id() - checkpoint.step_id
         has_outdated_counts = not is_current and lost_update_count > MAX_INTERRUPTED_STEP_COUNT
@@ -332,16 +332,18 @@ def _apply_restored_offsets(
 def _update_from_ledger(
     checkpoint: Checkpoint, state: Path, proxy: str | None
 ) -> tuple[Checkpoint, bool]:
-    """Complete the checkpoint of an interrupted run, or of an earlier release, from a server.
+    """Complete a checkpoint that is behind the ledger, or of an earlier release, from a server.
 
     Also return whether its counts and offsets are now the ledger's, which a leave or a `recover`
     erases.
     """
     with contextlib.suppress(CutlayerError), Client(state, proxy=proxy) as client:
         session = client.get_session(timeout=OFFLINE_TIMEOUT_SECONDS)
+        if checkpoint.is_scaling_current and session.last_step_id <= checkpoint.step_id:
+            return checkpoint, True
         scaling = session.get_input_scaling() or checkpoint.input_scaling
         checkpoint = replace(checkpoint, input_scaling=scaling)
         if any(session.label_counts) and session.last_step_id >= checkpoint.step_id:
             counts, offsets = session.label_counts, session.fitted_offsets
             return replace(checkpoint, label_counts=counts, fitted_offsets=offsets), True
-    return checkpoint, False
+    return checkpoint, checkpoint.is_scaling_current
