@@ -1,4 +1,5 @@
 import csv
+import math
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
@@ -174,3 +175,16 @@ def test_end_of_one_prediction_leaves_another_in_evaluation_mode():
         classifier.predict(images)
         first_call_done.set()
         torch.testing.assert_close(calls[0].result(), expected)
+
+
+@pytest.mark.parametrize(
+    "patients",
+    [
+        [None, None, "", "", "0", "0"],
+        torch.tensor([math.nan] * 4 + [0, 0]),
+        torch.tensor([0, 1, 2, 3, 4, 4], dtype=torch.float64) + 123_456_780,
+    ],
+)
+def test_only_images_with_equal_ids_share_a_patient(patients):
+    probabilities, labels = torch.full((6, 3), 1 / 3), torch.zeros(6, dtype=torch.long)
+    assert create_classifier((1, 1, 1)).score(probabilities, labels, patients).patient_count == 5

@@ -8,6 +8,7 @@ from typing import Any
 import numpy as np
 import torch
 from msgspec.structs import replace
+from numpy.typing import NDArray
 from torch import Tensor, nn
 from torch.utils.data import DataLoader, Dataset
 from tqdm import tqdm
@@ -146,7 +147,7 @@ class Classifier:
         self, probabilities: Tensor, labels: Tensor, patients: Sequence[object] | None
     ) -> Predictions:
         self._check_labels(labels, len(probabilities))
-        ids = np.arange(len(labels)) if patients is None else np.array(list(map(str, patients)))
+        ids = np.arange(len(labels)) if patients is None else _compute_patient_keys(patients)
         if len(ids) != len(labels):
             raise ConfigurationError(f"patients has {len(ids)} IDs; there are {len(labels)} images")
         indices = np.unique(ids, return_inverse=True)[1]
@@ -225,3 +226,15 @@ def run_head(head: nn.Module, images: Tensor, weights: dict[str, Tensor] | None 
     if not activations.is_cpu and is_relu_output(activations):
         return activations.cpu().relu()  # Only a ReLU's direct output gets a masked gradient.
     return activations.cpu()
+
+
+def _compute_patient_keys(patients: Iterable[object]) -> NDArray[np.str_]:
+    """An image whose ID is None, NaN or empty gets a key of its own."""
+    keys = []
+    for index, patient in enumerate(patients):
+        value = (
+            patient.tolist() if isinstance(patient, Tensor) else patient
+        )  # `str` would round it.
+        is_missing = str(value).strip() in ("", "None", "nan", "<NA>")
+        keys.append(f"image {index}" if is_missing else f"patient {value}")
+    return np.array(keys)
