@@ -42,9 +42,12 @@ has the same rows, and `test_examinations_without_a_film_change_no_sample` requi
 **Cost.** Without another patient or examination in a known column, a record that lacks its image cannot be told from a further reader or finding, and skips
 the image above. Many of them stop the command until they are deleted. A note or a count such as `Edema: 12`, alone in the label column, can skip the image above too.
 
-**Narrowed later.** Two cases have evidence in the table. A row that repeats the patient and the examination above is no other examination, so its unknown text skips the image.
-The patient is required, since a list sorted by date repeats dates. An empty patient cell is restored if both image cells contain the ID above it. In a stored split of 500 patients,
+**Narrowed later.** An empty patient cell is restored if both image cells contain the ID above it. In a stored split of 500 patients,
 a third of them with a merged second row, that moved 24 of 57 held-out films to training: exactly those whose patient had trained. No film entered the holdout.
+The ID must have a letter and a digit. An independent test, run by a model, found that `0001` passed to every film named `IM-0001-0001.dcm` below it, and that 60 films were scored instead of 42
+(`test_number_or_word_in_both_paths_restores_no_patient`).
+
+**Undone.** Unknown text in a row that repeats the patient and the examination above skipped the image. In the same test, second orders of one day with the text `cancelled` cost 15 of 60 good films, and the table was refused.
 
 The other cases have two meanings with the same cells and files. These remedies were considered and not built:
 

@@ -13,21 +13,27 @@
 
 **Cause.** The check compared single rows, and only rejected ones without an image whose label it could read. A visit without a label counted as agreement.
 
-**Fix.** `shared_images.py` groups all rows of an image cell by examination, selected or not. Each group must give the cell's label by itself.
-Where a row may as well be an examination without a film, the directory must be named after the patient, or have more films than the median.
+**Undone attempt** (2a0fc0c, 309409a). It guessed that a directory holds a further visit if it is named after the patient or has more films than the median, and took any differing ID or date for another visit.
+Old and new were compared on 3,000 generated tables of 80 examinations in which no directory has two visits: 8 layouts of files, 4 forms of labels and 16 habits, such as readers, preliminary reports,
+totals and cancelled examinations. Its first version changed 62 tables and refused 9 more. Its second exempted doubtful skips from the check for a lost class, and 56 tables still lost up to 31% of their films.
+An independent test, run by a model, then found these on real processes:
 
-**Failed attempts.** Old and new were compared on 3,000 generated tables of 80 examinations in which no directory has two visits:
-8 layouts of files, 4 forms of labels and 16 habits, such as readers, preliminary reports, totals and cancelled examinations.
+| Correct table | Usable films | Result |
+|---|---|---|
+| Every patient with a nodule has a scheduled follow-up without a film | 96 of 120 | No nodule was left, with exit status 0 |
+| Preliminary and final reports of different dates, with `--where` | 0 of 120 | Refused |
+| One accession, and an order number for each reader | 88 of 120 | Refused |
+| A row for each finding, with its time | 96 of 120 | Refused |
+| One film and a dose report, above a cancelled examination | 45 of 60 | Accepted |
 
-- The first version changed 62 tables and refused 9 more, through the loss of a class. Skips for which the table may be correct no longer count there.
-- Removing those films from the class's count still refused one table, since it raised the share of other losses. They now count as kept.
-- A heading such as `March 2024` in a label column was taken for an invalid label in 6 tables.
+**Fix.** `shared_images.py` groups the rows of an image cell by visit, selected or not, and each visit must give the cell's label by itself. A conflict skips the films only with evidence:
+they have several `StudyInstanceUID`s, or both visits name the directory and differ in every column that identifies a visit. Only decoded films count, and every skip counts toward the loss of a class.
+An invalid number beside the same patient's ID, such as `1?`, now contradicts the row above as a valid label does.
 
-**Cost.** No table is newly refused, and no label or patient changes. 56 tables lose up to 31% of their films, with a report. Their directories have several frontal films,
-and cancelled examinations (50) or preliminary reports of another date (6). A table with an unread second visit has the same cells and the same number of files.
-Reading 100,000 rows with four readers for each image took 3.3 to 3.6 s instead of 2.9 to 3.0 s.
+**Cost.** All 3,000 tables and the five above give the same films as before the attempt. A table that names a directory in the row of a visit without a film loses that directory,
+if it has several films of the task's views without a study's UID. Many such rows stop the command until they are deleted.
 
-**Open.** Two cases equal ordinary tables, and have expected failures. A directory with no more films than the median, above an unread row without an image, equals a study above a cancelled one.
-Repeated rows without an examination column, of which `--where` keeps one, equal a preliminary and a final report.
+**Open.** Without study UIDs, three cases have the same cells and files as correct tables, and have expected failures. An unread or excluded visit with an empty image cell equals a cancelled or scheduled one.
+Repeated rows of which `--where` keeps one equal a preliminary and a final report. Rows that differ only in a plain `date`, or only in some of the visit's columns, equal a second reading or order.
 
 **Tests.** `tests/clinic/scans/test_shared_images.py`.

@@ -247,7 +247,6 @@ def test_row_without_an_image_that_changes_no_label_skips_nothing(collect, rows,
         ),
         (["image,label,x,y", "f0.png,Edema,1,2", ",Efusion,3,4"], {}),
         (["image,patient,label", "f0.png,P1,Edema", ",,pleural fluid"], {}),
-        (["image,patient,Accession,label", "f0.png,P1,A1,Edema", ",P1,A1,pleural fluid"], {}),
         (["image,label", "f0.png,Edema", ",Effusion 2 cm"], {}),
         (["image,patient,label", "f0.png,P1,Edema", ",P2,Edema", ",P1,Effusion"], {}),
         (["patient,image,label", "P1,f0.png,Edema", "Page 2,,", ",,Effusion"], {}),
@@ -313,6 +312,14 @@ def test_merged_patient_cell_is_restored_if_both_paths_have_the_id(
     path.write_text(f"patient,image,label\nP007,{first},Edema\n,{second},Effusion\n")
     rows = read_labels(path, CLASSES, True, LabelOptions()).rows
     assert [row.patient for row in rows] == ["P007", expected]
+
+
+@pytest.mark.parametrize("patient", ["0001", "scan"])
+def test_number_or_word_in_both_paths_restores_no_patient(tmp_path, patient):
+    path = tmp_path / "labels.csv"
+    path.write_text(f"patient,image,label\n{patient},a/scan-0001,Edema\n,b/scan-0001,Edema\n")
+    rows = read_labels(path, CLASSES, True, LabelOptions()).rows
+    assert [row.patient for row in rows] == [patient, ""]
 
 
 @pytest.mark.xfail(strict=True, reason="in CSV, this merged cell equals a missing patient ID")

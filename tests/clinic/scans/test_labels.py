@@ -128,6 +128,14 @@ def test_id_merged_into_a_label_column_is_no_label(read, header, cells, options)
     assert ["#MERGED" in problem.message for problem in label_file.problems] == [True]
 
 
+def test_placeholder_merged_over_reader_and_label_is_a_missing_label(read):
+    workbook = openpyxl.Workbook()
+    for row in [["image", "reader", "label"], ["a", "N/A"]]:
+        workbook.active.append(row)
+    workbook.active.merge_cells("B2:C2")
+    assert [problem.reason for problem in read(workbook).problems] == ["missing_label"]
+
+
 def test_error_cell_and_empty_column_are_not_silently_negative(read):
     workbook = openpyxl.Workbook()
     for row in [["image", *CLASSES, "Flu"], ["a", "#REF!", 1], ["b", 1, 0]]:

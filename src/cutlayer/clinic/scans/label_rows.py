@@ -52,25 +52,26 @@ class LabelRow:
 
 @dataclass(frozen=True)
 class RejectedRow:
-    """A skipped row, with the image and the classes to which it may refer."""
+    """A skipped row, with the image and the classes to which it may refer.
+
+    It may also refer to `shared_image`, the cell above it, if that names several files.
+    """
 
     problem: Problem
     image: str
     class_indices: set[int]
+    shared_image: str = ""
 
 
 @dataclass(frozen=True)
-class SharedImage:
-    """An image cell whose rows may describe several examinations.
+class VisitConflict:
+    """A row of a visit that does not have the label of its image cell.
 
-    `conflicting_number` is a row of an examination that does not have the cell's label.
-    If `is_certain`, the cell names that examination's films, provided that it has any.
-    `is_contradiction` is false if the table may be correct as written.
+    `is_explicit` is false if the row may belong to the same visit, or to one without a film.
     """
 
-    conflicting_number: int | None = None
-    is_certain: bool = False
-    is_contradiction: bool = False
+    row_number: int
+    is_explicit: bool
 
 
 @dataclass(frozen=True)
@@ -92,7 +93,7 @@ class LabelFile:
     excluded_views: Mapping[str, set[str]]
     continued_views: Mapping[str, set[str]]
     formula_errors: Mapping[str, str]
-    shared_images: dict[str, SharedImage] = field(default_factory=dict)
+    visit_conflicts: dict[str, VisitConflict] = field(default_factory=dict)
 
     @property
     def has_row_per_finding(self) -> bool:

@@ -7,12 +7,16 @@ from collections.abc import Iterable, Iterator, Sequence
 from pathlib import Path
 
 from cutlayer.clinic.scans.column_roles import ColumnRoles
-from cutlayer.clinic.scans.continuation_rows import expand_table, reject_continuation_rows
+from cutlayer.clinic.scans.continuation_rows import (
+    expand_table,
+    find_shared_image_cells,
+    reject_continuation_rows,
+)
 from cutlayer.clinic.scans.label_rows import LabelFile, LabelOptions, RejectedRow
 from cutlayer.clinic.scans.problems import Problem, RowError
 from cutlayer.clinic.scans.row_filter import compile_condition
 from cutlayer.clinic.scans.row_parser import RowParser
-from cutlayer.clinic.scans.shared_images import SharedImageFinder
+from cutlayer.clinic.scans.shared_images import find_visit_conflicts
 from cutlayer.clinic.scans.table import Table, read_table
 from cutlayer.clinic.scans.views import ViewSelection
 from cutlayer.protocol.errors import ConfigurationError
@@ -57,7 +61,7 @@ def _parse_table(
     truncated_number = max(original.rows, default=0) if original.may_be_truncated else 0
     roles.select_columns(original)
     id_columns = [*roles.list_attribute_columns(), *roles.list_record_columns()]
-    original.fill_covered_cells(roles.list_label_columns(), id_columns)
+    original.fill_covered_cells(roles.list_label_columns(), id_columns, parser.is_missing_label)
     formula_errors = roles.clear_uncalculated_cells(original)
     errors_by_image = {
         roles.get_cell(original.rows[number], "image"): message
@@ -88,6 +92,7 @@ def _parse_table(
         continued_views=_list_excluded_views(roles, expanded, continued_numbers, views),
         formula_errors=errors_by_image,
     )
+    shared_images = find_shared_image_cells(expanded, parser)
     for number, cells in table.rows.items():
         try:
             if number in formula_errors:
@@ -98,9 +103,12 @@ def _parse_table(
             class_indices = parser.find_possible_classes(cells)
             image = roles.get_cell(cells, "image")
             problem = Problem(number, error.reason, str(error))
-            label_file.rejected_rows.append(RejectedRow(problem, image, class_indices))
-    finder = SharedImageFinder(parser, original, expanded, table.rows, label_file)
-    label_file.shared_images.update(finder.find_shared_images())
+            label_file.rejected_rows.append(
+                RejectedRow(problem, image, class_indices, shared_images.get(number, ""))
+            )
+    label_file.visit_conflicts.update(
+        find_visit_conflicts(parser, original, expanded, continued_numbers, label_file)
+    )
     reject_continuation_rows(label_file, continued_numbers)
     parser.check_named_findings(table, label_file.rows)
     parser.check_finding_columns(table, label_file.rows)

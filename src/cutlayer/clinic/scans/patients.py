@@ -26,10 +26,14 @@ def normalize_patient_id(patient_id: str) -> str:
     return ZERO_FRACTION.sub(r"\1", patient_id).casefold().lstrip("0")
 
 
+def is_valid_id(text: str) -> bool:
+    """Return whether `text` is neither empty nor a placeholder."""
+    return bool(text) and not _PLACEHOLDER.fullmatch(text)
+
+
 def are_different_patients(*patient_ids: str) -> bool:
     """Return whether `patient_ids` differ, apart from empty cells and placeholders."""
-    valid_ids = [text for text in patient_ids if text and not _PLACEHOLDER.fullmatch(text)]
-    return len(set(map(normalize_patient_id, valid_ids))) > 1
+    return len(set(map(normalize_patient_id, filter(is_valid_id, patient_ids)))) > 1
 
 
 def assign_patients(

@@ -106,6 +106,9 @@ class RowParser:
         )
         return indices
 
+    def is_missing_label(self, text: str) -> bool:
+        return self._classes.is_missing(text)
+
     def names_finding(self, text: str) -> bool:
         return (
             self.has_named_findings

@@ -1,8 +1,7 @@
 """The join of label rows with image files, and the split by patient."""
 
-import statistics
 from collections import Counter, defaultdict
-from collections.abc import Collection, Container, Mapping, Sequence
+from collections.abc import Collection, Container, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -14,7 +13,7 @@ from cutlayer.clinic.scans.headers import FileHeader
 from cutlayer.clinic.scans.image_cache import CachedImage, ImageCache
 from cutlayer.clinic.scans.image_directory import ImageDirectory
 from cutlayer.clinic.scans.images import DecodeFailure
-from cutlayer.clinic.scans.label_rows import LabelFile, LabelRow, SharedImage
+from cutlayer.clinic.scans.label_rows import LabelFile, LabelRow
 from cutlayer.clinic.scans.label_values import Label, list_class_indices
 from cutlayer.clinic.scans.matching import match_images
 from cutlayer.clinic.scans.patients import (
@@ -103,8 +102,7 @@ def collect_samples(
     stated_views, view_problems = _list_stated_views(label_file, matches, headers)
     other_views, view_notes = label_file.views.find_excluded(stated_views)
     matches = _remove_files(matches, other_views)
-    shared_files = _find_shared_files(label_file, matches)
-    rows_by_name, problems = _group_rows(label_file, matches, view_problems, shared_files)
+    rows_by_name, problems = _group_rows(label_file, matches, view_problems)
     rows = _select_one_row_per_image(label_file, rows_by_name, problems, notes)
     cached_names = cache.list_file_names()
     results = cache.update([directory.paths[name] for name in rows])
@@ -117,6 +115,9 @@ def collect_samples(
             file_problems[name] = Problem(row.number, image.reason, message)
         else:
             images[name] = image
+    for name, message in _find_files_of_several_visits(label_file, matches, headers, images):
+        file_problems[name] = Problem(rows[name].number, "conflicting_rows", message)
+    images = {name: image for name, image in images.items() if name not in file_problems}
     stated_ids = [PatientIds(rows[name].patient, images[name].patient) for name in images]
     file_ids = [PatientIds("", image.patient) for image in images.values()]
     patients = assign_patients(list(images), stated_ids, [rows[name].image for name in images])
@@ -141,15 +142,12 @@ def collect_samples(
     notes += _describe_samples(samples) + view_notes
     if names := directory.unreadable_directories:
         notes.append(f"{len(names)} directories, such as {names[0]!r}, cannot be read.")
-    # A table that may be correct is not refused for the loss of these files.
-    uncounted_names = {name for name, shared in shared_files.items() if not shared.is_contradiction}
-    uncounted_names -= _find_rejected_files(label_file, matches).keys()
     return Inventory(
         samples,
         sorted([*problems, *file_problems.values()], key=lambda problem: problem.row),
         len(directory.paths) - len(rows_by_name) - len(other_views),
         notes,
-        _list_images(label_file, matches, images.keys() | uncounted_names, problems, file_problems),
+        _list_images(label_file, matches, images, problems, file_problems),
     )
 
 
@@ -181,6 +179,27 @@ def _list_stated_views(
                     f"header nor the name of {name!r} tells its view; name each file in its row"
                 )
     return stated_views, messages
+
+
+def _find_files_of_several_visits(
+    label_file: LabelFile,
+    matches: Matches,
+    headers: Mapping[str, FileHeader],
+    decoded_names: Container[str],
+) -> Iterator[tuple[str, str]]:
+    """Yield the name and a message for each film that may get the label of another visit."""
+    for cell, conflict in label_file.visit_conflicts.items():
+        names = [name for name in _list_names(matches.get(cell, [])) if name in decoded_names]
+        study_uids = {headers[name].identifiers.get("StudyInstanceUID", "") for name in names}
+        may_be_several_studies = "" in study_uids and len(names) > 1
+        if len(study_uids - {""}) > 1 or (conflict.is_explicit and may_be_several_studies):
+            for name in names:
+                message = (
+                    f"row {conflict.row_number} may give image {name!r} another label or none, "
+                    f"since {cell!r} may hold several examinations; name each one's own "
+                    "file or directory in its row, and delete the rows of those without a film"
+                )
+                yield name, message
 
 
 def _select_one_row_per_image(
@@ -247,13 +266,18 @@ def split_by_patient(
 
 
 def _group_rows(
-    label_file: LabelFile,
-    matches: Matches,
-    view_problems: Mapping[str, str],
-    shared_files: Mapping[str, SharedImage],
+    label_file: LabelFile, matches: Matches, view_problems: Mapping[str, str]
 ) -> tuple[dict[str, list[LabelRow]], list[Problem]]:
     """Return the valid rows by image. An invalid label excludes all rows of its image."""
-    rejected_numbers = _find_rejected_files(label_file, matches)
+    rejected_numbers = {
+        name: row.problem.row
+        for row in label_file.rejected_rows
+        if row.problem.reason != "missing_label"
+        for name in _list_names(matches[row.image])
+    }
+    for rejected in label_file.rejected_rows:
+        if len(names := _list_names(matches.get(rejected.shared_image, []))) > 1:
+            rejected_numbers.update(dict.fromkeys(names, rejected.problem.row))
     problems = label_file.problems
     rows_by_name = defaultdict(list)
     for row in label_file.rows:
@@ -264,47 +288,11 @@ def _group_rows(
             if number := rejected_numbers.get(name):
                 message = f"row {number} may give image {name!r} another label; correct that row"
                 problems.append(Problem(row.number, "conflicting_rows", message))
-            elif shared := shared_files.get(name):
-                message = (
-                    f"row {shared.conflicting_number} may give image {name!r} another label or "
-                    f"none, since {row.image!r} may hold several examinations; name each one's own "
-                    "file or directory in its row, and delete the rows of those without a film"
-                )
-                problems.append(Problem(row.number, "conflicting_rows", message))
             elif name in view_problems:
                 problems.append(Problem(row.number, "ambiguous_image", view_problems[name]))
             else:
                 rows_by_name[name].append(row)
     return rows_by_name, problems
-
-
-def _find_rejected_files(label_file: LabelFile, matches: Matches) -> dict[str, int]:
-    """Map each file that has an invalid row to that row's number."""
-    return {
-        name: row.problem.row
-        for row in label_file.rejected_rows
-        if row.problem.reason != "missing_label"
-        for name in _list_names(matches[row.image])
-    }
-
-
-def _find_shared_files(label_file: LabelFile, matches: Matches) -> dict[str, SharedImage]:
-    """Return the files that may belong to an examination without their image cell's label.
-
-    If the table leaves that open, a cell must name more files than one examination usually has.
-    """
-    file_counts = [
-        len(names)
-        for image in {row.image for row in label_file.rows} - label_file.shared_images.keys()
-        if (names := _list_names(matches[image]))
-    ]
-    median_count = statistics.median_low(file_counts or [1])
-    shared_files: dict[str, SharedImage] = {}
-    for image, shared in label_file.shared_images.items():
-        names = _list_names(matches.get(image, []))
-        if shared.conflicting_number and len(names) > (1 if shared.is_certain else median_count):
-            shared_files.update(dict.fromkeys(names, shared))
-    return shared_files
 
 
 def _list_names(match: list[str] | RowError) -> list[str]:

@@ -52,18 +52,22 @@ class Table:
         return [cells[column] if column < len(cells) else "" for cells in self.rows.values()]
 
     def fill_covered_cells(
-        self, columns: Container[int], id_columns: Container[int | None]
+        self,
+        columns: Container[int],
+        id_columns: Container[int | None],
+        is_missing: Callable[[str], bool],
     ) -> None:
         """Repeat a merged cell in those of `columns` that it covers, unless it is a heading.
 
-        A cell of `id_columns` makes them invalid instead, since patient `1` is no label.
+        A cell of `id_columns` makes them invalid unless `is_missing`: patient `1` is no label.
         """
         for cells in self.rows.values():
             if _CoveredCell in map(type, cells) and sum(map(bool, cells)) > 1:
                 value = ""
                 for column, cell in enumerate(cells):
                     if not isinstance(cell, _CoveredCell):
-                        value = _MERGED_ID_CELL if cell and column in id_columns else cell
+                        is_id = column in id_columns and not is_missing(cell)
+                        value = _MERGED_ID_CELL if is_id else cell
                     elif column in columns:
                         cells[column] = value
 
