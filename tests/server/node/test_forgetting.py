@@ -11,6 +11,7 @@ from torch.nn import functional
 from cutlayer import Client
 from cutlayer.bench.cluster.local import LocalCluster, wait_until
 from cutlayer.protocol.metrics import format_metrics
+from cutlayer.protocol.records import Restore
 from cutlayer.replay.forgetting import Assessment, ScoreReport
 from cutlayer.server.node.control import forgetting
 from tests.admin.harness import get_client_status
@@ -159,6 +160,42 @@ async def test_old_loss_does_not_return_when_the_new_scoring_server_restarts(mon
 
     node.peers.collect_replies.return_value = {1: ScoreReport()}
     assert await monitor.assess_clients(timeout=1) == {"a": Assessment()}
+
+
+@pytest.mark.parametrize(
+    "has_restarted",
+    [
+        False,
+        pytest.param(
+            True,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="a restore stores no sample counts"
+            ),
+        ),
+    ],
+)
+async def test_samples_before_a_restore_make_no_labels_suspect(monkeypatch, has_restarted):
+    node = create_node(sample_count=9000)
+    version = node.driver.version
+    version.ledger["b"], version.clients["b"] = Mock(sample_count=9000), Mock(state="active")
+    version.cache["b"] = Mock()
+    monitor = forgetting.ForgettingMonitor(node)
+
+    async def has_suspect_labels():
+        node.on_evaluation(create_evaluation("a", skill=0.0))
+        node.on_evaluation(create_evaluation("b", skill=0.8))
+        with monkeypatch.context() as patch, pytest.raises(InterruptedError):
+            patch.setattr(asyncio, "sleep", AsyncMock(side_effect=[None, InterruptedError]))
+            await monitor.run()
+        return (await monitor.assess_clients(timeout=1))["a"].labels_suspect
+
+    assert await has_suspect_labels()
+    version.restores = (Restore(1, 5),)
+    if has_restarted:
+        monitor = forgetting.ForgettingMonitor(node)
+    assert not await has_suspect_labels()
+    version.ledger["a"].sample_count += 4096
+    assert await has_suspect_labels()
 
 
 def test_a_joiner_moves_no_other_client_to_another_worker():

@@ -14,7 +14,13 @@ from msgspec.structs import replace
 
 from cutlayer.protocol.api import ClientStatus, list_likely_causes
 from cutlayer.protocol.scores import CacheEvaluation
-from cutlayer.replay.forgetting import Assessment, ScoreReport, ScoreTracker, assess_clients
+from cutlayer.replay.forgetting import (
+    MIN_JUDGED_SAMPLE_COUNT,
+    Assessment,
+    ScoreReport,
+    ScoreTracker,
+    assess_clients,
+)
 from cutlayer.server.ipc.worker_messages import ScoringShard
 from cutlayer.server.node.control.cache_status import format_clients
 from cutlayer.server.node.node import Node
@@ -29,6 +35,8 @@ class ForgettingMonitor:
     def __init__(self, node: Node) -> None:
         self._node = node
         self._tracker = ScoreTracker(_get_sample_counts(node.driver.version))
+        self._restores = node.driver.version.restores
+        self._counts_at_restore: dict[str, int] = {}
         node.on_evaluation = self._add_evaluation
         node.peers.register("scores", self._answer_scores)
 
@@ -37,6 +45,9 @@ class ForgettingMonitor:
         for update_index in itertools.count():
             await asyncio.sleep(UPDATE_SECONDS)
             version = self._node.driver.version
+            if version.restores != self._restores:
+                self._restores = version.restores
+                self._counts_at_restore = _get_sample_counts(version)
             if not has_caught_up:  # The rows that a starting server learns of may be of any age.
                 self._tracker.skip_rows(_get_sample_counts(version))
                 has_caught_up = not self._node.driver.get_status().unavailable_reason
@@ -52,7 +63,12 @@ class ForgettingMonitor:
         reports = await self._collect_reports(timeout)
         own = ScoreReport(dict(self._tracker.report.evaluations), self._tracker.report.blame)
         sample_counts = _get_sample_counts(self._node.driver.version)
-        return await asyncio.to_thread(assess_clients, [own, *reports], sample_counts)
+        assessments = await asyncio.to_thread(assess_clients, [own, *reports], sample_counts)
+        # A restored tail may lack all that a client's earlier samples taught.
+        for client, count in sample_counts.items():
+            if count - self._counts_at_restore.get(client, 0) < MIN_JUDGED_SAMPLE_COUNT:
+                assessments[client].labels_suspect = False
+        return assessments
 
     def _add_evaluation(self, evaluation: CacheEvaluation) -> None:
         """Stamp it from the current ledger: an older count would hide that its client stopped."""
