@@ -6,6 +6,8 @@ from hypothesis import strategies as st
 from cutlayer.protocol.cache_records import BlockRef, CacheCommand, Erasure
 from cutlayer.protocol.records import ClientRecord
 from cutlayer.protocol.task import ReplaySettings
+from cutlayer.replay.block_store import encrypt_block
+from cutlayer.replay.key_shares import create_key
 from cutlayer.replay.quota import Quota, QuotaPolicy, get_quota
 from experiments.cache_year import count_violations, simulate_year
 
@@ -42,6 +44,20 @@ def test_join_shrinks_an_absent_client_to_exactly_its_share(budget_rows, expecte
     cache = apply_commands({}, [make_command("a", 1), make_command("a", 2)], a="active")
     cache = apply_commands(cache, [], budget_rows, a="suspended", b="active")
     assert list_blocks(cache["a"]) == expected
+
+
+def test_replaced_block_is_not_listed_again_by_a_retry():
+    key = create_key(3)
+
+    def create_block(replaced_block_id=""):
+        return encrypt_block(key, 1, bytes(32), 32, replaced_block_id)[0]
+
+    original, sibling = create_block(), create_block()
+    first = create_block(original.block_id)
+    second = create_block(first.block_id)
+    commands = [CacheCommand("a", each) for each in (original, first, second, original, sibling)]
+    blocks = apply_commands({}, commands, a="active")["a"].blocks
+    assert [block.block_id for block in blocks] == [second.block_id, sibling.block_id]
 
 
 def test_evicted_block_is_not_listed_again_when_the_quota_grows():

@@ -6,6 +6,9 @@ from msgspec.structs import replace
 from cutlayer.protocol.operations import VersionNumber
 from cutlayer.protocol.records import ClientName
 
+ORIGIN_ID_LENGTH = 8
+"""A replacement's ID starts with this many digits of the replaced block's ID."""
+
 
 class BlockRef(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fields=True):
     """The first `row_count` rows of a block that a majority of the servers has fsynced.
@@ -26,6 +29,11 @@ class BlockRef(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fiel
     @property
     def row_size(self) -> int:
         return self.byte_count // self.row_count
+
+    @property
+    def origin(self) -> tuple[int, str]:
+        """It is equal for a block and all its replacements."""
+        return self.step_id, self.block_id[:ORIGIN_ID_LENGTH]
 
     def truncate_rows(self, row_count: int) -> "BlockRef":
         """Return the reference to the first `row_count` rows at most."""

@@ -12,7 +12,7 @@ from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.ciphers import Cipher, algorithms, modes
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
-from cutlayer.protocol.cache_records import BlockRef
+from cutlayer.protocol.cache_records import ORIGIN_ID_LENGTH, BlockRef
 from cutlayer.replay.key_shares import SharedKey
 from cutlayer.replay.owned_files import OwnedFiles
 
@@ -20,16 +20,24 @@ TAG_SIZE = 16
 
 
 def encrypt_block(
-    key: SharedKey, step_id: int, plaintext: bytes | memoryview, row_count: int
+    key: SharedKey,
+    step_id: int,
+    plaintext: bytes | memoryview,
+    row_count: int,
+    replaced_block_id: str = "",
 ) -> tuple[BlockRef, bytes]:
     """Encrypt `row_count` rows of equal size under a new block ID."""
-    block_id = secrets.token_hex(12)
+    prefix = replaced_block_id[:ORIGIN_ID_LENGTH]
+    block_id = prefix + secrets.token_hex(12)[len(prefix) :]
     cipher = AESGCM(key.secret)
     content = b"".join(
         cipher.encrypt(_build_nonce(block_id, index), row, None)
         for index, row in enumerate(_split_rows(plaintext, row_count))
     )
-    return BlockRef(block_id, key.key_id, step_id, row_count, len(content)), content
+    block = BlockRef(
+        block_id, key.key_id, step_id, row_count, len(content), replaced_block_id=replaced_block_id
+    )
+    return block, content
 
 
 def decrypt_row(secret: bytes, block_id: str, index: int, row: bytes | memoryview) -> bytes | None:

@@ -54,10 +54,10 @@ class Replicator:
             logger.warning("dropped a cache block of %r: the disk is behind the queue", client)
             return
         key = self._select_key(client)
-        block, content = encrypt_block(key, new.step_id, plaintext, new.row_count)
-        block = replace(
-            block, teacher_version=new.teacher_version, replaced_block_id=new.replaced_block_id
+        block, content = encrypt_block(
+            key, new.step_id, plaintext, new.row_count, new.replaced_block_id
         )
+        block = replace(block, teacher_version=new.teacher_version)
         held_row_count = self._queue.count_rows(client)
         held_row_count += sum(listed.row_count for listed in local.get_blocks(client))
         self._queue.add_block(QueuedBlock(client, block, key, content, held_row_count))
