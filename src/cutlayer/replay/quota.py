@@ -107,9 +107,12 @@ def _apply_command(entry: CacheEntry, record: ClientRecord, command: CacheComman
         if replaced := blocks.get(new.replaced_block_id):
             successor = new.truncate_rows(replaced.row_count)
             blocks[replaced.block_id] = replace(successor, replaced_block_id="")
-        elif not new.replaced_block_id and new.step_id > entry.evicted_step_id:
-            if all(block.origin != new.origin for block in blocks.values()):
-                blocks.setdefault(new.block_id, new)
+        elif (
+            not new.replaced_block_id
+            and new.step_id > entry.evicted_step_id
+            and all(block.origin != new.origin for block in blocks.values())
+        ):
+            blocks.setdefault(new.block_id, new)
         other_shares = [sealed for sealed in sealed_shares if sealed.key_id != new.key_id]
         sealed_shares = tuple(sorted((*other_shares, *command.sealed_shares), key=astuple))
     lost_ids = {block.block_id for block in entry.lost_blocks}.union(command.lost_block_ids)
