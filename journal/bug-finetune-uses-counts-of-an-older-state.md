@@ -7,7 +7,9 @@ A finding that was added since was named in none of 220 cases.
 
 **Cause.** Only the checkpoint of an interrupted run was compared with the ledger.
 
-**Fix.** With a reachable server, a ledger that is ahead of the checkpoint supplies the counts, the offsets and the gain.
+**Fix.** With a reachable server, a ledger that is ahead of the checkpoint supplies the counts and the offsets.
+
+**Failed attempt.** Taking the gain too. A second test sent four steps from a head with 100 times the scale, and 282 of 400 predictions changed.
 
 **Test.** `test_model_counts_the_labels_of_steps_after_a_complete_run` in `tests/cli/clinic/test_finetune_counts.py`.
 

@@ -11,4 +11,5 @@ The mean AUROC was 0.87, against 0.71 on the other 65.
 
 **Test.** `test_new_head_with_a_larger_holdout_scores_no_patient_that_trained_the_tail` in `tests/cli/clinic/test_holdout.py`.
 
-**Cost.** In such a directory, the training images of a run that stopped before its first step are not scored either.
+**Cost.** In such a directory, the training images of `finetune`, or of a run that stopped before its first step, are not scored either, since the record does not say which command added an image.
+In a second test, a `finetune` with a smaller `--holdout` than `train` left 31 of 121 patients.

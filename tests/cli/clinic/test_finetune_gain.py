@@ -3,6 +3,7 @@
 from unittest import mock
 
 import pytest
+from msgspec.structs import replace
 from safetensors.torch import load_file
 
 from cutlayer import Client
@@ -38,5 +39,9 @@ def test_gain_is_found_after_an_interrupted_first_epoch_and_after_a_leave(tmp_pa
 
         run(*train)
         with Client(state) as client:
+            # Later steps of another head have changed the ledger's gain.
+            later = replace(client.get_session(), last_step_id=99, input_gain=1 / 256)
+            with mock.patch.object(Client, "get_session", return_value=later):
+                assert read_offline_gain() == 1 / 4
             client.leave()
         assert read_offline_gain() == 1 / 4

@@ -339,10 +339,11 @@ def _update_from_ledger(
     """
     with contextlib.suppress(CutlayerError), Client(state, proxy=proxy) as client:
         session = client.get_session(timeout=OFFLINE_TIMEOUT_SECONDS)
-        if checkpoint.is_scaling_current and session.last_step_id <= checkpoint.step_id:
+        if not checkpoint.is_scaling_current:  # Otherwise a newer gain can be another head's.
+            scaling = session.get_input_scaling() or checkpoint.input_scaling
+            checkpoint = replace(checkpoint, input_scaling=scaling)
+        elif session.last_step_id <= checkpoint.step_id:
             return checkpoint, True
-        scaling = session.get_input_scaling() or checkpoint.input_scaling
-        checkpoint = replace(checkpoint, input_scaling=scaling)
         if any(session.label_counts) and session.last_step_id >= checkpoint.step_id:
             counts, offsets = session.label_counts, session.fitted_offsets
             return replace(checkpoint, label_counts=counts, fitted_offsets=offsets), True
