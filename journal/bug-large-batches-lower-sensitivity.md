@@ -66,3 +66,4 @@ absent clinic lost 4.6 points of sensitivity on average in nine runs, and up to 
 
 The server test first took one evaluation as its baseline. After the fix, it still failed once in 19 runs: the absent client had stopped at a [peak](threshold-oscillation.md) of 90%, and settled at the usual 80%.
 The baseline is now the mean of that client's last 8 evaluations, with the same rows and limit. The loss was then at most 4.6 points in 16 runs, and 5.9, 13.2, 14.1, 14.2 and 18.6 without the fix.
+It [failed once more](bug-first-merges-of-a-joiner-are-unprotected.md), and now runs in one process.
