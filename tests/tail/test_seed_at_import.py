@@ -26,6 +26,12 @@ class Tail(torch.nn.Linear):
 """
 
 
+@pytest.fixture(autouse=True)
+def set_other_seed():
+    """Each test starts with the seed of `use_fixed_seed`, which would hide an unseeded import."""
+    torch.manual_seed(1)
+
+
 @pytest.mark.parametrize("statement", ["torch.manual_seed(42)", "CONSTANT = torch.randn(4)"])
 def test_servers_and_clinics_build_the_same_constants(statement, tmp_path, monkeypatch):
     monkeypatch.setattr(sys, "path", sys.path.copy())
