@@ -14,8 +14,10 @@ After the next four it was 3.7 below.
    evaluation before the joiner was up to 12 points below the baseline. The first evaluation after it inherits a part of that.
 
 **Fix.** `ShareTracker.observe_ledger` also requests an update once 128 rows for each client have merged, which is the time constant of the live shares.
+The node still sends the ledger to the cache process only every 0.1 s. So on a running server the plan's delay falls from at most 0.3 s to at most 0.1 s, and does not vanish.
 
 These runs are paired: in one process, each seed's absent client trained once, and each variant continued from there.
+They lack that delay of 0.1 s, so they show the largest possible gain.
 
 | Variant | Largest loss of sensitivity: mean, standard deviation and maximum of 12 seeds |
 |---|---|
@@ -27,7 +29,7 @@ The last variant would slow every client's first round, and was not kept. On a r
 There the loss was 1.9 ± 1.9 in 18 runs before the fix and 1.3 ± 1.8 in 30 after it, which does not establish a gain. None of those runs repeated CI's failure.
 
 **Cost.** A joiner on a small tail is restrained up to 0.2 s earlier. With 600 clients, the threshold is 76,800 rows within 0.2 s.
-Batches that are computed before a joiner's first commit still merge at the full rate.
+Batches that are computed before a joiner's first commit, or within 0.1 s of it, can still merge at the full rate.
 
 **Tests.** `test_merged_rows_update_the_plan_before_the_periodic_update` covers the fix.
 

@@ -3,6 +3,7 @@
 On a running server, timing decides which steps share a merge, which version a cached row's outputs
 come from and when a replay plan arrives, and the cache's generator has no seed. Here a worker's
 real classes run in a fixed order, and `SeededServer` replaces the node and the cache process.
+Its `ShareTracker` sees each merge at once, and that of a running server up to 0.1 s later.
 """
 
 import asyncio
