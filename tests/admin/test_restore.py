@@ -61,7 +61,8 @@ def test_replay_teaches_the_restored_tail_to_an_absent_client(network, tmp_path)
     network.wait_for_rows(client, 32)
 
     # The new outputs are durable: after a restart they still undo another client's interference.
-    network.train(network.busy, features=[client.feature])
+    # Its label is below all of the client's, since replay permits a change toward a row's label.
+    network.train(network.busy, features=[client.feature], label=-3)
     assert get_distance() > 0.01 * rolled_back_distance
     cluster.kill(0)
     cluster.start(0)
