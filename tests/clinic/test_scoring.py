@@ -3,7 +3,7 @@ import pytest
 from scipy.stats import binomtest
 
 from cutlayer.clinic.scoring import Predictions, estimate_proportion
-from cutlayer.clinic.thresholds import complete_thresholds
+from cutlayer.clinic.thresholds import Thresholds, complete_thresholds
 from experiments.score_intervals import measure_scores, simulate_patients
 
 
@@ -92,3 +92,12 @@ def test_single_label_task_scores_each_class_against_the_others():
     low, high = evaluation.balanced_accuracy_interval
     assert low < 0.35 and evaluation.balanced_accuracy == 0.5 and high > 0.9
     assert evaluation.accuracy_interval == pytest.approx(binomtest(25, 31).proportion_ci())
+
+
+def test_earlier_images_count_as_fitted_only_while_a_threshold_of_theirs_is_kept():
+    earlier = Thresholds((0.1, 0.2, None), frozenset({1, 2}), "version 1")
+    partial = Thresholds((0.3, None, None), frozenset({2, 3}), "version 2")
+    complete = Thresholds((0.3, 0.4, None), frozenset({2, 3}), "version 2")
+    expected = Thresholds((0.3, 0.2, None), frozenset({1, 2, 3}), "version 2")
+    assert partial.fill_missing_values(earlier) == expected
+    assert complete.fill_missing_values(earlier) == complete

@@ -23,7 +23,7 @@ FOLD_COUNT = 10
 class Thresholds(msgspec.Struct, frozen=True):
     """A value is None if the held-out patients were too few for its finding.
 
-    `image_ids` identify the pixels on which the values were fitted, and `tail` names the tail.
+    `image_ids` identify the pixels on which the values were fitted. `tail` is the latest fit's.
     """
 
     values: tuple[float | None, ...]
@@ -33,6 +33,14 @@ class Thresholds(msgspec.Struct, frozen=True):
     def is_newer_than(self, version: int) -> bool:
         """Return whether `tail`, as LatestTail names it, includes a version after `version`."""
         return any(int(number) > version for number in re.findall(r"\d+", self.tail))
+
+    def fill_missing_values(self, earlier: "Thresholds") -> "Thresholds":
+        """Replace each None by the value of `earlier`, whose images then count as fitted too."""
+        pairs = zip(self.values, earlier.values, strict=True)
+        values = tuple(earlier_value if value is None else value for value, earlier_value in pairs)
+        if values == self.values:
+            return self
+        return Thresholds(values, self.image_ids | earlier.image_ids, self.tail)
 
 
 def complete_thresholds(

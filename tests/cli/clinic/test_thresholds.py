@@ -44,6 +44,19 @@ def test_predict_uses_the_thresholds_of_its_own_head_and_names_its_tail(tmp_path
     assert [row["prediction"] for row in rows] == ["No Finding", "edema"] * 60
 
 
+def test_evaluate_keeps_the_threshold_of_a_finding_that_it_cannot_fit(tmp_path):
+    task_file = importlib.resources.files("cutlayer.reference") / "multilabel_task.toml"
+    images, labels = write_scans(tmp_path, 120, ("No Finding", "edema|hernia"))
+    with LocalCluster(tmp_path / "cluster", 1, task_file) as cluster:
+        (state,) = cluster.join_clients(["clinic"])
+        dataset = ["--state", state, "--images", images, "--labels", labels]
+        run("train", *dataset, "--epochs", 1, "--holdout", 0.4)
+        expected = run_json("evaluate", *dataset)["findings"]["hernia"]["threshold"]
+        run("evaluate", *dataset, "--alias", "hernia=")
+        findings = run_json("evaluate", *dataset, "--all")["findings"]
+    assert findings["hernia"]["threshold"] == expected
+
+
 def remove_header_field(path, name):
     header, sections = read_tensor_file(path, dict)
     del header[name]

@@ -126,7 +126,8 @@ def evaluate_command(
     is_repeated = 2 * len(fitted_ids.intersection(predicted.image_ids)) >= len(fitted_ids)
     may_fit = is_repeated and not includes_trained
     if opened.save_thresholds and may_fit and (fitted := predicted.fit_thresholds()):
-        opened.save_thresholds(thresholds := fitted)
+        thresholds = fitted.fill_missing_values(thresholds) if thresholds else fitted
+        opened.save_thresholds(thresholds)
     _describe_thresholds(classifier.description, thresholds)
     if output:
         names = [sample.name for sample in samples]
