@@ -117,6 +117,30 @@ def test_new_head_with_a_larger_holdout_scores_no_patient_that_trained_the_tail(
     assert clinic.list_scored_names() == held_out
 
 
+@pytest.mark.xfail(strict=True, reason="a row that is left out links no image to its patient")
+def test_trained_image_in_an_excluded_row_reveals_its_patient(clinic):
+    clinic.write_labels(40)
+    clinic.train(1, "--holdout", 0)
+    lines = [
+        f"{','.join(row)},P{index % 60},{index // 40}" for index, row in enumerate(clinic.rows)
+    ]
+    clinic.labels.write_text("\n".join(["image,label,patient,site", *lines]))
+    assert run_json("evaluate", *clinic.options, "--where", "site=1")["sample_count"] == 20
+
+
+@pytest.mark.xfail(strict=True, reason="the ledger counts samples, and the schedule is lost")
+def test_new_state_directory_continues_the_epochs_of_a_grown_set(clinic, cluster, client_name):
+    clinic.write_labels(40)
+    clinic.train(2, "--holdout", 0)
+    clinic.write_labels()
+    clinic.train(3, "--holdout", 0)
+    head_path = clinic.state / "training/head.safetensors"
+    invitation = run("invite", client_name, "--replace-key", "--admin", cluster.admin_directory)
+    clinic.state = clinic.images.with_name("new-state")
+    run("join", invitation.stdout.strip(), "--state", clinic.state)
+    assert clinic.train(4, "--holdout", 0, "--head-weights", head_path)["trained_samples"] == 80
+
+
 def remove_max_sample_count(state):
     """Release 0.5.0 wrote none."""
     path = state / "training/schedule.safetensors"
