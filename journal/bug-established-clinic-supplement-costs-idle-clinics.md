@@ -55,3 +55,25 @@ A plan for 600 clinics takes 6 ms longer. After sorted rows, supplements and cha
 
 **Tests.** `tests/replay/test_supplement_replay.py`, with an expected failure for the first batch, `test_reset_label_window_updates_the_plan_without_delay`,
 `test_first_batch_of_false_positives_resets_the_window` and `test_client_without_offsets_has_recent_counts_but_no_shift`.
+`tests/server/worker/test_change_of_source.py` is an expected failure for an unchanged label mix, with a linear tail and the rule `sum`. On eight seeds an idle client loses 30 to 36 points, and at most 4 with the same source.
+Synthetic rows with a convolutional tail and the default rule showed no such loss.
+
+## Absence by time
+
+Every trigger above waits for the supplement's first commits, because no clinic misses a batch while none trains. In this attempt, a clinic also becomes absent after 32 of its own intervals
+between batches, and no sooner than after 8 s. The plan is updated during a pause, so replay has its full weight before the first batch, whatever the labels are.
+
+These runs used the setup of the first table, a pause of 12 s before the supplement, and four seeds that no tuning used.
+
+| Supplement | Unchanged | With absence by time |
+|---|---|---|
+| Children's normal films and another source's COVID-19, in the usual label mix | 20, 17, 3, 20 | 5, 3, -1, 6 |
+| Children's normal films | 9, 6, 6, 9 | 5, 4, 4, 4 |
+| Another source's normal adults, with `cross_entropy` | 9, 3, 9, 7 | 4, 10, 1, 2 |
+
+It was not kept:
+
+- The clinic learns its new films more slowly. In the first row, its AUROC on them after 1,024 samples was 92.2, 95.0, 89.9 and 98.8, instead of 96.4, 96.2, 97.0 and 99.3.
+- In the last row it was still suspended in one of four runs, as often as unchanged.
+- It changes the plan after every pause or outage, and the scenarios of the manual were not run with it.
+- It cannot help if the supplement follows the others' training without a pause.

@@ -40,6 +40,7 @@ A change of the log odds below about 0.5 is not detected, and still goes into th
 A supplement of one label teaches less.
 
 **Tests.** `tests/model/test_label_shift.py`, where `test_supplement_of_negatives_is_shifted_early` is expected to fail for the first batch, and `test_rise_of_prevalence_changes_the_gradient_but_not_the_offset`.
+`tests/model/test_trained_head_shift.py` is an expected failure for a trained head, which is one bias there. On ten seeds it loses 13 to 15 points of sensitivity, and at most 2 with unchanged labels.
 
 ## Earlier attempts
 

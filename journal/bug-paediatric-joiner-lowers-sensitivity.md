@@ -100,7 +100,8 @@ of 32 instead of 60 at 0.5. The absent clinics' specificity rose from 70 to 81 i
 - The separation and the bound pool all absent clients. Young pilots' rows could end the fade for a mature clinic, and one clinic's rise could hide another's fall. Neither was measured.
 
 **Tests.** In `tests/server/worker/test_replay_overfitting.py`, the sensitivity falls from 78 to 68 without the fix. `tests/tail/test_rare_classes.py` covers the rules, and has an expected failure for the cost.
-No test shows the remaining loss of AUROC. On films, run the scenario `weak-finding` of `python -m experiments.learning film-forgetting`.
+`tests/server/worker/test_weak_finding.py` is an expected failure for the remaining loss of AUROC: 5.7 to 12.5 points on eight seeds, against a limit of 2.
+On films, run the scenario `weak-finding` of `python -m experiments.learning film-forgetting`.
 
 **A further cost.** An independent test, run by a model, compared the code with and without the fixes of this time on 14 findings, 11 of them synthetic. After a paediatric joiner, the worst finding had lost
 19.8 points of specificity instead of 10.7, and more in all eight pairs. Mean sensitivity was 4 points higher. The bound is the probable cause.
