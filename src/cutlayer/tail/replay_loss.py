@@ -5,7 +5,8 @@ from dataclasses import dataclass
 import torch
 from torch import Tensor
 
-from cutlayer.model.losses import BuiltinLoss, Loss
+from cutlayer.model.losses import BuiltinLoss, CrossEntropyLoss, Loss
+from cutlayer.tail.many_classes import ManyClassFade
 from cutlayer.tail.rare_classes import RareClassFade
 
 LABEL_WEIGHT = 0.25
@@ -63,16 +64,22 @@ def compute_replay_losses(
     )
     outputs = replay.add_owner_offsets(loss, outputs)
     teacher_outputs = replay.add_owner_offsets(loss, teacher_outputs)
+    fades = replay.owner_fades
+    if fades is not None and replay.is_teacher_stale is not None:
+        fades = fades * ~replay.is_teacher_stale
+    label_weights: Tensor | float = LABEL_WEIGHT
+    if isinstance(loss, CrossEntropyLoss) and fades is not None:
+        row_fade = ManyClassFade(loss, counts, fades.to(device))
+        label_weights = LABEL_WEIGHT * row_fade.compute_label_factors(outputs)
+        teacher_outputs = row_fade.scale_teacher_outputs(outputs, teacher_outputs)
+        fades = fades - row_fade.row_fades.cpu()
     distillation = loss.compute_distillation(outputs, teacher_outputs, targets, counts)
-    if isinstance(loss, BuiltinLoss) and replay.owner_fades is not None and class_fades is not None:
-        fades = replay.owner_fades.outer(class_fades)
-        if replay.is_teacher_stale is not None:
-            fades[replay.is_teacher_stale] = 0
-        fade = RareClassFade(loss, counts, fades.to(device) * (targets >= 0))
+    if isinstance(loss, BuiltinLoss) and fades is not None and class_fades is not None:
+        fade = RareClassFade(loss, counts, fades.outer(class_fades).to(device) * (targets >= 0))
         distillation = distillation + fade.compute_bound_losses(outputs, teacher_outputs)
         outputs = fade.fade_gradients(outputs)
     label_loss = loss.compute_soft_label_loss(outputs, targets, counts)
-    row_losses = distillation + LABEL_WEIGHT * label_loss
+    row_losses = distillation + label_weights * label_loss
     if replay.is_teacher_stale is not None:
         row_losses = torch.where(replay.is_teacher_stale.to(device), label_loss, row_losses)
     return row_losses
