@@ -8,6 +8,7 @@ Only its own training clears that, which the suspension prevents.
 **Cause.** The 4,096 samples after which a clinic is judged included those that the restore had rolled back.
 
 **Fix.** Each node notes the sample counts when it sees a restore, and counts from there.
+A first version omitted suspended clinics, and let a wiped server take an old restore for a new one.
 
 **Still open.** A node that restarts loses those counts. No stored record can replace them: a restore holds two version numbers, the ledger holds none,
 and the rows of the clinic are sealed again with the restored tail's version. A full fix needs a field in the restore's record, and so a new feature level.

@@ -163,37 +163,47 @@ async def test_old_loss_does_not_return_when_the_new_scoring_server_restarts(mon
 
 
 @pytest.mark.parametrize(
-    "has_restarted",
+    "event",
     [
-        False,
+        "none",
+        "suspension",
+        "catch-up",
         pytest.param(
-            True,
+            "restart",
             marks=pytest.mark.xfail(
                 strict=True, raises=AssertionError, reason="a restore stores no sample counts"
             ),
         ),
     ],
 )
-async def test_samples_before_a_restore_make_no_labels_suspect(monkeypatch, has_restarted):
+async def test_samples_before_a_restore_make_no_labels_suspect(monkeypatch, event):
     node = create_node(sample_count=9000)
     version = node.driver.version
     version.ledger["b"], version.clients["b"] = Mock(sample_count=9000), Mock(state="active")
     version.cache["b"] = Mock()
+    node.driver.get_status().unavailable_reason = "starting" if event == "catch-up" else ""
     monitor = forgetting.ForgettingMonitor(node)
 
     async def has_suspect_labels():
         node.on_evaluation(create_evaluation("a", skill=0.0))
         node.on_evaluation(create_evaluation("b", skill=0.8))
-        with monkeypatch.context() as patch, pytest.raises(InterruptedError):
-            patch.setattr(asyncio, "sleep", AsyncMock(side_effect=[None, InterruptedError]))
-            await monitor.run()
         return (await monitor.assess_clients(timeout=1))["a"].labels_suspect
 
+    def generate_updates():
+        yield
+        version.clients["a"].state = "suspended" if event == "suspension" else "active"
+        version.restores = (Restore(1, 5),)
+        yield
+        version.clients["a"].state = "active"
+        yield InterruptedError
+
     assert await has_suspect_labels()
-    version.restores = (Restore(1, 5),)
-    if has_restarted:
+    with monkeypatch.context() as patch, pytest.raises(InterruptedError):
+        patch.setattr(asyncio, "sleep", AsyncMock(side_effect=generate_updates()))
+        await monitor.run()
+    if event == "restart":
         monitor = forgetting.ForgettingMonitor(node)
-    assert not await has_suspect_labels()
+    assert await has_suspect_labels() == (event == "catch-up")  # That restore may be of any age.
     version.ledger["a"].sample_count += 4096
     assert await has_suspect_labels()
 

@@ -35,19 +35,20 @@ class ForgettingMonitor:
     def __init__(self, node: Node) -> None:
         self._node = node
         self._tracker = ScoreTracker(_get_sample_counts(node.driver.version))
-        self._restores = node.driver.version.restores
         self._counts_at_restore: dict[str, int] = {}
         node.on_evaluation = self._add_evaluation
         node.peers.register("scores", self._answer_scores)
 
     async def run(self) -> None:
-        has_caught_up = False
+        has_caught_up, restores = False, self._node.driver.version.restores
         for update_index in itertools.count():
             await asyncio.sleep(UPDATE_SECONDS)
             version = self._node.driver.version
-            if version.restores != self._restores:
-                self._restores = version.restores
-                self._counts_at_restore = _get_sample_counts(version)
+            if has_caught_up and version.restores != restores:
+                self._counts_at_restore = {
+                    name: entry.sample_count for name, entry in version.ledger.items()
+                }
+            restores = version.restores
             if not has_caught_up:  # The rows that a starting server learns of may be of any age.
                 self._tracker.skip_rows(_get_sample_counts(version))
                 has_caught_up = not self._node.driver.get_status().unavailable_reason
