@@ -108,6 +108,7 @@ class FakeNode:
             self.worker_view |= instruction.clients
         elif isinstance(instruction, PlanUpdate):
             self.draw_weights = instruction.plan.draw_weights
+            self.absent_clients = instruction.plan.absent_clients
         else:
             self.has_discarded_rows = True
 

@@ -378,3 +378,15 @@ async def test_merged_rows_update_the_plan_before_the_periodic_update(create_clu
     assert list(draw_weights) == ["a", "b"]
     assert publish_counts(a=2048, b=384) == draw_weights
     assert publish_counts(a=2176, b=384) != draw_weights
+
+
+async def test_periodic_update_sends_absent_clients_after_few_rows(create_cluster):
+    cluster = await create_cluster(1)
+    (node,) = cluster.nodes
+    ledger = {"a": LedgerEntry(step_id=64, sample_count=2048, batch_index=64)}
+    for joiner in {}, {"b": LedgerEntry(step_id=32, sample_count=128, batch_index=96)}:
+        number = cluster.version.number + 1
+        cluster.version = replace(cluster.version, number=number, ledger=ledger | joiner)
+        node.publish()
+    assert not node.absent_clients
+    await wait_until(lambda: node.absent_clients == {"a"})
