@@ -9,13 +9,15 @@ import itertools
 import os
 from pathlib import Path
 
+# Parallel test processes that each start a thread per core run many times slower.
+# NumPy reads the count at its import, and the rounding of its products depends on it.
+os.environ["OMP_NUM_THREADS"] = os.environ["OPENBLAS_NUM_THREADS"] = "1"
+
 import pytest
 import torch
 
 from cutlayer.model.layout import use_fixed_seed
 
-# Parallel test processes that each start a thread per core run many times slower.
-os.environ["OMP_NUM_THREADS"] = os.environ["OPENBLAS_NUM_THREADS"] = "1"
 torch.set_num_threads(1)
 
 
