@@ -183,6 +183,7 @@ def test_end_of_one_prediction_leaves_another_in_evaluation_mode():
         [None, None, "", "", "0", "0"],
         torch.tensor([math.nan] * 4 + [0, 0]),
         torch.tensor([0, 1, 2, 3, 4, 4], dtype=torch.float64) + 123_456_780,
+        torch.tensor([[math.nan]] * 4 + [[0], [0]]).numpy(),
     ],
 )
 def test_only_images_with_equal_ids_share_a_patient(patients):

@@ -232,9 +232,8 @@ def _compute_patient_keys(patients: Iterable[object]) -> NDArray[np.str_]:
     """An image whose ID is None, NaN or empty gets a key of its own."""
     keys = []
     for index, patient in enumerate(patients):
-        value = (
-            patient.tolist() if isinstance(patient, Tensor) else patient
-        )  # `str` would round it.
-        is_missing = str(value).strip() in ("", "None", "nan", "<NA>")
+        # `str` would round the values of an array.
+        value = patient.squeeze().tolist() if isinstance(patient, Tensor | np.ndarray) else patient
+        is_missing = str(value).strip() in ("", "b''", "None", "nan", "<NA>")
         keys.append(f"image {index}" if is_missing else f"patient {value}")
     return np.array(keys)
