@@ -13,3 +13,4 @@ Any other release is pinned at its first use, as documented. The same run now fi
 **Test.** `test_frozen_head_pins_an_earlier_release_only_at_its_first_use` in `tests/cli/clinic/test_releases.py`.
 
 **Cost.** A pin that exists stays, because a release's predictions never change. CHANGELOG.md says how to replace it.
+A clinic that never used an earlier release, and then loses steps in a `recover`, needs `finetune --release` for it.

@@ -37,3 +37,6 @@ if it has several films of the task's views without a study's UID. Many such row
 Repeated rows of which `--where` keeps one equal a preliminary and a final report. Rows that differ only in a plain `date`, or only in some of the visit's columns, equal a second reading or order.
 
 **Tests.** `tests/clinic/scans/test_shared_images.py`.
+
+**A third test** found that an anonymizer's UID for each file made ordinary tables lose up to all films, and that a lateral or damaged film hid its study.
+A common `AccessionNumber` now means one examination, and the headers of all files count. The test is `test_headers_of_all_files_count_the_studies`.

@@ -168,3 +168,27 @@ def test_unread_visit_with_ambiguous_columns_skips_the_directory(collect, header
 def test_excluded_visit_without_a_date_skips_the_directory(collect):
     rows = ["image,Edema,site", "two,1,north", "two,0,south"]
     assert_skipped(collect(rows, conditions=["site=north"]), "two")
+
+
+@pytest.mark.parametrize(
+    ("accession", "first_view", "sample_count"), [("A7", "PA", 2), ("", "LL", 0), ("0", "PA", 0)]
+)
+def test_headers_of_all_files_count_the_studies(
+    collect, tmp_path, accession, first_view, sample_count
+):
+    for index, view in enumerate((first_view, "PA")):
+        tags = {
+            "StudyInstanceUID": f"1.{index}",
+            "AccessionNumber": accession,
+            "ViewPosition": view,
+        }
+        write_dicom(tmp_path / f"images/studies/IM{index}.dcm", np.eye(8, dtype="u2"), **tags)
+    inventory = collect(["image,Date,Edema", "studies,2026-01-05,1", "studies,2026-02-09,"])
+    assert len(inventory.samples) == sample_count
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no known column tells them apart")
+@pytest.mark.parametrize(("header", "later"), [("Scan Date", "2026-02-09"), ("Date", "2026-01-05")])
+def test_unread_study_skips_a_directory_without_a_visit_column(collect, header, later):
+    rows = [f"image,{header},Edema", "studies,2026-01-05,1", f"studies,{later},"]
+    assert_skipped(collect(rows), "studies")

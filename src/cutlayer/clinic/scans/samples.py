@@ -20,6 +20,7 @@ from cutlayer.clinic.scans.patients import (
     PatientIds,
     assign_patients,
     find_ambiguous_id,
+    is_valid_id,
     normalize_patient_id,
 )
 from cutlayer.clinic.scans.problems import OtherExportError, Problem, RowError
@@ -101,7 +102,7 @@ def collect_samples(
     )
     stated_views, view_problems = _list_stated_views(label_file, matches, headers)
     other_views, view_notes = label_file.views.find_excluded(stated_views)
-    matches = _remove_files(matches, other_views)
+    all_matches, matches = matches, _remove_files(matches, other_views)
     rows_by_name, problems = _group_rows(label_file, matches, view_problems)
     rows = _select_one_row_per_image(label_file, rows_by_name, problems, notes)
     cached_names = cache.list_file_names()
@@ -115,7 +116,7 @@ def collect_samples(
             file_problems[name] = Problem(row.number, image.reason, message)
         else:
             images[name] = image
-    for name, message in _find_files_of_several_visits(label_file, matches, headers, images):
+    for name, message in _find_files_of_several_visits(label_file, all_matches, headers, images):
         file_problems[name] = Problem(rows[name].number, "conflicting_rows", message)
     images = {name: image for name, image in images.items() if name not in file_problems}
     stated_ids = [PatientIds(rows[name].patient, images[name].patient) for name in images]
@@ -189,10 +190,18 @@ def _find_files_of_several_visits(
 ) -> Iterator[tuple[str, str]]:
     """Yield the name and a message for each film that may get the label of another visit."""
     for cell, conflict in label_file.visit_conflicts.items():
-        names = [name for name in _list_names(matches.get(cell, [])) if name in decoded_names]
-        study_uids = {headers[name].identifiers.get("StudyInstanceUID", "") for name in names}
-        may_be_several_studies = "" in study_uids and len(names) > 1
-        if len(study_uids - {""}) > 1 or (conflict.is_explicit and may_be_several_studies):
+        identifiers = {
+            name: headers[name].identifiers for name in _list_names(matches.get(cell, []))
+        }
+        accessions = {each.get("AccessionNumber", "") for each in identifiers.values()}
+        if len(accessions) == 1 and is_valid_id(accessions.pop().lstrip("0")):
+            continue  # An anonymizer can give each file of one study its own UID.
+        study_uids = {name: each.get("StudyInstanceUID", "") for name, each in identifiers.items()}
+        names = [name for name in study_uids if name in decoded_names]
+        may_be_several_studies = len(names) > 1 and not all(study_uids[name] for name in names)
+        if len(set(study_uids.values()) - {""}) > 1 or (
+            conflict.is_explicit and may_be_several_studies
+        ):
             for name in names:
                 message = (
                     f"row {conflict.row_number} may give image {name!r} another label or none, "
