@@ -1,4 +1,4 @@
-"""The default wire format's errors against float32, for a pretrained model on real images.
+"""The errors of int4 against float32, for a pretrained model on real images.
 
 Run `python -m experiments.wire_error MODEL LAYER CLASS_DIRECTORY...`, with a directory of PNG files
 for each class. The classifier is first fitted on other images, so that its logits are informative.
