@@ -45,6 +45,7 @@ Each `bug-SYMPTOM.md` records one bug of 0.5.0 or of its fixes: who found it, it
 - [direct-convolution](direct-convolution.md): A faster convolution kernel, and why it was removed.
 - [sample-budget](sample-budget.md): A sample's CPU time by stage, cache misses, float32, and the dense load's latency.
 - [step-path](step-path.md): The CPU time outside the passes, and the throughput of 0.5.0.
+- [tail-comparison](tail-comparison.md): Comparing a worker's passes with the export.
 - [kernel-cache](kernel-cache.md): Surviving a damaged cache of compiled kernels.
 - [gpu](gpu.md): Copies and synchronizations on a GPU, and the design of one device process.
 - [cuda-errors](cuda-errors.md): Telling a device's failure from an invalid batch.

@@ -11,7 +11,7 @@ The checker required no progress during a fault.
 `hang-worker`, `hang-cache` and `hang-etcd` stop a process and never continue it, so the node has to
 replace it. `hang-node` lasts 15 s. The checker reports a client that goes 10 s without a final answer.
 
-**Wrong guess: that is enough to find the known bug.** On the servers of 0.4.0 it found nothing. Every
+**Wrong guess: that is enough to find that hang.** On the servers of 0.4.0 it found nothing. Every
 call had a timeout of 2.5 s, and a call that times out moves to another server. `cutlayer train` has no
 timeout. Every fifth client now has one of 60 s.
 

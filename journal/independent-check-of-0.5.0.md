@@ -2,7 +2,7 @@
 
 ## Problem
 
-Each fix of a fault in 0.4.0 had been tried by its author alone. This check ran the outside reviewers'
+Each fix of a fault in 0.4.0 had been tried by its author alone. This check ran the faults' independent
 reproductions against all fixes together, on one busy 32-core virtual machine, and then went through
 what the authors had left open. The scripts are not part of this repository.
 
@@ -490,7 +490,7 @@ Both were false alarms of the forgetting warning, found by reading. Each has a t
   and no faster with scoring between them. Steps took 0.62 to 0.89 s after a pause of 1 s, and 0.75 to 1.33 s while the idle worker scored.
 - By reading: replay never reads a held-out row, as itself or as a partner. A node drops a leaver's evaluation and blame within a second, and
   the keys that a scorer holds end with its worker.
-- The reviewers' fixes had no fault: 85fa2a2, 888a89a, 70c7cda, 6bc7e60, 12ea5bd, 6276363, 21fadc8, 4aa1f9b, 7943451, 1af29d4, d95c0db and 058029d.
+- The fixes from the reviews had no fault: 85fa2a2, 888a89a, 70c7cda, 6bc7e60, 12ea5bd, 6276363, 21fadc8, 4aa1f9b, 7943451, 1af29d4, d95c0db and 058029d.
   I suspected that 058029d could acknowledge a delta that a killed process had not synced, but `Chain` trusts no file that it finds at its start.
 
 ### What remains

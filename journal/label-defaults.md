@@ -67,7 +67,7 @@ label file states its view.
 
 ## An independent check
 
-A reviewer who had not written these changes found more inputs of each kind. Each has a test.
+A model that had not written these changes found more inputs of each kind. Each has a test.
 
 | Input | Before | Now |
 |---|---|---|

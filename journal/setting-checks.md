@@ -47,7 +47,7 @@ whether any such client exists. `configure` names the keys that need 0.4.0; that
 
 ## An independent check
 
-A reviewer sent mistyped values for every tunable key while a clinic of 0.4.0 and one of this release
+An independent test, run by a model, sent mistyped values for every tunable key while a clinic of 0.4.0 and one of this release
 trained. Neither stopped, but these harmful changes were committed without confirmation, and now need it:
 
 - `merge.learning_rate=1e-2` from the default. One wrong digit is exactly tenfold, and the rule said "more than".
