@@ -185,6 +185,8 @@ def test_headers_of_all_files_count_the_studies(
         write_dicom(tmp_path / f"images/studies/IM{index}.dcm", np.eye(8, dtype="u2"), **tags)
     inventory = collect(["image,Date,Edema", "studies,2026-01-05,1", "studies,2026-02-09,"])
     assert len(inventory.samples) == sample_count
+    rows = ["image,StudyDate,Edema", "studies,2026-01-05,1", "studies,2026-02-09,"]
+    assert_skipped(collect(rows), "studies")  # An anonymizer can also write one constant accession.
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="no known column tells them apart")

@@ -194,7 +194,11 @@ def _find_files_of_several_visits(
             name: headers[name].identifiers for name in _list_names(matches.get(cell, []))
         }
         accessions = {each.get("AccessionNumber", "") for each in identifiers.values()}
-        if len(accessions) == 1 and is_valid_id(accessions.pop().lstrip("0")):
+        if (
+            not conflict.is_explicit
+            and len(accessions) == 1
+            and is_valid_id(accessions.pop().lstrip("0"))
+        ):
             continue  # An anonymizer can give each file of one study its own UID.
         study_uids = {name: each.get("StudyInstanceUID", "") for name, each in identifiers.items()}
         names = [name for name in study_uids if name in decoded_names]
