@@ -253,6 +253,7 @@ def find_violations(case_name):
 
 
 @pytest.mark.parametrize("case_name", CASES)
+@pytest.mark.timeout(900)  # The ViT computes for minutes on one thread.
 def test_commands_compute_the_function_of_plain_pytorch(case_name):
     assert not find_violations(case_name)
 
