@@ -14,3 +14,6 @@ In a rerun, `predict` named the finding in 42 films before and after.
 **Cost.** The file has one tail name, so `predict` names that of the latest fit for a kept threshold too.
 
 **Tests.** `test_evaluate_keeps_the_threshold_of_a_finding_that_it_cannot_fit` and `test_earlier_images_count_as_fitted_only_while_a_threshold_of_theirs_is_kept`.
+
+**Failed attempt.** Keeping the value for any overlap. In a second test, the fitted images of a sliding table grew until `evaluate` fitted nothing.
+One set must now contain the other; `test_fitted_images_of_a_sliding_table_do_not_accumulate` checks it.

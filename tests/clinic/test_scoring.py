@@ -96,8 +96,14 @@ def test_single_label_task_scores_each_class_against_the_others():
 
 def test_earlier_images_count_as_fitted_only_while_a_threshold_of_theirs_is_kept():
     earlier = Thresholds((0.1, 0.2, None), frozenset({1, 2}), "version 1")
-    partial = Thresholds((0.3, None, None), frozenset({2, 3}), "version 2")
+    partial = Thresholds((0.3, None, None), frozenset({2}), "version 2")
     complete = Thresholds((0.3, 0.4, None), frozenset({2, 3}), "version 2")
-    expected = Thresholds((0.3, 0.2, None), frozenset({1, 2, 3}), "version 2")
+    expected = Thresholds((0.3, 0.2, None), frozenset({1, 2}), "version 2")
     assert partial.fill_missing_values(earlier) == expected
     assert complete.fill_missing_values(earlier) == complete
+
+
+def test_fitted_images_of_a_sliding_table_do_not_accumulate():
+    earlier = Thresholds((0.1, 0.2), frozenset({1, 2}), "version 1")
+    later = Thresholds((0.3, None), frozenset({2, 3}), "version 2")
+    assert later.fill_missing_values(earlier) == later

@@ -35,12 +35,17 @@ class Thresholds(msgspec.Struct, frozen=True):
         return any(int(number) > version for number in re.findall(r"\d+", self.tail))
 
     def fill_missing_values(self, earlier: "Thresholds") -> "Thresholds":
-        """Replace each None by the value of `earlier`, whose images then count as fitted too."""
+        """Replace each None by the value of `earlier`, whose images then count as fitted too.
+
+        One set of images must contain the other. Otherwise their union would grow with each call,
+        until no table has the half of it that a new fit needs.
+        """
         pairs = zip(self.values, earlier.values, strict=True)
         values = tuple(earlier_value if value is None else value for value, earlier_value in pairs)
-        if values == self.values:
+        image_ids = self.image_ids | earlier.image_ids
+        if values == self.values or image_ids not in (self.image_ids, earlier.image_ids):
             return self
-        return Thresholds(values, self.image_ids | earlier.image_ids, self.tail)
+        return Thresholds(values, image_ids, self.tail)
 
 
 def complete_thresholds(
