@@ -117,7 +117,6 @@ def test_new_head_with_a_larger_holdout_scores_no_patient_that_trained_the_tail(
     assert clinic.list_scored_names() == held_out
 
 
-@pytest.mark.xfail(strict=True, reason="a row that is left out links no image to its patient")
 def test_trained_image_in_an_excluded_row_reveals_its_patient(clinic):
     clinic.write_labels(40)
     clinic.train(1, "--holdout", 0)
@@ -129,6 +128,28 @@ def test_trained_image_in_an_excluded_row_reveals_its_patient(clinic):
 
 
 @pytest.mark.xfail(strict=True, reason="the ledger counts samples, and the schedule is lost")
+def test_lost_schedule_continues_the_epochs_of_a_grown_set(clinic):
+    clinic.write_labels(40)
+    clinic.train(2, "--holdout", 0)
+    clinic.write_labels()
+    clinic.train(3, "--holdout", 0)
+    shutil.rmtree(clinic.state / "training")
+    assert clinic.train(4, "--holdout", 0)["trained_samples"] == 80
+
+
+def test_schedule_of_another_client_is_not_imported(clinic, cluster, client_name):
+    clinic.write_labels(40)
+    clinic.train(2, "--holdout", 0)
+    head_path = clinic.state / "training/head.safetensors"
+    invitation = run("invite", f"{client_name}-2", "--admin", cluster.admin_directory)
+    clinic.state = clinic.images.with_name("other-state")
+    run("join", invitation.stdout.strip(), "--state", clinic.state)
+    clinic.write_labels()
+    clinic.train(1, "--holdout", 0)
+    shutil.rmtree(clinic.state / "training")
+    assert clinic.train(2, "--holdout", 0, "--head-weights", head_path)["trained_samples"] == 80
+
+
 def test_new_state_directory_continues_the_epochs_of_a_grown_set(clinic, cluster, client_name):
     clinic.write_labels(40)
     clinic.train(2, "--holdout", 0)

@@ -186,6 +186,12 @@ def test_serial_number_of_another_export_is_no_match(images, collect, name, cell
         ("E:/export-2026-01", "scans 2026-03", False),
         ("E:/export1/DICOM", "export2/DICOM", False),
         ("E:/cd1/DICOM", "cd2/DICOM", False),
+        pytest.param(
+            "E:\\CD 1\\DICOM",
+            "cd2/DICOM",
+            False,
+            marks=pytest.mark.xfail(strict=True, reason="the names differ in more than a number"),
+        ),
         ("E:/pacs_DVD 1/DICOM", "pacs_DVD 2/DICOM", False),
         ("E:/cd1/DICOM", "cd01/DICOM", True),
         ("/home/abcd1/DICOM", "abcd2/DICOM", True),
@@ -455,6 +461,29 @@ def test_study_keeps_its_side_when_its_lateral_film_is_left_out(tmp_path, images
     trained_ids = set(record.identify_samples(training))
     _, new_held_out = record.split_samples(collect(*lines).samples, 0.3, trained_ids, save=True)
     assert [s.name for s in new_held_out] == [s.name for s in held_out if "frontal" in s.name]
+
+
+@pytest.mark.parametrize(
+    ("row", "expected_patients"),
+    [
+        ("old.png,Edema,P1,LATERAL,a", ["P2"]),
+        ("old.png,Edema,p1,PA,b", ["P2"]),
+        ("old.png,,P1,PA,a", ["P2"]),
+        ("untrained.png,Edema,P1,LATERAL,a", ["P1", "P2"]),
+        ("missing.png,Edema,P1,PA,b", ["P1", "P2"]),
+        ("broken.png,Edema,P1,PA,b", ["P1", "P2"]),
+    ],
+)
+def test_unused_row_reveals_a_trained_patient(tmp_path, images, collect, row, expected_patients):
+    for index, name in enumerate(["old", "untrained", "first", "second"]):
+        write_png(images / f"{name}.png", index)
+    (images / "broken.png").write_bytes(b"no image")
+    record, trained = TrainingRecord(tmp_path), collect("image,label", "old.png,Edema").samples
+    record.split_samples(trained, 0, set(), save=True)
+    lines = ["image,label,patient,view,site", "first.png,Edema,P1,PA,a", "second.png,Edema,P2,PA,a"]
+    inventory = collect(*lines, row, views=["PA"], conditions=["site=a"])
+    scored = record.select_scorable_samples(inventory, set(record.identify_samples(trained)))
+    assert [sample.patient for sample in scored] == expected_patients
 
 
 def test_view_column_is_recognized_by_its_cells(read):

@@ -81,7 +81,7 @@ class _Finetuning:
                 thresholds=None if self.epochs else header.thresholds,
             )
             # A low score reveals a tail that belongs to another network.
-            if held_out := select_scored_samples(state, inventory.samples, header.trained_ids):
+            if held_out := select_scored_samples(state, inventory, header.trained_ids):
                 predicted = PredictedSamples(create_classifier(header), held_out, cache)
                 header = replace(header, thresholds=header.thresholds or predicted.fit_thresholds())
                 click.echo("On the held-out patients:")

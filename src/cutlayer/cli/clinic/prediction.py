@@ -107,7 +107,7 @@ def evaluate_command(
                     "again if that record has since been completed, or pass a separate test set "
                     "with --all"
                 )
-            samples = TrainingRecord(state).select_untrained(samples, opened.trained_ids)
+            samples = TrainingRecord(state).select_scorable_samples(inventory, opened.trained_ids)
             skipped_count = len(inventory.samples) - len(samples)
             click.echo(f"{skipped_count} images of training patients are left out", err=True)
             if CheckpointStore(state).is_record_incomplete():

@@ -21,9 +21,9 @@ from cutlayer.client.client import Client
 from cutlayer.clinic.checkpoint import CheckpointStore, load_initial_head
 from cutlayer.clinic.head_rules import OptimizerName, choose_head_optimizer
 from cutlayer.clinic.scans.dataset import ScanDataset
-from cutlayer.clinic.scans.head_import import import_head_record
+from cutlayer.clinic.scans.head_import import import_head_record, import_schedule
 from cutlayer.clinic.scans.preview import render_preview
-from cutlayer.clinic.scans.samples import Sample
+from cutlayer.clinic.scans.samples import Inventory, Sample
 from cutlayer.clinic.scans.training_record import TrainingRecord, UnknownTrainingSetError
 from cutlayer.clinic.task_description import TaskDescription
 from cutlayer.clinic.task_download import fetch_description
@@ -161,6 +161,8 @@ def train_command(
             optimizer = optimizer or choose_head_optimizer(head_module)
         import_head_record(state, head_weights)
         store.compare_with_ledger(session)
+        if head_weights:
+            import_schedule(state, head_weights, session)
         if augment is None:
             augment = description.clinic.augment
         _tune_process_for(head_module)
@@ -180,7 +182,7 @@ def train_command(
             sample_ids = TrainingRecord(state).identify_samples(samples)
             # A held-out patient can have a copy of a training image.
             trained_ids = store.read_trained_ids().union(sample_ids)
-            held_out = select_scored_samples(state, inventory.samples, trained_ids)
+            held_out = select_scored_samples(state, inventory, trained_ids)
             if validate and held_out and report_scores:
                 click.echo(_REPORT_NOTICE, err=True)
             validator = Validator(
@@ -256,11 +258,11 @@ def split_samples(
 
 
 def select_scored_samples(
-    state: Path, samples: list[Sample], trained_ids: frozenset[int]
+    state: Path, inventory: Inventory, trained_ids: frozenset[int]
 ) -> list[Sample]:
     """Return the untrained patients' samples. If they are unknown, say why and return none."""
     try:
-        return TrainingRecord(state).select_untrained(samples, trained_ids)
+        return TrainingRecord(state).select_scorable_samples(inventory, trained_ids)
     except UnknownTrainingSetError as error:
         click.echo(f"Nothing is scored, because {error}", err=True)
         return []

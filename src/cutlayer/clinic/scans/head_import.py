@@ -1,13 +1,16 @@
-"""Carries the record of the trained patients along with a head from `--head-weights`."""
+"""Carries the record of the trained patients and epochs along with a head from `--head-weights`."""
 
 from pathlib import Path
 
 import msgspec
 
+from cutlayer.client.state import StateDirectory
 from cutlayer.clinic.checkpoint import CheckpointStore, HeadOrigin
 from cutlayer.clinic.scans.training_record import TrainingRecord
 from cutlayer.clinic.tensor_file import decode_tensor_file, is_tensor_file
 from cutlayer.model.safetensors_file import read_safetensors
+from cutlayer.protocol.api import SessionReply
+from cutlayer.protocol.errors import CutlayerError
 from cutlayer.protocol.public_files import compute_file_digest
 
 
@@ -36,6 +39,31 @@ def import_head_record(state_directory: Path, head_weights: Path | None) -> None
         )
         if origin != stored:
             store.save_origin(origin)
+
+
+def import_schedule(state_directory: Path, head_weights: Path, session: SessionReply) -> None:
+    """Give a new state directory the schedule of `head_weights`, if it planned this ledger."""
+    source = StateDirectory(head_weights.resolve().parent.parent)
+    if not _is_same_client(source, state_directory) or source.direct_steps_file.exists():
+        return
+    store = CheckpointStore(state_directory)
+    with store.lock():
+        if (
+            store.read_schedule() is None
+            and (schedule := CheckpointStore(source.path).read_schedule())
+            and schedule.known_ids <= store.read_origin().trained_ids
+            and schedule.recovery_number == session.recovery_number
+            and 0 < session.sample_count <= (schedule.max_sample_count or 0)
+        ):
+            store.save_schedule(schedule)
+
+
+def _is_same_client(source: StateDirectory, state_directory: Path) -> bool:
+    try:
+        configs = source.read_config(), StateDirectory(state_directory).read_config()
+    except (CutlayerError, OSError):
+        return False
+    return len({(config.name, config.server_ca_fingerprint) for config in configs}) == 1
 
 
 def _import_origin(state_directory: Path, path: Path) -> HeadOrigin:

@@ -81,6 +81,7 @@ class LabelFile:
     `excluded_views` maps an image cell to the views outside the task's that any of its rows states.
     `continued_views` has those of its continuation rows, which describe further films.
     `formula_errors` maps an image cell to the message for an uncalculated formula in its row.
+    `patient_cells` has the image cell and the patient cell of every row, unselected ones included.
     """
 
     rows: list[LabelRow]
@@ -93,6 +94,7 @@ class LabelFile:
     excluded_views: Mapping[str, set[str]]
     continued_views: Mapping[str, set[str]]
     formula_errors: Mapping[str, str]
+    patient_cells: Sequence[tuple[str, str]]
     visit_conflicts: dict[str, VisitConflict] = field(default_factory=dict)
 
     @property

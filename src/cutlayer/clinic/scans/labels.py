@@ -91,6 +91,10 @@ def _parse_table(
         excluded_views=_list_excluded_views(roles, expanded, own_numbers, views),
         continued_views=_list_excluded_views(roles, expanded, continued_numbers, views),
         formula_errors=errors_by_image,
+        patient_cells=[
+            (roles.get_cell(cells, "image"), roles.get_cell(cells, "patient"))
+            for cells in expanded.rows.values()
+        ],
     )
     shared_images = find_shared_image_cells(expanded, parser)
     for number, cells in table.rows.items():

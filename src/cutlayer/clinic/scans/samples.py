@@ -1,8 +1,9 @@
 """The join of label rows with image files, and the split by patient."""
 
+import functools
 from collections import Counter, defaultdict
-from collections.abc import Collection, Container, Iterator, Mapping, Sequence
-from dataclasses import dataclass
+from collections.abc import Callable, Collection, Container, Iterator, Mapping, Sequence
+from dataclasses import dataclass, field
 from pathlib import Path
 
 import xxhash
@@ -67,13 +68,18 @@ class Sample:
 
 @dataclass(frozen=True)
 class Inventory:
-    """The usable samples, and everything that was skipped."""
+    """The usable samples, and everything that was skipped.
+
+    `load_unused_images` returns the other images of the given samples' patients. It needs the
+    open ImageCache.
+    """
 
     samples: list[Sample]
     problems: list[Problem]
     unlisted_file_count: int
     notes: list[str]
     listed_images: list[ListedImage]
+    load_unused_images: Callable[[Sequence[Sample]], list[Sample]] = field(compare=False)
 
     def count_skipped(self) -> dict[str, int]:
         """Count the skipped rows by reason, and the files that no valid row names."""
@@ -149,7 +155,44 @@ def collect_samples(
         len(directory.paths) - len(rows_by_name) - len(other_views),
         notes,
         _list_images(label_file, matches, images, problems, file_problems),
+        functools.partial(_load_unused_images, label_file, directory, cache, images),
     )
+
+
+def _load_unused_images(
+    label_file: LabelFile,
+    directory: ImageDirectory,
+    cache: ImageCache,
+    usable_names: Container[str],
+    samples: Sequence[Sample],
+) -> list[Sample]:
+    """Return the files outside `usable_names` that any row gives a patient of `samples`.
+
+    Their labels are empty. They are matched separately, so they affect no usable sample.
+    """
+    patient_ids = {normalize_patient_id(sample.patient) for sample in samples if sample.patient}
+    pairs = [
+        (cell, patient)
+        for cell, patient in label_file.patient_cells
+        if cell and is_valid_id(patient) and normalize_patient_id(patient) in patient_ids
+    ]
+    cells = {row.image for row in label_file.rows} | {cell for cell, _ in pairs}
+    try:
+        matches, _ = match_images(cells, label_file.image_header, directory, cache)
+    except ConfigurationError:
+        return []  # Rows of another archive can make the column ambiguous.
+    files = {
+        (name, directory.paths[name], patient)
+        for cell, patient in pairs
+        for name in _list_names(matches[cell])
+        if name not in usable_names
+    }
+    images = cache.update(sorted({path for _, path, _ in files}))
+    return [
+        Sample(name, path, (), image.digest, patient)
+        for name, path, patient in files
+        if isinstance(image := images[path], CachedImage)
+    ]
 
 
 def _list_stated_views(

@@ -15,7 +15,7 @@ import msgspec
 from cutlayer.clinic.checkpoint import CheckpointStore
 from cutlayer.clinic.scans.image_digests import ImageDigests
 from cutlayer.clinic.scans.patients import normalize_patient_id
-from cutlayer.clinic.scans.samples import Sample, split_by_patient
+from cutlayer.clinic.scans.samples import Inventory, Sample, split_by_patient
 from cutlayer.clinic.schedule import compute_sample_id, compute_sample_ids
 from cutlayer.clinic.tensor_file import read_tensor_file, write_tensor_file
 from cutlayer.protocol.errors import ConfigurationError
@@ -227,6 +227,17 @@ class TrainingRecord:
             if not stored.held_out_ids.isdisjoint(_compute_ids(sample) | _compute_key_ids(sample))
         }
         return [sample for sample in untrained if sample.group in held_out_groups]
+
+    def select_scorable_samples(self, inventory: Inventory, trained_ids: Set[int]) -> list[Sample]:
+        """Like `select_untrained`, but a skipped or unselected row reveals a patient too."""
+        samples = inventory.samples
+        untrained = self.select_untrained(samples, trained_ids)
+        listed_ids = set(compute_sample_ids(sample.key for sample in samples))
+        if trained_ids <= listed_ids and not self._store.is_record_incomplete():
+            return untrained
+        images = [*samples, *inventory.load_unused_images(untrained)]
+        groups = {image.group for image in self.select_untrained(images, trained_ids)}
+        return [sample for sample in untrained if sample.group in groups]
 
     def import_record(self, state_directory: Path) -> None:
         """Add the record of another state directory, whose head this one continues."""
