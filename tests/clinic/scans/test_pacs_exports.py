@@ -486,6 +486,17 @@ def test_unused_row_reveals_a_trained_patient(tmp_path, images, collect, row, ex
     assert [sample.patient for sample in scored] == expected_patients
 
 
+@pytest.mark.xfail(strict=True, reason="a sample ID needs the pixels of its file")
+def test_deleted_file_reveals_a_trained_patient(tmp_path, images, collect):
+    write_png(images / "old.png", 0)
+    write_png(images / "new.png", 1)
+    record, trained = TrainingRecord(tmp_path), collect("image,label", "old.png,Edema").samples
+    record.split_samples(trained, 0, set(), save=True)
+    (images / "old.png").unlink()
+    inventory = collect("image,label,patient", "old.png,Edema,P1", "new.png,Edema,P1")
+    assert not record.select_scorable_samples(inventory, set(record.identify_samples(trained)))
+
+
 def test_view_column_is_recognized_by_its_cells(read):
     lines = ["image,label,Aufnahme,side", "a,normal,Thorax p.a.,L", "b,normal,Thorax lat.,R"]
     assert list(get_row_labels(read(*lines))) == ["a"]
