@@ -52,7 +52,13 @@ These runs used one running server and seeds that no tuning did. *Images* are Fa
 
 With its log frequencies added, the absent clinic of the first four rows lost 0.9 to 2.3 points instead of 10.7 to 13.7.
 
-**Cost.** None showed on a running server. In the emulation of teaching on images, with a scale of up to 1.4, that score rose from 40 to 62 instead of 65.
+**An independent test, run by a model,** compared 32 pairs on running servers. A sole absent clinic that had stopped after 1,500 to 2,500 samples ended 1.7 to 14.3 points lower with the fade, in all six pairs,
+because its stored outputs were much worse than its labels. So the fade needs 4,096 samples. Two of those runs then ended at 78.5 and 60.7, against 65.0 and 54.9.
+Above that count, the fade ended better in 13 of 16 pairs, with differences from -2.2 to 10.4 points.
+
+**Cost.** In that test, a joiner with shuffled labels was suspended in 3 of 8 runs instead of 6, at a similar mean harm (5.5 points against 6.7); `status` named each one.
+A weakly trained absent clinic with 32 or 100 classes was wrongly called suspect in three more pairs, before the minimum of samples existed. One honest joiner ended 1.6 points lower.
+In the emulation of teaching on images, with a scale of up to 1.4, that score rose from 40 to 62 instead of 65.
 
 ## What remains
 

@@ -10,12 +10,14 @@ CLASS_COUNT = 12
 TEACHER_OUTPUTS = torch.tensor([[5.0, 2] + [0] * (CLASS_COUNT - 2)])
 
 
-def compute_gradient(outputs, trained_count=11, owner_fade=1.0, is_stale=False, class_fade=0.0):
+def compute_gradient(
+    outputs, trained_count=11, owner_fade=1.0, is_stale=False, class_fade=0.0, max_count=2000
+):
     """Return the gradient of a mix of classes 0 and 1, whose owner has `trained_count` classes."""
     outputs = outputs.clone().requires_grad_()
     targets, counts = torch.zeros(2, 1, CLASS_COUNT)
     targets[:, :2] = 0.5
-    counts[:, :trained_count] = 1000 // torch.arange(1, trained_count + 1)
+    counts[:, :trained_count] = max_count // torch.arange(1, trained_count + 1)
     replay = ReplayBatch(
         None,
         TEACHER_OUTPUTS,
@@ -55,3 +57,8 @@ def test_neither_distillation_nor_the_bound_opposes_a_moderate_gain_in_confidenc
 @pytest.mark.parametrize(("scale", "expected_sign"), [(0, -1), (0.5, -1), (3, 1)])
 def test_distillation_opposes_a_loss_or_a_large_gain_of_confidence(scale, expected_sign):
     assert expected_sign * compute_gradient(scale * TEACHER_OUTPUTS)[0] > 0.1
+
+
+def test_owner_with_few_samples_keeps_its_label_term():
+    original = compute_gradient(TEACHER_OUTPUTS, owner_fade=0.0, max_count=1000)
+    torch.testing.assert_close(compute_gradient(TEACHER_OUTPUTS, max_count=1000), original)

@@ -11,6 +11,8 @@ from cutlayer.model.losses import CrossEntropyLoss
 
 MIN_CLASS_COUNT = 11
 """An owner with fewer classes has a `RareClassFade` instead."""
+MIN_SAMPLE_COUNT = 4096
+"""So has one with fewer samples, whose stored outputs can be much worse than its labels."""
 MAX_TEACHER_SCALE = 1.5
 """A larger factor amplifies the errors of a young tail, which slows later clients."""
 
@@ -23,6 +25,7 @@ class ManyClassFade:
         self._label_counts = label_counts
         self._is_trained = label_counts > 0
         self.row_fades = owner_fades * (self._is_trained.sum(dim=1) >= MIN_CLASS_COUNT)
+        self.row_fades *= label_counts.sum(dim=1) >= MIN_SAMPLE_COUNT
 
     def compute_label_factors(self, outputs: Tensor) -> Tensor:
         """A row that is given a class that its owner lacks keeps 1: distillation masks that one."""
