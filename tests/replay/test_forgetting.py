@@ -171,3 +171,9 @@ def test_a_resumed_client_is_not_blamed_for_its_earlier_rows():
 def test_a_loss_that_memorized_rows_understate_is_flagged():
     """Held-out rows lost about 12 points while unseen films lost 25 to 45."""
     assert any(each.forgotten for each in assess_findings(6, 20, [0.12, 0, 0], seed=0))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an unknown skill counts as 0")
+def test_small_stopped_client_without_a_label_skill_is_flagged():
+    evaluation = create_evaluation("a", lost_count=30, skill=None, sample_count=1000)
+    assert assess_clients([ScoreReport({"a": evaluation})], {"a": 1000})["a"].forgotten

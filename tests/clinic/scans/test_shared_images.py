@@ -185,7 +185,8 @@ def test_headers_of_all_files_count_the_studies(
         write_dicom(tmp_path / f"images/studies/IM{index}.dcm", np.eye(8, dtype="u2"), **tags)
     inventory = collect(["image,Date,Edema", "studies,2026-01-05,1", "studies,2026-02-09,"])
     assert len(inventory.samples) == sample_count
-    rows = ["image,StudyDate,Edema", "studies,2026-01-05,1", "studies,2026-02-09,"]
+    rows = ["studies,,2026-01-05,1", "studies,,2026-02-09,"]
+    rows.insert(0, "image,AccessionNumber,StudyDate,Edema")
     assert_skipped(collect(rows), "studies")  # An anonymizer can also write one constant accession.
 
 
@@ -194,3 +195,12 @@ def test_headers_of_all_files_count_the_studies(
 def test_unread_study_skips_a_directory_without_a_visit_column(collect, header, later):
     rows = [f"image,{header},Edema", "studies,2026-01-05,1", f"studies,{later},"]
     assert_skipped(collect(rows), "studies")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an equal accession means one visit")
+def test_unread_study_skips_a_directory_with_a_constant_accession_in_the_table(collect, tmp_path):
+    for index in range(2):
+        tags = {"StudyInstanceUID": f"1.{index}", "AccessionNumber": "A7", "ViewPosition": "PA"}
+        write_dicom(tmp_path / f"images/studies/IM{index}.dcm", np.eye(8, dtype="u2"), **tags)
+    rows = ["studies,A7,2026-01-05,1", "studies,A7,2026-02-09,"]
+    assert_skipped(collect(["image,AccessionNumber,StudyDate,Edema", *rows]), "studies")

@@ -31,6 +31,7 @@ def find_visit_conflicts(
         column
         for column, header in enumerate(headers)
         if header in ("date", "visit") or EXAMINATION_HEADER.fullmatch(header)
+        if any(is_valid_id("".join(cells[column : column + 1])) for cells in expanded.rows.values())
     ]
     visit_columns = [i for i in columns if not _AMBIGUOUS_HEADER.fullmatch(headers[i])]
     labelled_rows = {
