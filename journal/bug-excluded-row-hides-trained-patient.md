@@ -17,3 +17,6 @@ and leave out those with a trained one. That covers skipped rows too. The match 
 **What remains.** Nothing links the image to its patient if its row or its file is gone, or if those patients' unused rows make the image column ambiguous.
 
 **Tests.** `test_trained_image_in_an_excluded_row_reveals_its_patient` and `test_unused_row_reveals_a_trained_patient`. `test_deleted_file_reveals_a_trained_patient` is a strict expected failure.
+
+**A test of the fix, run by a model,** found that a viewer's logo in every excluded directory made all patients count as trained. An image of several patients now reveals none.
+Another site's excluded rows that reuse both file names and patient numbers still remove those patients from the score, since the table gives them a trained file.

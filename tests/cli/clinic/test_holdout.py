@@ -127,6 +127,16 @@ def test_trained_image_in_an_excluded_row_reveals_its_patient(clinic):
     assert run_json("evaluate", *clinic.options, "--where", "site=1")["sample_count"] == 20
 
 
+def test_trained_image_in_the_excluded_rows_of_several_patients_reveals_none(clinic):
+    clinic.write_labels(40)
+    clinic.train(1, "--holdout", 0)
+    lines, logo_row = ["image,label,patient,type"], ",".join(clinic.rows[0])
+    for index, row in enumerate(clinic.rows[40:]):
+        lines += [f"{','.join(row)},P{index},film", f"{logo_row},P{index},logo"]
+    clinic.labels.write_text("\n".join(lines))
+    assert run_json("evaluate", *clinic.options, "--where", "type=film")["sample_count"] == 40
+
+
 @pytest.mark.xfail(strict=True, reason="the ledger counts samples, and the schedule is lost")
 def test_lost_schedule_continues_the_epochs_of_a_grown_set(clinic):
     clinic.write_labels(40)

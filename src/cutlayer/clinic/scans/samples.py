@@ -188,11 +188,14 @@ def _load_unused_images(
         if name not in usable_names
     }
     images = cache.update(sorted({path for _, path, _ in files}))
-    return [
+    unused = [
         Sample(name, path, (), image.digest, patient)
         for name, path, patient in files
         if isinstance(image := images[path], CachedImage)
     ]
+    # An image of several patients, such as a viewer's logo, identifies none of them.
+    patient_counts = Counter(digest for digest, _ in {(each.digest, each.group) for each in unused})
+    return [each for each in unused if patient_counts[each.digest] == 1]
 
 
 def _list_stated_views(
