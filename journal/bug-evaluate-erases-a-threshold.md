@@ -17,3 +17,4 @@ In a rerun, `predict` named the finding in 42 films before and after.
 
 **Failed attempt.** Keeping the value for any overlap. In a second test, the fitted images of a sliding table grew until `evaluate` fitted nothing.
 One set must now contain the other; `test_fitted_images_of_a_sliding_table_do_not_accumulate` checks it.
+For other sets the threshold is still lost, as an expected failure shows. Keeping it needs each finding's own images, which is a new stored field.

@@ -20,3 +20,4 @@ and leave out those with a trained one. That covers skipped rows too. The match 
 
 **A test of the fix, run by a model,** found that a viewer's logo in every excluded directory made all patients count as trained. An image of several patients now reveals none.
 Another site's excluded rows that reuse both file names and patient numbers still remove those patients from the score, since the table gives them a trained file.
+With 20,000 excluded CT slices, the first `evaluate` took 118 s instead of 29, and the state directory grew from 9 to 177 MB.

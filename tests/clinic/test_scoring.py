@@ -106,4 +106,11 @@ def test_earlier_images_count_as_fitted_only_while_a_threshold_of_theirs_is_kept
 def test_fitted_images_of_a_sliding_table_do_not_accumulate():
     earlier = Thresholds((0.1, 0.2), frozenset({1, 2}), "version 1")
     later = Thresholds((0.3, None), frozenset({2, 3}), "version 2")
-    assert later.fill_missing_values(earlier) == later
+    assert later.fill_missing_values(earlier).image_ids == later.image_ids
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="all findings share `image_ids`")
+def test_threshold_is_kept_if_images_were_both_added_and_removed():
+    earlier = Thresholds((0.1, 0.2), frozenset({1, 2}), "version 1")
+    later = Thresholds((0.3, None), frozenset({2, 3}), "version 2")
+    assert later.fill_missing_values(earlier).values == (0.3, 0.2)

@@ -137,6 +137,16 @@ def test_trained_image_in_the_excluded_rows_of_several_patients_reveals_none(cli
     assert run_json("evaluate", *clinic.options, "--where", "type=film")["sample_count"] == 40
 
 
+@pytest.mark.xfail(strict=True, reason="another site's row names a trained file and this patient")
+def test_excluded_row_of_another_site_removes_no_patient(clinic):
+    clinic.write_labels(40)
+    clinic.train(1, "--holdout", 0)
+    lines = ["image,label,patient,site", f"{','.join(clinic.rows[0])},P0,south"]
+    lines += [f"{','.join(row)},P{index},north" for index, row in enumerate(clinic.rows[40:])]
+    clinic.labels.write_text("\n".join(lines))
+    assert run_json("evaluate", *clinic.options, "--where", "site=north")["sample_count"] == 40
+
+
 @pytest.mark.xfail(strict=True, reason="the ledger counts samples, and the schedule is lost")
 def test_lost_schedule_continues_the_epochs_of_a_grown_set(clinic):
     clinic.write_labels(40)
